@@ -5,6 +5,7 @@ use caldera_kernels::{KvLayer, KvShape, KvType, MAX_TOKEN_MAJOR_SIZE, Rope, Rope
 use crate::architecture::Architecture;
 use crate::config::{ModelConfig, validate_dimension, validate_factor};
 use crate::error::{Result, ensure};
+use crate::mixer_tensors::MixerKind;
 use crate::rope::RopeParameters;
 
 /// The ranks exchange selections, which must fit in one collective for the largest step.
@@ -76,6 +77,17 @@ impl LatentConfig {
 }
 
 impl ModelConfig {
+    /// Returns the kind of each layer's token mixer.
+    pub fn list_mixer_kinds(&self) -> impl Iterator<Item = MixerKind> {
+        let kind = match &self.attention {
+            AttentionKind::Grouped { .. } => MixerKind::Grouped,
+            AttentionKind::Windowed(_) => MixerKind::Windowed,
+            AttentionKind::Latent(LatentConfig { indexer: None, .. }) => MixerKind::Latent,
+            AttentionKind::Latent(_) => MixerKind::Sparse,
+        };
+        std::iter::repeat_n(kind, self.layer_count)
+    }
+
     pub fn get_latent(&self) -> Option<&LatentConfig> {
         if let AttentionKind::Latent(latent) = &self.attention { Some(latent) } else { None }
     }

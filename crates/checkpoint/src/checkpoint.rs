@@ -78,7 +78,7 @@ impl Checkpoint {
     /// Some converters copy an indexer into the layers that share its selection. Running those copies would be wrong.
     fn verify_indexers_differ(&self) -> Result<()> {
         let mut previous_weights = Vec::new();
-        for indexer in self.model.tensors.layers.iter().filter_map(|layer| layer.latent.as_ref()?.indexer.as_ref()) {
+        for indexer in self.model.tensors.layers.iter().filter_map(|layer| layer.mixer.get_indexer()) {
             let weights = indexer.head_weights.select_rows(0..1).read_values()?;
             ensure!(
                 weights != previous_weights,

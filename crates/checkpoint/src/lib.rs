@@ -15,6 +15,7 @@ mod file;
 mod generate;
 pub mod gguf;
 mod hash;
+mod mixer_tensors;
 mod parallel;
 mod quantize;
 mod roles;
@@ -35,6 +36,7 @@ pub use generate::{
     list_router_gains,
 };
 pub use gguf::{Metadata, MetadataValue};
+pub use mixer_tensors::*;
 pub use parallel::run_in_parallel;
-pub use roles::{IndexerTensors, LatentTensors, LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
+pub use roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
 pub use tensor::{ReadBuffers, Tensor};

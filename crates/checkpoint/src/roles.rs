@@ -3,6 +3,7 @@
 use caldera_kernels::WeightType;
 
 use crate::error::{Result, ensure};
+use crate::mixer_tensors::MixerTensors;
 use crate::tensor::Tensor;
 
 #[derive(Clone, Debug)]
@@ -27,15 +28,8 @@ pub struct PredictionTensors {
 #[derive(Clone, Debug)]
 pub struct LayerTensors {
     pub attention_norm: Tensor,
-    /// Reads the output of `LatentTensors::query_down`, if there is one.
-    pub query: Tensor,
-    /// A layer has either these or `latent`.
-    pub key_value: Option<[Tensor; 2]>,
-    pub latent: Option<LatentTensors>,
-    pub qkv_bias: Option<[Tensor; 3]>,
-    pub query_key_norm: Option<[Tensor; 2]>,
-    /// For each query head, a score that takes part in the softmax without a value.
-    pub sinks: Option<Tensor>,
+    pub mixer: MixerTensors,
+    /// Projects the mixer's heads to the residual.
     pub output: Tensor,
     pub output_bias: Option<Tensor>,
     pub ffn_norm: Tensor,
@@ -47,54 +41,16 @@ pub struct LayerTensors {
 }
 
 #[derive(Clone, Debug)]
-pub struct LatentTensors {
-    /// The matrix and the norm of its output.
-    pub query_down: Option<[Tensor; 2]>,
-    /// Gives the latent vector, followed by the rotated channels of the key.
-    pub kv_down: Tensor,
-    pub latent_norm: Tensor,
-    /// For each query head: from the query's unrotated channels to the latent space, and from there to the value.
-    pub head_projections: Vec<[Tensor; 2]>,
-    pub indexer: Option<IndexerTensors>,
-}
-
-#[derive(Clone, Debug)]
-pub struct IndexerTensors {
-    /// Reads what `LayerTensors::query` reads.
-    pub query: Tensor,
-    pub key: Tensor,
-    pub key_norm: Tensor,
-    pub key_bias: Tensor,
-    pub head_weights: Tensor,
-}
-
-#[derive(Clone, Debug)]
 pub struct MlpTensors {
     pub gate: Tensor,
     pub up: Tensor,
     pub down: Tensor,
 }
 
-/// Lists the attention matrices of `$layer`, by shared or by mutable reference.
-macro_rules! list_attention_matrices {
-    ($layer:expr, $($mutability:ident)?) => {{
-        let LayerTensors { query, key_value, latent, output, .. } = $layer;
-        let mut matrices = vec![query];
-        matrices.extend(key_value.into_iter().flatten());
-        if let Some(LatentTensors { query_down, kv_down, head_projections, indexer, .. }) = latent {
-            matrices.extend(query_down.into_iter().map(|[matrix, _]| matrix).chain([kv_down]));
-            matrices.extend(head_projections.into_iter().flatten());
-            matrices.extend(indexer.into_iter().flat_map(|indexer| [& $($mutability)? indexer.query, & $($mutability)? indexer.key]));
-        }
-        matrices.push(output);
-        matrices
-    }};
-}
-
 impl LayerTensors {
-    /// Omits the indexer's head weights, which like a router are small and decide a selection.
+    /// Returns `MixerTensors::list_matrices`, followed by `output`.
     pub fn list_attention_matrices(&self) -> Vec<&Tensor> {
-        list_attention_matrices!(self,)
+        self.mixer.list_matrices().into_iter().map(|(_, matrix)| matrix).chain([&self.output]).collect()
     }
 }
 
@@ -129,9 +85,8 @@ impl ModelTensors {
         self.output.set_quantization(WeightType::Q8_0);
         self.prediction.iter_mut().for_each(|prediction| prediction.projection.set_quantization(WeightType::Q8_0));
         for layer in &mut self.layers {
-            list_attention_matrices!(&mut *layer, mut)
-                .into_iter()
-                .for_each(|tensor| tensor.set_quantization(weight_type));
+            layer.mixer.list_matrices_mut().into_iter().for_each(|(_, matrix)| matrix.set_quantization(weight_type));
+            layer.output.set_quantization(weight_type);
             for mlp in layer.dense.iter_mut().chain(&mut layer.experts) {
                 [&mut mlp.gate, &mut mlp.up, &mut mlp.down]
                     .into_iter()

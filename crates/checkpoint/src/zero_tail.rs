@@ -48,7 +48,7 @@ pub(crate) fn verify_file_tails(checkpoint: &Checkpoint) -> Result<()> {
     add_tensor(&tensors.output, Padding::UnusedTokens);
     add_tensor(&tensors.output_norm, Padding::None);
     for layer in &tensors.layers {
-        let norms = [&layer.attention_norm, &layer.ffn_norm].into_iter().chain(layer.query_key_norm.iter().flatten());
+        let norms = [&layer.attention_norm, &layer.ffn_norm].into_iter().chain(layer.mixer.list_head_norms());
         let matrices = layer.list_attention_matrices().into_iter().filter(|tensor| tensor.transposition.is_none());
         norms.chain(matrices).chain(&layer.router).for_each(|tensor| add_tensor(tensor, Padding::None));
         for mlp in layer.dense.iter().chain(&layer.experts) {

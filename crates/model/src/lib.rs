@@ -4,6 +4,7 @@ mod error;
 mod forward;
 mod layers;
 mod local_group;
+mod mixers;
 mod numerics;
 mod partition;
 mod placement;
@@ -12,13 +13,10 @@ mod weights;
 
 pub use error::ModelError;
 pub use forward::*;
-pub use layers::predict_latent_row_byte_count;
 pub use local_group::InProcessGroup;
+pub use mixers::{LayerState, MixerWeights, get_kv_shape, list_layer_states, predict_latent_row_byte_count};
 pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
 pub use placement::Assignment;
 pub use shard::ModelShard;
-pub use weights::{
-    Embedding, HeadGroup, IndexerWeights, LatentWeights, LayerWeights, LoadOptions, Mlp, PredictionWeights,
-    RankWeights, Router, StandbyWeights,
-};
+pub use weights::{Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights};

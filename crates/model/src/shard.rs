@@ -3,7 +3,7 @@
 use caldera_checkpoint::ModelConfig;
 use caldera_kernels::{ActivationForms, Kernels, KvShape};
 
-use crate::{Numerics, RankShare, RankWeights};
+use crate::{Numerics, RankShare, RankWeights, get_kv_shape};
 
 /// The immutable part of one rank's model.
 pub struct ModelShard {
@@ -20,7 +20,7 @@ impl ModelShard {
     }
 
     pub fn get_kv_shape(&self) -> KvShape {
-        self.config.get_kv_shape(self.numerics.kv_type, self.share.kv_heads.len())
+        get_kv_shape(&self.config, self.numerics.kv_type, self.share.kv_heads.len())
     }
 
     /// Applies the output norm to a row of `BatchState::list_hidden_states`. A multi-token-prediction layer reads the

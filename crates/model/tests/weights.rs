@@ -4,9 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
 
-use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, ReadBuffers, Tensor, WeightTypeMix, generate_model};
+use caldera_checkpoint::{
+    Checkpoint, GeneratedShape, MixerTensors, OpenOptions, ReadBuffers, Tensor, WeightTypeMix, generate_model,
+};
 use caldera_kernels::{Matrix, MatrixSource, WeightType};
-use caldera_model::{LoadOptions, Partition, RankShare, RankWeights};
+use caldera_model::{LoadOptions, MixerWeights, Partition, RankShare, RankWeights};
 
 /// Has every weight type, K-quant blocks that 8 ranks cut, and matrices that take several jobs.
 fn create_checkpoint(seed: u64) -> Checkpoint {
@@ -62,16 +64,21 @@ fn assert_weights(weights: &RankWeights, checkpoint: &Checkpoint, share: &RankSh
     assert_eq!(row, tensors.embedding.select_rows(1002..1003).read_values().unwrap());
     assert_packed(&weights.output, &tensors.output.select_rows(share.vocabulary.clone()), 0);
     for (layer, tensors) in weights.layers.iter().zip(&tensors.layers) {
-        for group in &layer.head_groups {
-            let first_channel = (share.stored_heads.start + group.heads.start) * 32;
+        let (MixerWeights::Grouped(mixer), MixerTensors::Grouped(mixer_tensors)) = (&layer.mixer, &tensors.mixer)
+        else {
+            panic!("expected grouped attention");
+        };
+        let (matrices, [query, key_value @ ..]) = (&mixer.matrices, &mixer_tensors.qkv);
+        for (index, heads) in share.head_groups.iter().enumerate() {
+            let first_channel = (share.stored_heads.start + heads.start) * 32;
             assert_packed(
-                &group.query,
-                &tensors.query.select_rows(first_channel..first_channel + group.heads.len() * 32),
+                &matrices.queries[index],
+                &query.select_rows(first_channel..first_channel + heads.len() * 32),
                 0,
             );
-            assert_packed(&group.output, &tensors.output, first_channel);
+            assert_packed(&matrices.outputs[index], &tensors.output, first_channel);
         }
-        for (matrix, tensor) in layer.key_value.as_ref().unwrap().iter().zip(tensors.key_value.iter().flatten()) {
+        for (matrix, tensor) in matrices.key_value.as_ref().unwrap().iter().zip(key_value) {
             assert_packed(matrix, &tensor.select_rows(share.kv_heads.start * 32..share.kv_heads.end * 32), 0);
         }
         let channels = share.get_ffn_channels(1536);

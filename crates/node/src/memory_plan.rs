@@ -9,7 +9,7 @@ use caldera_engine::{
     predict_queue_byte_count,
 };
 use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
-use caldera_model::{Partition, RankWeights, StandbyWeights, predict_latent_row_byte_count};
+use caldera_model::{Partition, RankWeights, StandbyWeights, get_kv_shape, predict_latent_row_byte_count};
 use caldera_system::NodeSet;
 
 use crate::NodePlan;
@@ -171,7 +171,7 @@ impl MemoryDemand<'_> {
             (weight_byte_count + self.other_byte_count + byte_count)
                 .saturating_sub(NodePlan::predict_buffer_byte_count(config)) as u64
         };
-        let page_byte_count = config.get_kv_shape(self.kv_type, share.kv_heads.len()).get_page_byte_count();
+        let page_byte_count = get_kv_shape(config, self.kv_type, share.kv_heads.len()).get_page_byte_count();
         let predict_base_peak = |resident_byte_count, row_count| {
             let buffer_byte_count = predict_serving_peak(config, share, row_count)
                 + predict_transfer_byte_count(self.work_shares.len(), row_count, self.has_kv_disk)
@@ -186,7 +186,7 @@ impl MemoryDemand<'_> {
         let unreduced_kv_byte_count = plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0;
         let mut kv_byte_count = unreduced_kv_byte_count;
         // A rank without heads counts its pages as if it had one.
-        let limiting_page_byte_count = page_byte_count.max(config.get_kv_shape(self.kv_type, 1).get_page_byte_count());
+        let limiting_page_byte_count = page_byte_count.max(get_kv_shape(config, self.kv_type, 1).get_page_byte_count());
         if self.kv_memory.is_some() && kv_byte_count < limiting_page_byte_count as u64 {
             bail!(LoadError::KvMemoryTooSmall {
                 byte_count: kv_byte_count.try_into()?,

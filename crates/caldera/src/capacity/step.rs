@@ -3,7 +3,7 @@
 use std::ops::Add;
 
 use anyhow::Result;
-use caldera_checkpoint::{Checkpoint, LayerTensors, MlpTensors, ModelConfig, Tensor};
+use caldera_checkpoint::{Checkpoint, LayerTensors, MatrixRole, MlpTensors, ModelConfig, Tensor};
 use caldera_collective::{AllReduceEstimator, Topology};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvLayer, PAGE_TOKEN_COUNT, TokenMajorShape};
 use caldera_model::{BatchLayout, LayoutEstimate, Numerics, Partition, RankShare};
@@ -276,24 +276,18 @@ impl<'a> StepModel<'a> {
         let read_share = read_heads.len() as f64 / config.head_count as f64;
         let owned_share = share.owned_heads.len() as f64 / config.head_count as f64;
         let kv_share = share.kv_heads.len() as f64 / config.kv_head_count as f64;
-        let sum_work = |tensors: Vec<&Tensor>| {
-            tensors.into_iter().map(|tensor| self.get_tensor_work(tensor)).fold(Work::default(), Work::add)
+        let mut matrices = layer.mixer.list_matrices();
+        matrices.push((MatrixRole::QueryHeads, &layer.output));
+        let sum_work = |role: MatrixRole| {
+            let selected = matrices.iter().filter(|matrix| matrix.0 == role);
+            selected.map(|(_, tensor)| self.get_tensor_work(tensor)).fold(Work::default(), Work::add)
         };
-        let (mut head_tensors, mut kv_tensors) =
-            (vec![&layer.query, &layer.output], Vec::from_iter(layer.key_value.iter().flatten()));
-        let (mut index_work, mut call_count) = (Work::default(), 0.0);
+        let call_count = if config.get_latent().is_some() { LATENT_CALL_COUNT } else { 0.0 };
         // Each rank selects the tokens of an equal part of the rows.
         let rank_share = 1.0 / share.rank_count as f64;
-        if let Some(latent) = &layer.latent {
-            head_tensors.extend(latent.head_projections.iter().flatten());
-            kv_tensors.extend(latent.query_down.iter().map(|[matrix, _]| matrix).chain([&latent.kv_down]));
-            kv_tensors.extend(latent.indexer.iter().map(|indexer| &indexer.key));
-            index_work = sum_work(latent.indexer.iter().map(|indexer| &indexer.query).collect());
-            call_count = LATENT_CALL_COUNT;
-        }
-        let projections = sum_work(head_tensors).scale(read_share, owned_share * kept_row_count as f64)
-            + sum_work(kv_tensors).scale(kv_share, kv_share * row_count as f64)
-            + index_work.scale(1.0, rank_share * kept_row_count as f64);
+        let projections = sum_work(MatrixRole::QueryHeads).scale(read_share, owned_share * kept_row_count as f64)
+            + sum_work(MatrixRole::KvHeads).scale(kv_share, kv_share * row_count as f64)
+            + sum_work(MatrixRole::IndexQuery).scale(1.0, rank_share * kept_row_count as f64);
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
         let projection_ns = self.predict_stage_ns(projections.scale(micro_batch_count as f64, 1.0))
             + self.predict_call_ns(row_count, qkv_width)

@@ -98,7 +98,7 @@ fn schedule_of_glm_5_2_applies_only_to_copied_indexers() {
     let list_indexers = |model: &GgufFile| {
         let checkpoint = model.open().unwrap();
         let layers = checkpoint.get_tensors().layers.iter();
-        Vec::from_iter(layers.map(|layer| layer.latent.as_ref().unwrap().indexer.is_some()))
+        Vec::from_iter(layers.map(|layer| layer.mixer.get_indexer().is_some()))
     };
     assert_eq!(list_indexers(&model), [true; 5]);
     // The matrices stay different, as after a quantization with an importance matrix for each layer.

@@ -35,7 +35,7 @@ fn every_weight_type_has_unit_gain() {
         };
         let checkpoint = GgufFile::generate(&shape).open().unwrap();
         let layer = &checkpoint.get_tensors().layers[0];
-        for tensor in [&layer.key_value.as_ref().unwrap()[1], &layer.experts[3].up] {
+        for tensor in [layer.list_attention_matrices()[2], &layer.experts[3].up] {
             let gain = compute_rms(&tensor.read_values().unwrap()) * 16.0;
             assert_eq!(tensor.weight_type, weight_type);
             assert!((0.9..1.1).contains(&gain), "{weight_type} has gain {gain}");

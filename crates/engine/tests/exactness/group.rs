@@ -13,7 +13,7 @@ use caldera_engine::{
     create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
-use caldera_model::Partition;
+use caldera_model::{Partition, get_kv_shape};
 use caldera_system::{NodeSet, PoolOptions, WaitPolicy};
 use tempfile::{TempDir, tempdir};
 
@@ -224,7 +224,7 @@ impl Group {
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
         let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
         let partition = Partition::with_work_shares(config, &vec![1; rank_count], self.standby_nodes).unwrap();
-        let kv_shape = config.get_kv_shape(KvType::default(), partition.get_share(rank).kv_heads.len());
+        let kv_shape = get_kv_shape(config, KvType::default(), partition.get_share(rank).kv_heads.len());
         let options = RankOptions {
             rank,
             work_shares: self.work_shares.clone(),

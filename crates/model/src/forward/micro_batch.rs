@@ -13,7 +13,8 @@ use super::segment::SegmentList;
 use super::task::TaskContext;
 use super::{Segment, Stage};
 use crate::ModelShard;
-use crate::layers::{Attention, ExpertPair, Experts, LayerContext, MlpStage, StageInput};
+use crate::layers::{ExpertPair, Experts, LayerContext, MlpStage, StageInput};
+use crate::mixers::LayerMixers;
 
 /// Another micro-batch advances by one round after each run of experts. With row owners on `cliques` it has four rounds.
 const OVERLAPPED_RUN_COUNT: usize = 4;
@@ -25,7 +26,7 @@ const MAX_REPLICATED_EMBEDDING_ROW_COUNT: usize = 64;
 pub struct MicroBatch {
     pub residual: Residual,
     pub input: StageInput,
-    pub attention: Attention,
+    pub mixers: LayerMixers,
     pub mlp: MlpStage,
     pub checksum: Checksum,
     pub experts: Experts,
@@ -53,7 +54,7 @@ impl MicroBatch {
                 activations: Activations::new(row_capacity + 1, hidden_size, forms),
                 multipliers: Vec::with_capacity(row_capacity),
             },
-            attention: Attention::new(shard, row_capacity),
+            mixers: LayerMixers::new(shard, row_capacity),
             mlp: MlpStage::new(shard, row_capacity),
             segments: SegmentList::default(),
             prefetcher: Prefetcher::default(),
@@ -92,7 +93,7 @@ impl MicroBatch {
             self.checksum.add_embeddings(context, &self.segments.token_ids);
         }
         context.record_part(|times| &mut times.norm_ns);
-        self.attention.plan_rows(context, &self.segments.list_segments(), false);
+        self.mixers.plan_rows(context, &self.segments.list_segments(), false);
     }
 
     /// Returns `None` if every rank computes the whole input of `stage`.
@@ -170,9 +171,9 @@ impl MicroBatch {
 
     /// Sums the output of a stage over all ranks. Waiting threads prefetch what `next_stage` reads.
     pub async fn reduce_sums(&mut self, task: TaskContext<'_, '_>, next_stage: Stage) -> Result<(), CollectiveError> {
-        let (shard, attention, rows) = (task.get_layer_context().shard, &self.attention, &self.input.rows);
+        let (shard, mixers, rows) = (task.get_layer_context().shard, &self.mixers, &self.input.rows);
         let prefetch = |kv_cache: &_, thread_index| {
-            let reads = UpcomingReads { shard, kv_cache, attention, rows, stage: next_stage };
+            let reads = UpcomingReads { shard, kv_cache, mixers, rows, stage: next_stage };
             self.prefetcher.prefetch_chunk(&reads, thread_index)
         };
         match &self.row_owners {
@@ -191,7 +192,7 @@ impl MicroBatch {
     /// Prepares the last layer, in which a row without an output only stores its KV.
     pub fn plan_output_rows(&mut self, context: &LayerContext) {
         if !self.has_only_output_rows() {
-            self.attention.plan_rows(context, &self.segments.list_segments(), true);
+            self.mixers.plan_rows(context, &self.segments.list_segments(), true);
         }
     }
 

@@ -79,16 +79,17 @@ async fn run_attention(
         batch.plan_output_rows(context);
     }
     task.begin_stage().await;
-    batch.attention.project_input(context, layer_index, &batch.input);
+    let mut mixer = batch.mixers.select_layer(context, layer_index);
+    mixer.project_input(&batch.input);
     task.yield_to_links().await;
-    task.with_kv_cache(|kv_cache| batch.attention.attend(context, layer_index, kv_cache));
-    if let Some(sums) = batch.attention.get_selection_sums() {
+    if let Some(sums) = task.with_kv_cache(|kv_cache| mixer.mix_tokens(kv_cache)) {
         task.all_reduce(sums, &|_, _| false).await?;
-        task.with_kv_cache(|kv_cache| batch.attention.attend_selected(context, layer_index, kv_cache));
+        task.with_kv_cache(|kv_cache| mixer.finish_exchange(kv_cache));
     }
     if !is_last_layer || batch.keep_output_rows() > 0 {
         task.yield_to_links().await;
-        batch.attention.project_output(context, layer_index, &batch.input.multipliers, batch.residual.get_output());
+        let mut mixer = batch.mixers.select_layer(context, layer_index);
+        mixer.project_output(&batch.input.multipliers, batch.residual.get_output());
     }
     task.end_stage();
     Ok(())

@@ -9,7 +9,8 @@ use crossbeam_utils::CachePadded;
 
 use super::Stage;
 use crate::ModelShard;
-use crate::layers::{Attention, MlpStage, PoolThread};
+use crate::layers::{MlpStage, PoolThread};
+use crate::mixers::LayerMixers;
 
 /// What one call of the idle task requests: about a microsecond of one core's memory bandwidth.
 const CHUNK_BYTE_COUNT: usize = 16 << 10;
@@ -22,7 +23,7 @@ const MAX_KV_BYTE_COUNT: usize = 2 << 20;
 pub struct UpcomingReads<'a> {
     pub shard: &'a ModelShard,
     pub kv_cache: &'a KvCache,
-    pub attention: &'a Attention,
+    pub mixers: &'a LayerMixers,
     pub rows: &'a [u32],
     pub stage: Stage,
 }
@@ -118,7 +119,12 @@ impl UpcomingReads<'_> {
         queue.clear();
         let push = &mut |bytes: &[u8]| _ = queue.push_bytes(bytes, MAX_WEIGHT_BYTE_COUNT);
         match self.stage {
-            Stage::Attention(layer_index) => self.attention.visit_weight_bytes(shard, layer_index, rows, thread, push),
+            Stage::Attention(layer_index) => {
+                let (inputs, outputs) = self.mixers.get_mixer(layer_index).list_prefetch_jobs(shard, layer_index, rows);
+                let PoolThread { index, count } = thread;
+                shard.kernels.visit_projection_bytes(inputs.len(), |job| inputs[job], index, count, &mut *push);
+                shard.kernels.visit_reduced_bytes(outputs.len(), |job| outputs[job], index, count, push);
+            }
             Stage::Mlp(layer_index) => MlpStage::visit_weight_bytes(shard, layer_index, rows, thread, push),
             Stage::OutputHead => {
                 let get_job = |_| Projection { matrix: &shard.weights.output, rows, output_column: 0 };
@@ -139,7 +145,7 @@ impl UpcomingReads<'_> {
         queues.kv.clear();
         if let Some(layer_index) = layer_index {
             let push = &mut |bytes: &[u8]| queues.kv.push_bytes(bytes, MAX_KV_BYTE_COUNT);
-            self.attention.visit_kv_bytes(self.kv_cache, layer_index, thread, push);
+            self.mixers.get_mixer(layer_index).visit_state_bytes(self.kv_cache, layer_index, thread, push);
         }
     }
 }

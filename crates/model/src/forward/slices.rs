@@ -15,6 +15,7 @@ use super::segment::SegmentList;
 use super::{BatchState, Stage, StepTimer};
 use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
+use crate::mixers::has_exchange;
 
 /// Each slice of attention reads the projections and the KV again, which fewer rows would not repay.
 const ATTENTION_ROW_COUNTS: Range<usize> = 8..256;
@@ -78,7 +79,7 @@ impl BackgroundWork<'_> {
 
 /// An indexer needs a collective within the stage.
 pub fn can_slice_attention(config: &ModelConfig) -> bool {
-    config.get_latent().is_none_or(|latent| latent.indexer.is_none())
+    !config.list_mixer_kinds().any(has_exchange)
 }
 
 impl BatchState {
@@ -211,12 +212,13 @@ impl SliceState {
         let StageOutput { sums, overflow_counts } = batch.residual.get_output();
         let sums = &mut sums[rows.start * source.get_width()..];
         let output = StageOutput { sums, overflow_counts: &mut overflow_counts[rows.start..] };
-        batch.attention.plan_rows(context, &segments.list_segments(), false);
-        batch.attention.project_input(context, layer_index, input);
-        batch.attention.attend(context, layer_index, kv_cache);
-        batch.attention.project_output(context, layer_index, &batch.input.multipliers[rows.clone()], output);
+        batch.mixers.plan_rows(context, &segments.list_segments(), false);
+        let mut mixer = batch.mixers.select_layer(context, layer_index);
+        mixer.project_input(input);
+        assert!(mixer.mix_tokens(kv_cache).is_none(), "layer {layer_index} needs an exchange between ranks");
+        mixer.project_output(&batch.input.multipliers[rows.clone()], output);
         if rows.end == batch.input.rows.len() {
-            batch.attention.plan_rows(context, &all_segments, false);
+            batch.mixers.plan_rows(context, &all_segments, false);
         }
     }
 }

@@ -58,8 +58,8 @@ impl<'a, 'b> TaskContext<'a, 'b> {
         self.joint_experts.map(|experts| (experts, self.micro_batch_index))
     }
 
-    pub fn with_kv_cache(self, run: impl FnOnce(&mut KvCache)) {
-        run(&mut self.shared.kv_cache.borrow_mut());
+    pub fn with_kv_cache<T>(self, run: impl FnOnce(&mut KvCache) -> T) -> T {
+        run(&mut self.shared.kv_cache.borrow_mut())
     }
 
     /// Waits until the earlier micro-batches have completed this stage, and the later ones the previous stage.

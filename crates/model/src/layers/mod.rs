@@ -1,27 +1,19 @@
-//! The two stages of a layer, attention and MLP. Each reads the normalized residual of one micro-batch, and adds this
-//! rank's contribution to its integer sums. The stages know nothing about collectives.
+//! The MLP stage of a layer, and what it shares with the other stage, `mixers`. Each reads the normalized residual of one
+//! micro-batch, and adds this rank's contribution to its integer sums. The stages know nothing about collectives.
 
-mod attention;
 mod experts;
-mod grouped_attention;
-mod head_groups;
-mod indexer;
 mod joint_experts;
-mod latent_attention;
 mod mlp;
 mod prediction;
 mod routing;
-mod windowed_attention;
 
 use std::cell::RefCell;
 
 use caldera_kernels::{Activations, Projection};
 use caldera_system::{NodeSet, ThreadPool};
 
-pub use self::attention::Attention;
 pub use self::experts::{ExpertPair, Experts};
 pub use self::joint_experts::JointExperts;
-pub use self::latent_attention::predict_latent_row_byte_count;
 pub use self::mlp::MlpStage;
 pub use self::prediction::project_prediction_input;
 pub use self::routing::Route;

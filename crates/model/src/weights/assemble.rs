@@ -6,15 +6,16 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use caldera_checkpoint::{Checkpoint, CheckpointError, LatentTensors, LayerTensors, MlpTensors, ModelConfig, Tensor};
+use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, Tensor};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
 use caldera_system::HugeBuffer;
 
 use super::region::{Encoding, Region};
-use super::{Embedding, HeadGroup, IndexerWeights, LatentWeights, LayerWeights, Mlp, PredictionWeights, Router};
+use super::{Embedding, LayerWeights, Mlp, PredictionWeights, Router};
+use crate::mixers::{HeadSplit, MixerWeights};
 use crate::partition::{RankShare, get_slice_width};
 
-pub(super) trait WeightSink {
+pub(crate) trait WeightSink {
     type Matrix;
     type Error;
 
@@ -34,36 +35,15 @@ pub(super) trait WeightSink {
         self.add_outputs(tensor, 0..tensor.row_count)
     }
 
-    /// Adds a row-parallel share: all outputs, with some of their inputs.
-    fn add_inputs(&mut self, tensor: &Tensor, inputs: Range<usize>, encoding: Encoding) -> Self::Matrix {
-        self.add_matrix(Region { tensor: tensor.clone(), columns: inputs, encoding })
+    /// Adds a row-parallel share: all outputs, with some of their inputs, which are heads of `head_size` values.
+    fn add_inputs(&mut self, tensor: &Tensor, inputs: Range<usize>, head_size: usize) -> Self::Matrix {
+        self.add_matrix(Region { tensor: tensor.clone(), columns: inputs, encoding: choose_encoding(head_size) })
     }
 }
 
 /// Returns the encoding of a matrix whose inputs are heads of `head_size` values.
 fn choose_encoding(head_size: usize) -> Encoding {
     if head_size.is_multiple_of(BLOCK_WIDTH) { Encoding::Packed } else { Encoding::PaddedHeads { head_size } }
-}
-
-fn add_latent<S: WeightSink>(sink: &mut S, tensors: &LatentTensors) -> Result<LatentWeights<S::Matrix>, S::Error> {
-    Ok(LatentWeights {
-        query_down: match &tensors.query_down {
-            Some([matrix, norm]) => Some((sink.add_whole_matrix(matrix), sink.add_whole_vector(norm)?)),
-            None => None,
-        },
-        kv_down: sink.add_whole_matrix(&tensors.kv_down),
-        latent_norm: sink.add_whole_vector(&tensors.latent_norm)?,
-        indexer: match &tensors.indexer {
-            Some(indexer) => Some(IndexerWeights {
-                key: sink.add_whole_matrix(&indexer.key),
-                key_norm: sink.add_whole_vector(&indexer.key_norm)?,
-                key_bias: sink.add_whole_vector(&indexer.key_bias)?,
-                head_weights: sink.add_whole_matrix(&indexer.head_weights),
-                query: sink.add_whole_matrix(&indexer.query),
-            }),
-            None => None,
-        },
-    })
 }
 
 fn split_mlp<S: WeightSink>(sink: &mut S, tensors: &MlpTensors, share: &RankShare) -> Option<Mlp<S::Matrix>> {
@@ -78,7 +58,7 @@ pub(super) fn add_mlp_channels<S: WeightSink>(
     (!channels.is_empty()).then(|| Mlp {
         gate: sink.add_outputs(&tensors.gate, channels.clone()),
         up: sink.add_outputs(&tensors.up, channels.clone()),
-        down: sink.add_inputs(&tensors.down, channels, Encoding::Packed),
+        down: sink.add_inputs(&tensors.down, channels, BLOCK_WIDTH),
         slice_width: get_slice_width(tensors.gate.row_count),
     })
 }
@@ -89,53 +69,17 @@ fn split_layer<S: WeightSink>(
     config: &ModelConfig,
     share: &RankShare,
 ) -> Result<LayerWeights<S::Matrix>, S::Error> {
-    let ModelConfig { head_size, value_size, .. } = *config;
-    let scale_range = |range: &Range<usize>, factor: usize| range.start * factor..range.end * factor;
-    let get_global_heads =
-        |heads: &Range<usize>| share.stored_heads.start + heads.start..share.stored_heads.start + heads.end;
-    let get_kv_channels = |tensor: &Tensor| scale_range(&share.kv_heads, tensor.row_count / config.kv_head_count);
-
-    let latent = tensors.latent.as_ref().map(|latent| add_latent(sink, latent)).transpose()?;
-    let add_query = |heads| sink.add_outputs(&tensors.query, scale_range(&get_global_heads(heads), head_size));
-    let queries: Vec<_> = share.head_groups.iter().map(add_query).collect();
-    let key_value = tensors.key_value.as_ref().filter(|_| !share.kv_heads.is_empty());
-    let key_value =
-        key_value.map(|pair| pair.each_ref().map(|tensor| sink.add_outputs(tensor, get_kv_channels(tensor))));
-    let head_groups = std::iter::zip(&share.head_groups, queries)
-        .map(|(heads, query)| {
-            let global_heads = get_global_heads(heads);
-            let pairs = tensors.latent.iter().flat_map(|latent| &latent.head_projections[global_heads.clone()]);
-            let head_projections =
-                pairs.map(|pair| pair.each_ref().map(|tensor| sink.add_whole_matrix(tensor))).collect();
-            let output =
-                sink.add_inputs(&tensors.output, scale_range(&global_heads, value_size), choose_encoding(value_size));
-            HeadGroup { heads: heads.clone(), query, head_projections, output }
-        })
-        .collect();
-
-    let mut qkv_bias: Option<Vec<f32>> = None;
-    let bias_channels =
-        [&share.stored_heads, &share.kv_heads, &share.kv_heads].map(|heads| scale_range(heads, head_size));
-    for (tensor, channels) in tensors.qkv_bias.iter().flatten().zip(bias_channels) {
-        qkv_bias.get_or_insert_default().extend(sink.add_vector(tensor, channels)?);
-    }
+    let mixer =
+        MixerWeights::split_tensors(sink, &tensors.mixer, &HeadSplit { config, share, output: &tensors.output })?;
     let mut add_optional_vector =
         |tensor: Option<&Tensor>| tensor.map(|tensor| sink.add_whole_vector(tensor)).transpose();
-    let query_norm = add_optional_vector(tensors.query_key_norm.as_ref().map(|[query, _]| query))?;
-    let key_norm = add_optional_vector(tensors.query_key_norm.as_ref().map(|[_, key]| key))?;
     let selection_bias = add_optional_vector(tensors.selection_bias.as_ref())?;
     let mut output_bias = add_optional_vector(tensors.output_bias.as_ref())?;
     output_bias.iter_mut().flatten().for_each(|value| *value *= config.residual_multiplier);
 
     Ok(LayerWeights {
         attention_norm: sink.add_whole_vector(&tensors.attention_norm)?,
-        head_groups,
-        key_value,
-        latent,
-        sinks: tensors.sinks.as_ref().map(|sinks| sink.add_vector(sinks, share.stored_heads.clone())).transpose()?,
-        qkv_bias,
-        query_norm,
-        key_norm,
+        mixer,
         output_bias,
         ffn_norm: sink.add_whole_vector(&tensors.ffn_norm)?,
         router: tensors.router.as_ref().map(|router| Router { matrix: sink.add_whole_matrix(router), selection_bias }),

@@ -15,7 +15,9 @@ use caldera_kernels::{ActivationForms, Matrix, WeightType, dequantize_row};
 use caldera_system::HugeBuffer;
 
 use crate::error::ModelError;
+use crate::mixers::MixerWeights;
 use crate::partition::RankShare;
+pub(crate) use assemble::WeightSink;
 use assemble::{ArenaPlan, SplitModel, assemble_weights};
 use cache::{CacheWriter, ShardCache};
 pub use input_forms::InputForms;
@@ -48,16 +50,6 @@ impl Embedding {
     }
 }
 
-pub struct HeadGroup<M = Matrix> {
-    /// Local query head indexes.
-    pub heads: Range<usize>,
-    pub query: M,
-    /// Only for latent attention: `LatentTensors::head_projections` of each head.
-    pub head_projections: Vec<[M; 2]>,
-    /// Each head has `value_size` inputs, zero-padded to a multiple of 32.
-    pub output: M,
-}
-
 /// The rank's channels of one MLP.
 pub struct Mlp<M = Matrix> {
     pub gate: M,
@@ -71,23 +63,6 @@ pub struct Router<M = Matrix> {
     pub selection_bias: Option<Vec<f32>>,
 }
 
-/// The part of latent attention that all heads share, so every rank stores it.
-pub struct LatentWeights<M = Matrix> {
-    /// The matrix and the norm of its output.
-    pub query_down: Option<(M, Vec<f32>)>,
-    pub kv_down: M,
-    pub latent_norm: Vec<f32>,
-    pub indexer: Option<IndexerWeights<M>>,
-}
-
-pub struct IndexerWeights<M = Matrix> {
-    pub query: M,
-    pub key: M,
-    pub key_norm: Vec<f32>,
-    pub key_bias: Vec<f32>,
-    pub head_weights: M,
-}
-
 /// See `PredictionTensors`.
 pub struct PredictionWeights<M = Matrix> {
     pub embedding_norm: Vec<f32>,
@@ -97,16 +72,7 @@ pub struct PredictionWeights<M = Matrix> {
 
 pub struct LayerWeights<M = Matrix> {
     pub attention_norm: Vec<f32>,
-    pub head_groups: Vec<HeadGroup<M>>,
-    /// `None` if the rank stores no head, or if the layer has `latent`.
-    pub key_value: Option<[M; 2]>,
-    pub latent: Option<LatentWeights<M>>,
-    /// Of the stored query heads.
-    pub sinks: Option<Vec<f32>>,
-    /// The biases of the stored query heads, then of the K heads, then of the V heads.
-    pub qkv_bias: Option<Vec<f32>>,
-    pub query_norm: Option<Vec<f32>>,
-    pub key_norm: Option<Vec<f32>>,
+    pub mixer: MixerWeights<M>,
     /// Added once after the reduction, so every rank stores it. Includes the residual multiplier.
     pub output_bias: Option<Vec<f32>>,
     pub ffn_norm: Vec<f32>,

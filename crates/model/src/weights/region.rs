@@ -10,7 +10,7 @@ use caldera_system::CACHE_LINE_BYTE_COUNT;
 const JOB_BYTE_COUNT: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Encoding {
+pub(crate) enum Encoding {
     /// GGUF rows, unchanged.
     Rows,
     Packed,
@@ -21,7 +21,7 @@ pub(super) enum Encoding {
 }
 
 /// The part of the arena that holds some columns of `tensor`.
-pub(super) struct Region {
+pub(crate) struct Region {
     pub tensor: Tensor,
     pub columns: Range<usize>,
     pub encoding: Encoding,

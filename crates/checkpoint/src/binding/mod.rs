@@ -1,10 +1,12 @@
 //! Binds the tensors of a file to their roles in the forward pass, and checks their shapes.
 
+mod mixers;
+
 use crate::architecture::Presence;
-use crate::attention::{AttentionKind, LatentConfig};
+use crate::attention::AttentionKind;
 use crate::config::{ExpertConfig, ModelConfig};
 use crate::error::{Result, refusal};
-use crate::roles::{IndexerTensors, LatentTensors, LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
+use crate::roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
 use crate::tensor::{Tensor, TensorTable};
 
 /// The tensor names of one format. Names from `attention_norm` on follow `{layer_prefix}{layer_index}.`. A name lacks
@@ -259,137 +261,18 @@ impl LayerBinder<'_> {
         Ok((0..count).map(select_expert).collect())
     }
 
-    /// Returns the query matrix, and the key and value matrices. `sizes` are their row counts.
-    fn take_qkv(&mut self, names: &TensorNames, sizes: [usize; 3]) -> Result<(Tensor, [Tensor; 2])> {
-        let hidden_size = self.config.hidden_size;
-        if let Some(name) = names.fused_qkv.filter(|name| self.has_weight(name)) {
-            let (row_count, name) = (sizes.iter().sum(), format!("{}{name}.weight", self.prefix));
-            let chunk_count = if names.has_chunked_qkv { self.config.kv_head_count } else { 1 };
-            let fused = self.table.take_chunked(&name, &[row_count, hidden_size], chunk_count)?;
-            let select_part = |index: usize| {
-                let starts = (0..chunk_count).map(|chunk| chunk * row_count + sizes[..index].iter().sum::<usize>());
-                let runs = starts.map(|start| start / chunk_count..(start + sizes[index]) / chunk_count);
-                Tensor::concatenate(runs.map(|rows| fused.select_rows(rows)).collect())
-            };
-            return Ok((select_part(0), [select_part(1), select_part(2)]));
-        }
-        let mut take_part = |index: usize| self.take_weight(names.qkv[index], &[sizes[index], hidden_size]);
-        Ok((take_part(0)?, [take_part(1)?, take_part(2)?]))
-    }
-
-    fn take_head_projections(&mut self, names: &LatentNames, latent: &LatentConfig) -> Result<Vec<[Tensor; 2]>> {
-        let ModelConfig { head_count, head_size, value_size, .. } = *self.config;
-        let (key_size, latent_size) = (head_size - latent.rope_size, latent.latent_size);
-        let select_head =
-            |tensor: &Tensor, head: usize, size: usize| tensor.select_rows(head * size..(head + 1) * size);
-        if let Some([key_name, value_name]) = names.head_projections.filter(|[name, _]| self.has_weight(name)) {
-            // Some converters keep the combined matrix as well, and store the heads of these two as rows.
-            self.table.discard(&format!("{}{}.weight", self.prefix, names.kv_up));
-            let mut take_heads = |name: &str, [row_count, column_count]: [usize; 2]| {
-                let has_head_dimension =
-                    self.table.get_shape(&format!("{}{name}.weight", self.prefix)).is_none_or(|shape| shape.len() != 2);
-                match has_head_dimension {
-                    true => self.take_weight(name, &[head_count, row_count, column_count]),
-                    false => self.take_weight(name, &[head_count * row_count, column_count]),
-                }
-            };
-            let (keys, values) =
-                (take_heads(key_name, [latent_size, key_size])?, take_heads(value_name, [value_size, latent_size])?);
-            return Ok((0..head_count)
-                .map(|head| [select_head(&keys, head, latent_size), select_head(&values, head, value_size)])
-                .collect());
-        }
-        let combined = self.take_weight(names.kv_up, &[head_count * (key_size + value_size), latent_size])?;
-        let split_head = |head| {
-            let rows = select_head(&combined, head, key_size + value_size);
-            [rows.select_rows(0..key_size).transpose(), rows.select_rows(key_size..key_size + value_size)]
-        };
-        Ok((0..head_count).map(split_head).collect())
-    }
-
-    /// Also returns the query matrix.
-    fn take_latent(
-        &mut self,
-        layer_index: usize,
-        names: &TensorNames,
-        latent: &LatentConfig,
-    ) -> Result<(Tensor, LatentTensors)> {
-        let (&ModelConfig { hidden_size, head_count, head_size, .. }, latent_names) = (self.config, &names.latent);
-        let (query_name, query_input_size) =
-            latent.query_rank.map_or((names.qkv[0], hidden_size), |rank| (latent_names.query_up, rank));
-        let query = self.take_weight(query_name, &[head_count * head_size, query_input_size])?;
-        let [matrix_name, norm_name] = latent_names.query_down;
-        let query_down = match latent.query_rank {
-            Some(rank) => {
-                Some([self.take_weight(matrix_name, &[rank, hidden_size])?, self.take_weight(norm_name, &[rank])?])
-            }
-            None => None,
-        };
-        let [index_query, index_key, index_norm, index_weights] = latent_names.indexer;
-        let indexer = match latent.get_layer_indexer(layer_index) {
-            Some(indexer) => Some(IndexerTensors {
-                query: self.take_weight(index_query, &[indexer.head_count * indexer.head_size, query_input_size])?,
-                key: self.take_weight(index_key, &[indexer.head_size, hidden_size])?,
-                key_norm: self.take_weight(index_norm, &[indexer.head_size])?,
-                key_bias: self.take(index_norm, ".bias", &[indexer.head_size])?,
-                head_weights: self.take_weight(index_weights, &[indexer.head_count, hidden_size])?,
-            }),
-            None => None,
-        };
-        // Some files repeat an indexer's tensors in the layers that share its selection.
-        for name in latent_names.indexer.iter().filter(|_| latent.indexer.is_some()) {
-            [".weight", ".bias"]
-                .iter()
-                .for_each(|suffix| self.table.discard(&format!("{}{name}{suffix}", self.prefix)));
-        }
-        let tensors = LatentTensors {
-            query_down,
-            kv_down: self
-                .take_weight(latent_names.kv_down[0], &[latent.latent_size + latent.rope_size, hidden_size])?,
-            latent_norm: self.take_weight(latent_names.kv_down[1], &[latent.latent_size])?,
-            head_projections: self.take_head_projections(latent_names, latent)?,
-            indexer,
-        };
-        Ok((query, tensors))
-    }
-
-    fn take_sinks(&mut self, layer_index: usize, names: &TensorNames) -> Result<Option<Tensor>> {
-        let AttentionKind::Windowed(window) = &self.config.attention else { return Ok(None) };
-        let name = names.sinks.iter().find(|name| self.has_tensor(name, ""));
-        let name = name.or(names.sinks.first().filter(|_| window.is_windowed[layer_index]));
-        name.map(|name| self.take(name, "", &[self.config.head_count])).transpose()
-    }
-
     fn bind_layer(&mut self, layer_index: usize, schema: &TensorSchema) -> Result<LayerTensors> {
         let (names, config) = (&schema.names, self.config);
         let hidden_size = config.hidden_size;
-        let kv_head_count = config.get_layer_kv_head_count(layer_index);
-        let qkv_sizes =
-            [config.head_count * config.head_size, kv_head_count * config.head_size, kv_head_count * config.value_size];
         let attention_norm = self.take_weight(names.attention_norm, &[hidden_size])?;
-        let (query, key_value, latent) = match config.get_latent() {
-            Some(latent) => {
-                self.take_latent(layer_index, names, latent).map(|(query, latent)| (query, None, Some(latent)))
-            }
-            None => self.take_qkv(names, qkv_sizes).map(|(query, key_value)| (query, Some(key_value), None)),
-        }?;
+        let mixer = self.take_mixer(layer_index, schema)?;
         let experts = config.get_layer_experts(layer_index);
         let dense_names = if experts.is_some() { names.shared_expert } else { names.dense };
         let dense_width = config.get_dense_ffn_size(layer_index);
         let output_bias = self.take_vectors(Presence::Optional, [names.attention_output], ".bias", [hidden_size])?;
         let mut layer = LayerTensors {
             attention_norm,
-            query,
-            key_value,
-            latent,
-            sinks: self.take_sinks(layer_index, names)?,
-            qkv_bias: self.take_vectors(schema.qkv_bias, names.qkv, ".bias", qkv_sizes)?,
-            query_key_norm: self.take_vectors(
-                schema.query_key_norm,
-                names.query_key_norm,
-                ".weight",
-                [config.head_size; 2],
-            )?,
+            mixer,
             output: self.take_weight(names.attention_output, &[hidden_size, config.head_count * config.value_size])?,
             output_bias: output_bias.map(|[bias]| bias),
             ffn_norm: self.take_weight(names.ffn_norm, &[hidden_size])?,

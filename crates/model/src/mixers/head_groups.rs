@@ -1,10 +1,48 @@
 //! What all kinds of attention share: which query heads this rank computes for which rows, and the row-parallel output
 //! projection.
 
-use caldera_kernels::{Activations, BLOCK_WIDTH, Projection, ReducedProjection, TokenSequence};
+use std::ops::Range;
 
-use super::{LayerContext, StageOutput};
-use crate::{LayerWeights, ModelShard, Segment};
+use caldera_checkpoint::{ModelConfig, Tensor};
+use caldera_kernels::{Activations, BLOCK_WIDTH, Matrix, Projection, ReducedProjection, TokenSequence};
+
+use crate::layers::{LayerContext, StageOutput};
+use crate::weights::WeightSink;
+use crate::{ModelShard, RankShare, Segment};
+
+/// Splits the tensors of one layer by head.
+pub struct HeadSplit<'a> {
+    pub config: &'a ModelConfig,
+    pub share: &'a RankShare,
+    /// `LayerTensors::output`.
+    pub output: &'a Tensor,
+}
+
+pub fn get_head_channels(heads: &Range<usize>, head_size: usize) -> Range<usize> {
+    heads.start * head_size..heads.end * head_size
+}
+
+impl HeadSplit<'_> {
+    fn list_group_channels(&self, head_size: usize) -> impl Iterator<Item = Range<usize>> {
+        let first_head = self.share.stored_heads.start;
+        let groups = self.share.head_groups.iter();
+        groups.map(move |heads| get_head_channels(&(first_head + heads.start..first_head + heads.end), head_size))
+    }
+
+    /// Adds the rows of `query` for each of `RankShare::head_groups`.
+    pub fn add_queries<S: WeightSink>(&self, sink: &mut S, query: &Tensor) -> Vec<S::Matrix> {
+        self.list_group_channels(self.config.head_size).map(|channels| sink.add_outputs(query, channels)).collect()
+    }
+
+    /// Adds the columns of `output` for each of `RankShare::head_groups`. Each head's inputs are zero-padded to a multiple
+    /// of 32.
+    pub fn add_output_projections<S: WeightSink>(&self, sink: &mut S) -> Vec<S::Matrix> {
+        let value_size = self.config.value_size;
+        self.list_group_channels(value_size)
+            .map(|channels| sink.add_inputs(self.output, channels, value_size))
+            .collect()
+    }
+}
 
 /// The rows for which this rank computes one head group.
 #[derive(Default)]
@@ -62,25 +100,26 @@ impl HeadGroups {
     }
 
     /// The queries of the stored heads fill the first columns of the output.
-    pub fn list_query_jobs<'a>(&'a self, shard: &ModelShard, layer: &'a LayerWeights) -> Vec<Projection<'a>> {
-        let groups = self.groups.iter().zip(&layer.head_groups);
+    pub fn list_query_jobs<'a>(&'a self, shard: &ModelShard, queries: &'a [Matrix]) -> Vec<Projection<'a>> {
+        let groups = self.groups.iter().zip(&shard.share.head_groups).zip(queries);
         groups
-            .map(|(group, weights)| {
-                let output_column = weights.heads.start * shard.config.head_size;
-                Projection { matrix: &weights.query, rows: &group.rows, output_column }
+            .map(|((group, heads), matrix)| Projection {
+                matrix,
+                rows: &group.rows,
+                output_column: heads.start * shard.config.head_size,
             })
             .collect()
     }
 
-    pub fn list_output_jobs<'a>(&'a self, shard: &ModelShard, layer: &'a LayerWeights) -> Vec<ReducedProjection<'a>> {
+    pub fn list_output_jobs<'a>(&'a self, shard: &ModelShard, matrices: &'a [Matrix]) -> Vec<ReducedProjection<'a>> {
         let slice_width = get_padded_size(shard.config.value_size);
-        let groups = self.groups.iter().zip(&layer.head_groups);
+        let groups = self.groups.iter().zip(&shard.share.head_groups).zip(matrices);
         groups
-            .map(|(HeadGroupRows { rows, output_rows, multipliers }, weights)| ReducedProjection {
-                matrix: &weights.output,
+            .map(|((HeadGroupRows { rows, output_rows, multipliers }, heads), matrix)| ReducedProjection {
+                matrix,
                 slice_width,
                 input_rows: rows,
-                input_column: weights.heads.start * slice_width,
+                input_column: heads.start * slice_width,
                 output_rows,
                 multipliers,
             })
@@ -90,7 +129,7 @@ impl HeadGroups {
     pub fn project_output(
         &mut self,
         context: &LayerContext,
-        layer_index: usize,
+        matrices: &[Matrix],
         multipliers: &[f32],
         StageOutput { sums, overflow_counts }: StageOutput,
     ) {
@@ -99,7 +138,7 @@ impl HeadGroups {
             group.multipliers.extend(group.output_rows.iter().map(|&row| multipliers[row as usize]));
         }
         let LayerContext { shard, pool, .. } = *context;
-        let jobs = self.list_output_jobs(shard, &shard.weights.layers[layer_index]);
+        let jobs = self.list_output_jobs(shard, matrices);
         shard.kernels.project_reduced(pool, &self.attended, jobs.len(), |index| jobs[index], sums, overflow_counts);
     }
 }

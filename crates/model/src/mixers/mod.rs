@@ -1,0 +1,146 @@
+//! The first stage of a layer, in which a row reads the earlier tokens of its sequence.
+//!
+//! Each kind has one module, with its weights, their split among ranks, the description of its state, and its
+//! `TokenMixer`. Only `kinds` lists them.
+
+mod grouped;
+mod head_groups;
+mod kinds;
+mod latent;
+mod qkv;
+mod sparse;
+mod windowed;
+
+use caldera_checkpoint::ModelConfig;
+use caldera_kernels::{KvCache, KvLayer, KvShape, KvType, Projection, ReducedProjection};
+
+pub(crate) use self::head_groups::HeadSplit;
+pub use self::kinds::{MixerWeights, list_layer_states};
+pub(crate) use self::kinds::{has_exchange, list_input_matrices};
+pub use self::latent::predict_latent_row_byte_count;
+use crate::layers::{LayerContext, PoolThread, StageInput, StageOutput};
+use crate::{ModelShard, Segment};
+
+/// What a layer keeps of a sequence between steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LayerState {
+    /// An entry for each token and KV head, in pages of this layout. Every prefix of the entries is a valid state.
+    Paged(KvLayer),
+}
+
+/// Returns the shape of a cache that holds the paged state of `kv_head_count` of the model's KV heads.
+pub fn get_kv_shape(config: &ModelConfig, kv_type: KvType, kv_head_count: usize) -> KvShape {
+    let layers = list_layer_states(config).into_iter().map(|LayerState::Paged(layer)| layer).collect();
+    KvShape { kv_type, kv_head_count, layers }
+}
+
+/// The plan and the buffers of one micro-batch for all layers of one kind.
+///
+/// A layer calls `project_input`, `mix_tokens` and `project_output` in order. If `get_exchange_sums` has a result after
+/// `mix_tokens`, the caller sums it over all ranks and calls `finish_exchange`. No method waits for another rank.
+pub trait TokenMixer: Send + Sync {
+    /// Plans the following layers for `segments`. With `is_output_only`, the other rows only update the state, and the
+    /// stage's output has only the output rows.
+    fn plan_rows(&mut self, context: &LayerContext, segments: &[Segment], is_output_only: bool);
+
+    /// Computes everything that depends only on the row itself, such as its queries, keys and values.
+    fn project_input(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput);
+
+    /// Adds the rows to the state of their sequences, and reads that state unless it needs an exchange first.
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache);
+
+    /// Returns this rank's terms of the sums that `finish_exchange` reads.
+    fn get_exchange_sums(&mut self) -> Option<&mut [i64]> {
+        None
+    }
+
+    fn finish_exchange(&mut self, _context: &LayerContext, _layer_index: usize, _kv_cache: &KvCache) {}
+
+    /// `multipliers` has one entry for each row of `output`.
+    fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput);
+
+    /// Returns the jobs of the layer's first and last matrix kernels for `rows`. It serves only the prefetcher.
+    fn list_prefetch_jobs<'a>(&'a self, shard: &'a ModelShard, layer_index: usize, rows: &'a [u32])
+    -> PrefetchJobs<'a>;
+
+    /// Visits the state that `thread` reads in the layer, until `visit` returns false. It serves only the prefetcher, and
+    /// visits nothing if the kind assigns its jobs to threads only when they run.
+    fn visit_state_bytes(
+        &self,
+        _kv_cache: &KvCache,
+        _layer_index: usize,
+        _thread: PoolThread,
+        _visit: &mut dyn FnMut(&[u8]) -> bool,
+    ) {
+    }
+}
+
+pub type PrefetchJobs<'a> = (Vec<Projection<'a>>, Vec<ReducedProjection<'a>>);
+
+/// The mixers of one micro-batch: one for each kind that the model has.
+pub struct LayerMixers {
+    mixers: Vec<Box<dyn TokenMixer>>,
+    /// For each layer, an index into `mixers`.
+    mixer_indexes: Vec<usize>,
+}
+
+impl LayerMixers {
+    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
+        let mut distinct_kinds = Vec::new();
+        let find_index = |kind| {
+            distinct_kinds.iter().position(|&other| other == kind).unwrap_or_else(|| {
+                distinct_kinds.push(kind);
+                distinct_kinds.len() - 1
+            })
+        };
+        let mixer_indexes = shard.config.list_mixer_kinds().map(find_index).collect();
+        let mixers = distinct_kinds.into_iter().map(|kind| kinds::create_mixer(kind, shard, row_capacity)).collect();
+        Self { mixers, mixer_indexes }
+    }
+
+    /// See `TokenMixer::plan_rows`.
+    pub fn plan_rows(&mut self, context: &LayerContext, segments: &[Segment], is_output_only: bool) {
+        self.mixers.iter_mut().for_each(|mixer| mixer.plan_rows(context, segments, is_output_only));
+        context.record_part(|times| &mut times.attention_ns);
+    }
+
+    pub fn get_mixer(&self, layer_index: usize) -> &dyn TokenMixer {
+        &*self.mixers[self.mixer_indexes[layer_index]]
+    }
+
+    pub fn select_layer<'a, 'b>(&'a mut self, context: &'a LayerContext<'b>, layer_index: usize) -> MixerStage<'a, 'b> {
+        MixerStage { mixer: &mut *self.mixers[self.mixer_indexes[layer_index]], context, layer_index }
+    }
+}
+
+/// Calls the `TokenMixer` methods of the same names for one layer, and records their times.
+pub struct MixerStage<'a, 'b> {
+    mixer: &'a mut dyn TokenMixer,
+    context: &'a LayerContext<'b>,
+    layer_index: usize,
+}
+
+impl MixerStage<'_, '_> {
+    pub fn project_input(&mut self, input: &StageInput) {
+        self.mixer.project_input(self.context, self.layer_index, input);
+        self.context.record_part(|times| &mut times.projection_ns);
+    }
+
+    /// Returns `TokenMixer::get_exchange_sums`.
+    #[must_use]
+    pub fn mix_tokens(&mut self, kv_cache: &mut KvCache) -> Option<&mut [i64]> {
+        self.mixer.mix_tokens(self.context, self.layer_index, kv_cache);
+        self.context.record_part(|times| &mut times.attention_ns);
+        self.mixer.get_exchange_sums()
+    }
+
+    pub fn finish_exchange(&mut self, kv_cache: &KvCache) {
+        self.mixer.finish_exchange(self.context, self.layer_index, kv_cache);
+        self.context.record_part(|times| &mut times.attention_ns);
+    }
+
+    pub fn project_output(&mut self, multipliers: &[f32], output: StageOutput) {
+        self.mixer.project_output(self.context, self.layer_index, multipliers, output);
+        self.context.record_part(|times| &mut times.projection_ns);
+    }
+}

@@ -1,0 +1,280 @@
+//! Sparse attention: latent attention over the tokens that an indexer selects. Every rank needs every row's selection, but
+//! only one rank computes it, and a sum to which the others contribute zeros distributes it.
+
+use std::cmp::Reverse;
+
+use caldera_checkpoint::{IndexerConfig, LatentConfig, ModelConfig, SparseTensors, Tensor};
+use caldera_kernels::{
+    AttendedTokens, HeadSource, IndexQueries, KvCache, Matrix, Norm, Projection, TokenInput, TokenSelections,
+    TokenSequence,
+};
+use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
+
+use super::latent::{self, LatentAttention, LatentWeights};
+use super::{HeadSplit, LayerState, MixerWeights, PrefetchJobs, TokenMixer};
+use crate::layers::{LayerContext, StageInput, StageOutput};
+use crate::weights::WeightSink;
+use crate::{ModelShard, Segment};
+
+/// Two positions share one value of the all-reduce. No context is longer than 2^24 tokens.
+const POSITION_BIT_COUNT: u32 = 24;
+/// Up to this many consecutive rows of a sequence go to one rank, which reads their keys from memory once.
+const MAX_RUN_ROW_COUNT: usize = 16;
+/// Runs are shortened until each rank gets about this many.
+const RUNS_PER_RANK: usize = 4;
+
+pub struct SparseWeights<M = Matrix> {
+    pub latent: LatentWeights<M>,
+    /// `None` if the layer uses the selection of the previous layer.
+    pub indexer: Option<IndexerWeights<M>>,
+}
+
+pub struct IndexerWeights<M = Matrix> {
+    pub query: M,
+    pub key: M,
+    pub key_norm: Vec<f32>,
+    pub key_bias: Vec<f32>,
+    pub head_weights: M,
+}
+
+pub fn split_tensors<S: WeightSink>(
+    sink: &mut S,
+    tensors: &SparseTensors,
+    split: &HeadSplit,
+) -> Result<SparseWeights<S::Matrix>, S::Error> {
+    let indexer = match &tensors.indexer {
+        Some(indexer) => Some(IndexerWeights {
+            key: sink.add_whole_matrix(&indexer.key),
+            key_norm: sink.add_whole_vector(&indexer.key_norm)?,
+            key_bias: sink.add_whole_vector(&indexer.key_bias)?,
+            head_weights: sink.add_whole_matrix(&indexer.head_weights),
+            query: sink.add_whole_matrix(&indexer.query),
+        }),
+        None => None,
+    };
+    Ok(SparseWeights { indexer, latent: latent::split_tensors(sink, &tensors.latent, split)? })
+}
+
+pub fn list_input_matrices(tensors: &SparseTensors) -> Vec<&Tensor> {
+    let mut matrices = latent::list_input_matrices(&tensors.latent);
+    matrices.extend(tensors.indexer.iter().flat_map(|indexer| [&indexer.query, &indexer.key, &indexer.head_weights]));
+    matrices
+}
+
+pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
+    let indexer = latent::get_config(config).get_layer_indexer(layer_index);
+    latent::describe_state(config, indexer.map_or(0, |indexer| indexer.head_size))
+}
+
+fn get_config(shard: &ModelShard) -> &IndexerConfig {
+    latent::get_config(&shard.config).indexer.as_ref().expect("the model has an indexer")
+}
+
+fn get_weights(shard: &ModelShard, layer_index: usize) -> &SparseWeights {
+    match &shard.weights.layers[layer_index].mixer {
+        MixerWeights::Sparse(weights) => weights,
+        _ => unreachable!("layer {layer_index} does not have sparse attention"),
+    }
+}
+
+/// The extra columns of `latent.compressed` hold the indexer's key, and then its head weights.
+pub struct SparseAttention {
+    latent: LatentAttention,
+    indexer: Indexer,
+}
+
+impl SparseAttention {
+    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
+        let config = get_config(shard);
+        Self {
+            latent: LatentAttention::new(shard, row_capacity, config.head_size + config.head_count),
+            indexer: Indexer::new(config, row_capacity),
+        }
+    }
+
+    /// Selects the tokens of `indexer.own_rows`.
+    fn select_tokens(
+        &mut self,
+        &LayerContext { shard, pool, .. }: &LayerContext,
+        layer_index: usize,
+        kv_cache: &KvCache,
+    ) {
+        let (Self { latent: LatentAttention { batch, compressed, .. }, indexer }, config) = (self, get_config(shard));
+        let queries = IndexQueries {
+            queries: HeadSource {
+                rope: Some((&compressed.rope_table, config.rope_layout)),
+                ..HeadSource::new(&indexer.queries, config.head_count * config.head_size, config.head_size)
+            },
+            weights: compressed.select_columns(compressed.first_extra_column + config.head_size, config.head_count),
+            rows: &indexer.own_rows,
+        };
+        shard.kernels.select_tokens(pool, batch, (kv_cache, layer_index), queries, &mut indexer.selections);
+        if shard.share.rank_count > 1 {
+            indexer.encode_selections();
+        }
+    }
+}
+
+impl TokenMixer for SparseAttention {
+    fn plan_rows(&mut self, context: &LayerContext, segments: &[Segment], is_output_only: bool) {
+        let sequences = self.latent.groups.plan_rows(context.shard, segments, is_output_only);
+        let participants = context.get_participants();
+        let readers = segments.iter().map(|segment| segment.attention_split.select_nodes(participants));
+        self.indexer.assign_rows(&sequences, readers, context.shard.share.rank);
+        self.latent.set_sequences(context, sequences);
+    }
+
+    fn project_input(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput) {
+        let weights = get_weights(context.shard, layer_index);
+        let jobs = self.indexer.list_input_jobs(weights, &input.rows, self.latent.compressed.first_extra_column);
+        self.latent.compress_input(context, &weights.latent, input, jobs.as_slice().as_flattened());
+        if let Some(IndexerWeights { query, .. }) = &weights.indexer {
+            let job = Projection { matrix: query, rows: &self.indexer.own_rows, output_column: 0 };
+            let query_input = self.latent.get_query_input(&weights.latent, input);
+            context.project(query_input, &[job], &mut self.indexer.queries, query.get_layout().output_count);
+        }
+        self.latent.project_queries(context, &weights.latent, input);
+    }
+
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache) {
+        let LayerContext { shard, pool, .. } = *context;
+        let (weights, config, compressed) =
+            (get_weights(shard, layer_index), get_config(shard), &self.latent.compressed);
+        let index_keys = weights.indexer.as_ref().map(|IndexerWeights { key_norm, key_bias, .. }| HeadSource {
+            norm: Some(Norm { weights: key_norm, bias: Some(key_bias), epsilon: LatentConfig::NORM_EPSILON }),
+            rope: Some((&compressed.rope_table, config.rope_layout)),
+            ..compressed.select_columns(compressed.first_extra_column, config.head_size)
+        });
+        let tokens = TokenInput { index_keys, ..compressed.describe_tokens(shard, &weights.latent) };
+        shard.kernels.store_tokens(pool, &mut self.latent.batch, kv_cache, layer_index, tokens);
+        if weights.indexer.is_some() {
+            self.select_tokens(context, layer_index, kv_cache);
+        }
+        if self.get_exchange_sums().is_none() {
+            self.finish_exchange(context, layer_index, kv_cache);
+        }
+    }
+
+    fn get_exchange_sums(&mut self) -> Option<&mut [i64]> {
+        Some(&mut self.indexer.sums[..]).filter(|sums| !sums.is_empty())
+    }
+
+    fn finish_exchange(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &KvCache) {
+        self.indexer.decode_selections();
+        self.latent.attend_tokens(context, layer_index, kv_cache, AttendedTokens::Selected(&self.indexer.selections));
+    }
+
+    fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput) {
+        self.latent.project_values(context, &get_weights(context.shard, layer_index).latent, multipliers, output);
+    }
+
+    fn list_prefetch_jobs<'a>(
+        &'a self,
+        shard: &'a ModelShard,
+        layer_index: usize,
+        rows: &'a [u32],
+    ) -> PrefetchJobs<'a> {
+        let (latent, weights) = (&self.latent, get_weights(shard, layer_index));
+        let index_jobs = self.indexer.list_input_jobs(weights, rows, latent.compressed.first_extra_column);
+        let input_jobs = latent.list_input_jobs(&weights.latent, rows, index_jobs.into_iter().flatten());
+        (input_jobs, latent.groups.list_output_jobs(shard, &weights.latent.outputs))
+    }
+}
+
+struct Indexer {
+    selections: TokenSelections,
+    /// The rows that need a selection, and those of them that this rank selects for. Both ascend.
+    sparse_rows: Vec<u32>,
+    own_rows: Vec<u32>,
+    /// For each row, the queries of all heads.
+    queries: Vec<f32>,
+    /// Empty unless the ranks have yet to exchange their selections.
+    sums: Vec<i64>,
+    row_sum_count: usize,
+}
+
+impl Indexer {
+    fn new(config: &IndexerConfig, row_capacity: usize) -> Self {
+        Self {
+            selections: TokenSelections::new(config.top_k),
+            sparse_rows: Vec::new(),
+            own_rows: Vec::new(),
+            queries: vec![0.0; row_capacity * config.head_count * config.head_size],
+            sums: Vec::new(),
+            row_sum_count: config.top_k.div_ceil(2),
+        }
+    }
+
+    /// Returns the projections of the hidden state, if the layer has an indexer. `rows` are all rows.
+    fn list_input_jobs<'a>(
+        &'a self,
+        weights: &'a SparseWeights,
+        rows: &'a [u32],
+        key_column: usize,
+    ) -> Option<[Projection<'a>; 2]> {
+        let IndexerWeights { key, head_weights, .. } = weights.indexer.as_ref()?;
+        let weight_column = key_column + key.get_layout().output_count;
+        Some([
+            Projection { matrix: key, rows, output_column: key_column },
+            Projection { matrix: head_weights, rows: &self.own_rows, output_column: weight_column },
+        ])
+    }
+
+    /// Gives each run of rows, the most expensive first, to the rank with the least work. All ranks get the same result.
+    /// `readers` has, for each sequence, the ranks that may read its KV.
+    fn assign_rows(
+        &mut self,
+        sequences: &[TokenSequence],
+        readers: impl Iterator<Item = NodeSet> + Clone,
+        own_rank: NodeId,
+    ) {
+        let list_rows = |sequence: &TokenSequence| -> Vec<(u32, usize)> {
+            let rows = sequence.query_rows.clone().map(|row| (row as u32, sequence.get_position(row)));
+            rows.filter(|&(_, position)| self.selections.is_sparse(position)).collect()
+        };
+        let sequence_rows: Vec<_> = sequences.iter().map(list_rows).collect();
+        self.sparse_rows = sequence_rows.iter().flatten().map(|&(row, _)| row).collect();
+        let rank_count = readers.clone().map(NodeSet::len).max().unwrap_or(1);
+        let run_length = (self.sparse_rows.len() / (RUNS_PER_RANK * rank_count)).clamp(1, MAX_RUN_ROW_COUNT);
+        let count_scores = |run: &[(u32, usize)]| run.iter().map(|&(_, position)| position + 1).sum::<usize>();
+        let mut runs = Vec::new();
+        for (rows, readers) in sequence_rows.iter().zip(readers) {
+            runs.extend(rows.chunks(run_length).map(|run| (run, readers)));
+        }
+        runs.sort_by_cached_key(|(run, _)| Reverse(count_scores(run)));
+        let mut score_counts = [0; MAX_RANK_COUNT];
+        self.own_rows.clear();
+        self.sums.clear();
+        for (run, readers) in runs {
+            // Of equal ranks the last wins, because the leader also runs the scheduler.
+            let rank =
+                readers.iter().min_by_key(|&rank| (score_counts[rank], Reverse(rank))).expect("a rank has the KV");
+            score_counts[rank] += count_scores(run);
+            self.own_rows.extend(run.iter().filter(|_| rank == own_rank).map(|&(row, _)| row));
+        }
+        self.own_rows.sort_unstable();
+    }
+
+    /// Fills `sums` with this rank's selections, and with zeros for the other sparse rows.
+    fn encode_selections(&mut self) {
+        self.sums.clear();
+        self.sums.resize(self.sparse_rows.len() * self.row_sum_count, 0);
+        let rows = self.sparse_rows.iter().zip(self.sums.chunks_exact_mut(self.row_sum_count));
+        for (&row, sums) in rows.filter(|(row, _)| self.own_rows.binary_search(row).is_ok()) {
+            for (sum, pair) in sums.iter_mut().zip(self.selections.get_row(row as usize).chunks(2)) {
+                *sum = i64::from(pair[0]) | i64::from(pair[pair.len() - 1]) << POSITION_BIT_COUNT;
+            }
+        }
+    }
+
+    /// Takes the selections of all sparse rows from the reduced `sums`.
+    fn decode_selections(&mut self) {
+        for (&row, sums) in self.sparse_rows.iter().zip(self.sums.chunks_exact(self.row_sum_count)) {
+            for (pair, sum) in self.selections.get_row_mut(row as usize).chunks_mut(2).zip(sums) {
+                pair[pair.len() - 1] = (sum >> POSITION_BIT_COUNT) as u32;
+                pair[0] = (sum & ((1 << POSITION_BIT_COUNT) - 1)) as u32;
+            }
+        }
+        self.sums.clear();
+    }
+}
