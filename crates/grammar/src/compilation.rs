@@ -9,6 +9,7 @@ use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
 use caldera_sampling::MASK_STACK_SIZE;
+use caldera_text::ArgumentTable;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ use crate::GrammarError;
 use crate::lark::{GrammarInput, build_grammar};
 use crate::parser::validate_grammar;
 use crate::schema::{SchemaResult, TOO_COMPLEX};
+use crate::validation::ReplySchemas;
 use crate::vocabulary::MaskFactory;
 
 /// The threads that compile a saved grammar again have twice this stack.
@@ -30,7 +32,9 @@ static CHILD_ARGUMENT: OnceLock<&str> = OnceLock::new();
 #[derive(Serialize, Deserialize)]
 pub struct CompiledGrammar {
     pub source: String,
-    /// An estimate for one parser, without the caches of later masks.
+    pub argument_table: ArgumentTable,
+    pub schemas: ReplySchemas,
+    /// An estimate for one parser and its validators, without the caches of later masks.
     pub memory_byte_count: usize,
 }
 
@@ -91,14 +95,16 @@ fn compile_in_child(input: &GrammarInput, argument: &str) -> io::Result<SchemaRe
 
 fn compile_on_thread(input: &GrammarInput) -> io::Result<SchemaResult<CompiledGrammar>> {
     let compile = || {
-        let (source, token_count) = build_grammar(input)?;
+        let (source, token_count, argument_table) = build_grammar(input)?;
         // The cost of a compilation does not depend on the vocabulary, so single bytes and one stop token suffice.
         let mut words = Vec::from_iter((0..u8::MAX).map(|byte| vec![byte]));
         words.resize(token_count.max(256), Vec::new());
         let factory = MaskFactory::from_words(words, &[255])?;
         let lexer_byte_count = validate_grammar(&factory, &source).map_err(|_| TOO_COMPLEX)?;
+        let schemas = ReplySchemas::compile(input)?;
         // The compiled grammar has its own copy of the lexer's expressions, and tables for its rules.
-        Ok(CompiledGrammar { memory_byte_count: 2 * lexer_byte_count + 64 * source.len(), source })
+        let memory_byte_count = 2 * lexer_byte_count + 64 * source.len() + 32 * schemas.count_schema_bytes();
+        Ok(CompiledGrammar { source, argument_table, schemas, memory_byte_count })
     };
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_SIZE).spawn_scoped(scope, compile)?;

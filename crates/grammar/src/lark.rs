@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use caldera_text::{ChatOutputOptions, DSML_TOKEN, REASONING_END, REASONING_START};
+use caldera_text::{ArgumentTable, ChatOutputOptions, DSML_TOKEN, REASONING_END, REASONING_START};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -35,6 +35,12 @@ pub struct GrammarInput<'a> {
     pub enforces_all_tools: bool,
 }
 
+impl GrammarInput<'_> {
+    pub fn list_allowed_tools(&self) -> impl Iterator<Item = &Value> {
+        self.tools.iter().filter(|tool| self.rules.tool_choice.allows_tool(tool))
+    }
+}
+
 pub struct GrammarWriter<'a> {
     special_token_ids: &'a SpecialTokenIds,
     source: String,
@@ -42,6 +48,7 @@ pub struct GrammarWriter<'a> {
     /// Exceeds every token ID in `source`.
     token_count: usize,
     pub terminals: Terminals,
+    pub argument_table: ArgumentTable,
     /// See `OutputRules::rounded_integers`.
     pub rounded_integers: &'a [f64],
     number_terminal_names: HashMap<Vec<NumberSet>, String>,
@@ -134,8 +141,8 @@ impl GrammarWriter<'_> {
     }
 }
 
-/// Returns the grammar, and the size of the smallest vocabulary that has its token IDs.
-pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize)> {
+/// Returns the grammar, the size of the smallest vocabulary that has its token IDs, and its table for the decoder.
+pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize, ArgumentTable)> {
     let GrammarInput { rules, tools, chat, special_token_ids, .. } = input;
     let (source, terminals) = (format!("{TERMINALS}{GRAMMAR_COMMENT}\n"), Terminals::default());
     let mut writer = GrammarWriter {
@@ -144,6 +151,7 @@ pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize)> {
         rule_count: 0,
         token_count: 0,
         terminals,
+        argument_table: ArgumentTable::new(),
         rounded_integers: &rules.rounded_integers,
         number_terminal_names: HashMap::new(),
     };
@@ -166,5 +174,5 @@ pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize)> {
         (false, false) => String::new(),
     };
     writer.check_size()?;
-    Ok((format!("start: {reasoning} {reply}\n{}", writer.source), writer.token_count))
+    Ok((format!("start: {reasoning} {reply}\n{}", writer.source), writer.token_count, writer.argument_table))
 }

@@ -2,6 +2,8 @@
 //!
 //! A mask is a function of the definition, the token table and the generated tokens, so a constrained request resumes
 //! identically. Its limits are counted in work and never in time.
+//!
+//! The masks allow every valid reply in the documented layout, and a validator decides whether a reply may end its turn.
 
 mod arguments;
 mod compilation;
@@ -15,7 +17,9 @@ mod recognizer;
 mod saved_schemas;
 mod schema;
 mod terminals;
+mod terminators;
 mod tool_calls;
+mod validation;
 mod vocabulary;
 
 use std::borrow::Cow;
@@ -23,7 +27,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use caldera_sampling::Constraint;
-use caldera_text::{ChatOutputOptions, REASONING_END, TextModel};
+use caldera_text::{ArgumentTable, ChatOutputOptions, OutputOptions, REASONING_END, TextModel};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -32,7 +36,8 @@ pub use crate::compilation::{isolate_compilations, serve_compilation};
 use crate::lark::GrammarInput;
 use crate::matcher::GrammarConstraint;
 use crate::parser::create_factory;
-use crate::tool_calls::is_strict;
+use crate::tool_calls::{get_function_name, is_strict};
+use crate::validation::Validation;
 use crate::vocabulary::MaskFactory;
 
 /// A request that was saved with another version fails instead of continuing with other masks.
@@ -67,7 +72,14 @@ pub enum ToolChoice {
 
 impl ToolChoice {
     fn allows_tool(&self, tool: &Value) -> bool {
-        !matches!(self, Self::Named(name) if tool["function"]["name"] != **name)
+        match self {
+            Self::Named(name) => get_function_name(tool) == name,
+            _ => *self != Self::None,
+        }
+    }
+
+    fn requires_call(&self) -> bool {
+        matches!(self, Self::Required | Self::Named(_))
     }
 }
 
@@ -77,6 +89,31 @@ impl OutputRules {
         let restricts_calls = self.tool_choice != ToolChoice::Auto || self.forbids_parallel_calls;
         self.json_schema.is_some() || tools.iter().any(|tool| restricts_calls || is_strict(tool))
     }
+
+    /// Makes the decoder read a reply as the grammar for these rules and `tools` writes it.
+    fn configure_decoder(&self, chat: &mut ChatOutputOptions, tools: &[Value], argument_table: ArgumentTable) {
+        chat.argument_table = Some(argument_table);
+        match self.tool_choice {
+            ToolChoice::None => chat.tool_call_format = None,
+            ToolChoice::Auto if self.json_schema.is_some() => {
+                chat.has_json_content = true;
+                // The grammar takes a call without a marker for content, so it has not enforced a strict tool's schema.
+                let names_strict_tool =
+                    |name: &str| tools.iter().any(|tool| get_function_name(tool) == name && is_strict(tool));
+                chat.bare_call_names.iter_mut().for_each(|names| names.retain(|name| !names_strict_tool(name)));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// What a request saves of its `OutputRules`.
+#[derive(Clone)]
+pub struct DefinedConstraint {
+    /// For `start_constraint`. `None` if every output is allowed.
+    pub definition_json: Option<String>,
+    /// The options with which the reply must be decoded.
+    pub chat: Option<ChatOutputOptions>,
 }
 
 /// The messages hold no client text.
@@ -100,6 +137,9 @@ struct Definition {
     /// In llguidance's Lark syntax.
     grammar: Option<String>,
     reasoning_budget: Option<ReasoningBudget>,
+    /// Accompanies `grammar`. Definitions up to release 0.6.0 lack it, and keep the masks of their release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    validation: Option<Validation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -149,7 +189,7 @@ impl GrammarCompiler {
         self.factory.get_or_init(|| create_factory(&self.text_model, &self.stop_token_ids))
     }
 
-    /// Returns the definition to save, or `None` if every output is allowed. It blocks while it compiles the grammar.
+    /// Blocks while it compiles the grammar.
     /// `tools` has the form of a chat request's parameter, and `chat` is `None` for a plain completion.
     /// `choice_count` requests will use the definition.
     pub fn define_constraint(
@@ -158,18 +198,24 @@ impl GrammarCompiler {
         tools: &[Value],
         chat: Option<&ChatOutputOptions>,
         choice_count: usize,
-    ) -> Result<Option<String>, GrammarError> {
+    ) -> Result<DefinedConstraint, GrammarError> {
+        let mut output_options = OutputOptions { chat: chat.cloned(), ..OutputOptions::default() };
         let plain_options = ChatOutputOptions::default();
         let chat = chat.unwrap_or(&plain_options);
         let tools = if chat.tool_call_format.is_some() { tools } else { &[] };
-        let requires_call = matches!(rules.tool_choice, ToolChoice::Required | ToolChoice::Named(_));
-        if requires_call && !tools.iter().any(|tool| rules.tool_choice.allows_tool(tool)) {
+        if rules.tool_choice.requires_call() && !tools.iter().any(|tool| rules.tool_choice.allows_tool(tool)) {
             return Err(GrammarError::UnknownTool);
         }
-        let grammar = rules
-            .needs_compilation(tools)
-            .then(|| self.select_grammar(rules, tools, chat, choice_count))
-            .transpose()?;
+        let (mut grammar, mut validation) = (None, None);
+        if rules.needs_compilation(tools) {
+            let CompiledGrammar { source, argument_table, schemas, .. } =
+                self.select_grammar(rules, tools, chat, choice_count)?;
+            if let Some(chat) = &mut output_options.chat {
+                rules.configure_decoder(chat, tools, argument_table);
+            }
+            (grammar, validation) =
+                (Some(source), Some(Validation { schemas, output_options: output_options.clone() }));
+        }
         let has_reasoning = chat.parses_reasoning || chat.starts_in_reasoning;
         // After a bare tag, which they have never seen in training, models continue to reason or repeat it.
         let closing_text = format!("\n{REASONING_END}\n\n");
@@ -178,9 +224,11 @@ impl GrammarCompiler {
             starts_in_reasoning: chat.starts_in_reasoning,
             end_token_ids: self.text_model.encode_prompt(&closing_text, false).expect("the tag is valid text"),
         });
-        let definition = Definition { version: MASK_VERSION, grammar, reasoning_budget };
+        let definition = Definition { version: MASK_VERSION, grammar, reasoning_budget, validation };
         let is_constrained = definition.grammar.is_some() || definition.reasoning_budget.is_some();
-        Ok(is_constrained.then(|| serde_json::to_string(&definition).expect("a definition is valid JSON")))
+        let definition_json =
+            is_constrained.then(|| serde_json::to_string(&definition).expect("a definition is valid JSON"));
+        Ok(DefinedConstraint { definition_json, chat: output_options.chat })
     }
 
     /// Returns at once. Every mask fails if `definition_json` is not from this version's `define_constraint`.
@@ -195,7 +243,7 @@ impl GrammarCompiler {
         tools: &[Value],
         chat: &ChatOutputOptions,
         choice_count: usize,
-    ) -> Result<String, GrammarError> {
+    ) -> Result<CompiledGrammar, GrammarError> {
         let refuse = if rules.json_schema.is_some() { GrammarError::Schema } else { GrammarError::ToolSchema };
         if let Err(cause) = self.get_factory() {
             return Err(refuse(format!("cannot be enforced, because {cause}")));
@@ -219,14 +267,13 @@ impl GrammarCompiler {
                 result = compile_grammar(&GrammarInput { enforces_all_tools: false, ..input })?;
             }
         }
-        let CompiledGrammar { source, memory_byte_count } =
-            result.map_err(if tools.is_empty() { GrammarError::Schema } else { GrammarError::ToolSchema })?;
+        let grammar = result.map_err(if tools.is_empty() { GrammarError::Schema } else { GrammarError::ToolSchema })?;
         // This bound selects no other grammar, since a choice's tokens must not depend on the number of choices.
-        match (MAX_CALL_MEMORY_BYTE_COUNT / memory_byte_count).max(1) {
+        match (MAX_CALL_MEMORY_BYTE_COUNT / grammar.memory_byte_count).max(1) {
             max_count if choice_count > max_count => {
                 Err(refuse(format!("is too large for {choice_count} choices; request at most {max_count} in one call")))
             }
-            _ => Ok(source),
+            _ => Ok(grammar),
         }
     }
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use caldera_sampling::{MaskError, TokenConstraint, TokenMask, TokenSet};
-use caldera_text::{REASONING_END, REASONING_START, TextModel};
+use caldera_text::{REASONING_END, REASONING_START, TextModel, ToolCallFormat};
 
-use crate::parser::MaskParser;
+use crate::parser::{MaskOptions, MaskParser};
+use crate::validation::ReplyValidator;
 use crate::{Definition, GrammarCompiler, MASK_VERSION, ReasoningBudget};
 
 /// The end tag waits at most this many tokens for a character to be completed.
@@ -17,11 +18,18 @@ pub struct GrammarConstraint {
     definition_json: String,
     definition: Option<Definition>,
     parser: MaskParser,
+    validator: ReplyValidator,
 }
 
 impl GrammarConstraint {
     pub fn new(compiler: Arc<GrammarCompiler>, definition_json: String) -> Self {
-        Self { compiler, definition_json, definition: None, parser: MaskParser::default() }
+        Self {
+            compiler,
+            definition_json,
+            definition: None,
+            parser: MaskParser::default(),
+            validator: ReplyValidator::default(),
+        }
     }
 }
 
@@ -29,15 +37,20 @@ impl TokenConstraint for GrammarConstraint {
     fn compute_mask(&mut self, generated: &[u32]) -> Result<Option<TokenMask>, MaskError> {
         if self.definition.is_none() {
             self.definition = serde_json::from_str(&std::mem::take(&mut self.definition_json)).ok();
+            if let Some(validation) = self.definition.as_ref().and_then(|definition| definition.validation.as_ref()) {
+                let argument_tags =
+                    validation.output_options.get_tool_call_format().and_then(ToolCallFormat::get_argument_tags);
+                self.parser = MaskParser::new(MaskOptions { fails_undecided_numbers: true, argument_tags });
+            }
         }
         let definition = self
             .definition
             .as_ref()
             .filter(|definition| definition.version == MASK_VERSION)
             .ok_or(MaskError::Failed)?;
-        let text_model = &self.compiler.text_model;
+        let GrammarCompiler { text_model, stop_token_ids, .. } = &*self.compiler;
         // With `ignore_eos`, the output continues after the end of the turn.
-        if generated.iter().any(|token_id| self.compiler.stop_token_ids.contains(token_id)) {
+        if generated.iter().any(|token_id| stop_token_ids.contains(token_id)) {
             return Ok(None);
         }
         let mask = match &definition.grammar {
@@ -47,6 +60,12 @@ impl TokenConstraint for GrammarConstraint {
             }
             None => None,
         };
+        if let (Some(validation), Some(mask)) = (&definition.validation, &mask)
+            && stop_token_ids.iter().any(|&token_id| mask.allowed.contains_token(token_id))
+            && !self.validator.accepts_reply(validation, text_model, stop_token_ids, generated)
+        {
+            return Err(MaskError::Failed);
+        }
         // A mask with a fallback or tentative tokens starts a value, and so allows no end tag.
         if mask.as_ref().is_none_or(|mask| mask.fallback.is_none() && mask.tentative.is_none())
             && definition

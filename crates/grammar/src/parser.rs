@@ -6,8 +6,8 @@
 use std::panic::AssertUnwindSafe;
 
 use anyhow::{Context, Result, ensure};
-use caldera_sampling::{Fallback, TokenMask};
-use caldera_text::TextModel;
+use caldera_sampling::{Fallback, MAX_TENTATIVE_TOKEN_COUNT, TokenMask};
+use caldera_text::{ArgumentTags, TextModel};
 use llguidance::api::{GrammarInit, StopReason, TopLevelGrammar};
 use llguidance::earley::{BiasComputer, ParserRecognizer};
 use llguidance::panic_utils::catch_unwind;
@@ -17,6 +17,7 @@ use llguidance::{Logger, TokenParser};
 use crate::numbers::{NumberRules, OpenNumber};
 use crate::recognizer::{SpellingLevel, ValueRecognizer};
 use crate::saved_schemas::restore_parsed_numbers;
+use crate::terminators::TagSuffix;
 use crate::vocabulary::MaskFactory;
 
 /// Bounds the Earley items of a reply. Unlike the lexer's work, their number depends only on the tokens.
@@ -47,13 +48,27 @@ pub fn validate_grammar(factory: &MaskFactory, grammar: &str) -> Result<usize, S
     Ok(parser.state.map_or(0, |state| state.get_lexer_byte_count()))
 }
 
+/// The default gives the masks of releases up to 0.6.0.
+#[derive(Clone, Copy, Default)]
+pub struct MaskOptions {
+    /// A number that is still tentative at the limit of `Lookahead` fails, since a substitute could replace a valid value.
+    pub fails_undecided_numbers: bool,
+    /// `Some` if the grammar ends unquoted strings at the terminators of these tags.
+    pub argument_tags: Option<ArgumentTags>,
+}
+
 #[derive(Default)]
 pub struct MaskParser {
+    options: MaskOptions,
     /// `None` at first, and after an error, which is final for a `TokenParser`.
     state: Option<ParserState>,
 }
 
 impl MaskParser {
+    pub fn new(options: MaskOptions) -> Self {
+        Self { options, state: None }
+    }
+
     /// Returns `None` if a limit is exceeded, or if `generated` has a draft that the grammar does not allow.
     pub fn compute_mask(&mut self, factory: &MaskFactory, grammar: &str, generated: &[u32]) -> Option<TokenMask> {
         let mut compute_with_retry = |length: usize| {
@@ -73,7 +88,9 @@ impl MaskParser {
         // Unlike the standard function, this one does not log the panic's message, which may quote the grammar.
         catch_unwind(AssertUnwindSafe(|| {
             let mut state = self.state.take().map_or_else(|| ParserState::new(factory, grammar, generated), Ok)?;
-            let mask = state.consume_tokens(factory, generated)?.then(|| state.compute_mask(factory)).transpose()?;
+            let has_mask = state.consume_tokens(factory, generated)?
+                && !(self.options.fails_undecided_numbers && state.has_undecided_number());
+            let mask = has_mask.then(|| state.compute_mask(factory, self.options.argument_tags)).transpose()?;
             let byte_count = state.get_lexer_byte_count();
             let initial_byte_count = *state.initial_byte_count.get_or_insert(byte_count);
             // A replacement costs as much as the initial state did, so the caches may grow at least as large.
@@ -183,6 +200,11 @@ impl ParserState {
         &self.positions[self.consumed_token_ids.len()]
     }
 
+    fn has_undecided_number(&self) -> bool {
+        let is_tentative = |position: &Position| position.number.as_ref().is_some_and(|number| number.is_tentative);
+        self.positions.last_chunk::<MAX_TENTATIVE_TOKEN_COUNT>().is_some_and(|run| run.iter().all(is_tentative))
+    }
+
     fn refill_fuel(&mut self, factory: &MaskFactory) {
         // With a prefix, the mask is neither read from llguidance's cache nor written to it.
         self.parser.parser.compute_bias(&EmptyMask(factory.get_trie()), &[0]);
@@ -237,7 +259,7 @@ impl ParserState {
         Ok(mask)
     }
 
-    fn compute_mask(&mut self, factory: &MaskFactory) -> Result<TokenMask> {
+    fn compute_mask(&mut self, factory: &MaskFactory, argument_tags: Option<ArgumentTags>) -> Result<TokenMask> {
         let convert_tokens = |tokens| factory.convert_to_model_tokens(tokens).context("no token is allowed");
         let (mut parser_mask, number) = (self.compute_parser_mask(factory)?, self.get_position().number.clone());
         let Some(rules) = &self.number_rules else { return Ok(convert_tokens(parser_mask)?.into()) };
@@ -258,19 +280,31 @@ impl ParserState {
             let (tentative, is_redundant) = (Some(allowed.clone()), number.has_zero_fraction());
             return Ok(TokenMask { tentative, is_unresolved: true, is_redundant, ..allowed.into() });
         }
-        let (allowed, has_optional_byte, has_tentative_byte) = check_tokens(SpellingLevel::Optional);
-        let tentative = has_tentative_byte.then(|| check_tokens(SpellingLevel::Tentative).0).and_then(|mut tokens| {
-            tokens.sub(&allowed);
-            factory.convert_to_model_tokens(tokens)
+        let (mut allowed, has_optional_byte, has_tentative_byte) = check_tokens(SpellingLevel::Optional);
+        let mut tentative = if has_tentative_byte { check_tokens(SpellingLevel::Tentative).0 } else { allowed.clone() };
+        let mut substitutes = has_optional_byte.then(|| check_tokens(SpellingLevel::Substitute).0);
+        let is_unresolved = argument_tags.is_some_and(|tags| {
+            let suffix = TagSuffix::new(tags, factory.get_trie(), &self.consumed_token_ids);
+            self.parser.parser.with_recognizer(|parser| {
+                let recognizer = &mut ValueRecognizer::new(parser, rules, number.clone());
+                let is_unresolved = suffix.is_tentative(recognizer, &[]);
+                if !is_unresolved {
+                    suffix.restrict_tokens(factory, recognizer, &mut allowed, &mut substitutes);
+                }
+                is_unresolved
+            })
         });
+        if !is_unresolved {
+            tentative.sub(&allowed);
+        }
+        let tentative = factory.convert_to_model_tokens(tentative);
         let fallback = if number.as_ref().is_some_and(|number| rules.ends_at_point(number)) {
             let (mut candidates, mut substitutes) = (allowed.clone(), allowed.clone());
             candidates.or(&factory.point_tokens);
             substitutes.sub(&factory.number_continuation_tokens);
             Some(Fallback { candidates: Some(convert_tokens(candidates)?), substitutes: convert_tokens(substitutes)? })
-        } else if has_optional_byte {
-            let substitutes = factory.convert_to_model_tokens(check_tokens(SpellingLevel::Substitute).0);
-            substitutes.map(|substitutes| Fallback { candidates: None, substitutes })
+        } else if let Some(substitutes) = substitutes {
+            factory.convert_to_model_tokens(substitutes).map(|substitutes| Fallback { candidates: None, substitutes })
         } else if self
             .parser
             .parser
@@ -283,7 +317,7 @@ impl ParserState {
             None
         };
         self.check_limits()?;
-        Ok(TokenMask { fallback, tentative, ..convert_tokens(allowed)?.into() })
+        Ok(TokenMask { fallback, tentative, is_unresolved, ..convert_tokens(allowed)?.into() })
     }
 }
 

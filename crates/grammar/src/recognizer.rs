@@ -60,7 +60,22 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
         is_allowed.then(|| (self.parser_bytes, self.frames.pop().and_then(|(_, number)| number)))
     }
 
-    /// Returns whether an unquoted string is at an end tag, where any text continues it but `<` ends it.
+    /// Returns whether `bytes` may follow. The recognizer keeps its state.
+    pub fn accepts_bytes(&mut self, bytes: &[u8]) -> bool {
+        self.trie_started("accepts_bytes");
+        let count = bytes.iter().take_while(|&&byte| self.try_push_byte(byte)).count();
+        self.pop_bytes(count);
+        self.trie_finished();
+        count == bytes.len()
+    }
+
+    /// Returns whether any text may follow `token`. No other part of a grammar accepts two such control characters.
+    pub fn is_in_free_text(&mut self, token: &[u8]) -> bool {
+        self.accepts_bytes(&[token, &[TAG_START; 2]].concat())
+    }
+
+    /// Returns whether an unquoted string is at an end tag, where any text continues it but `<` ends it. Only the grammars
+    /// of release 0.6.0 have that state.
     pub fn is_after_end_tag(&mut self) -> bool {
         self.trie_started("is_after_end_tag");
         let is_free_text = |recognizer: &mut Self| recognizer.probe_parser(&[TAG_START; 2], |_| true);

@@ -1,10 +1,13 @@
 //! The grammar of a reply to a request with tools, for each format in which models write calls.
 
-use caldera_text::{CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, KIMI_MARKERS, ToolCallFormat};
+use caldera_text::{
+    ArgumentTags, CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_START, GLM_TAGS, KIMI_MARKERS, QWEN_CODER_TAGS,
+    ToolCallFormat,
+};
 use serde_json::{Value, json};
 
 use crate::ToolChoice;
-use crate::arguments::{ArgumentTags, GLM_TAGS, QWEN_CODER_TAGS, write_dsml_arguments, write_tagged_arguments};
+use crate::arguments::{write_dsml_arguments, write_tagged_arguments};
 use crate::json::write_json_value;
 use crate::lark::{GrammarInput, GrammarWriter, quote_alternatives, quote_literal};
 use crate::schema::SchemaResult;
@@ -17,6 +20,21 @@ struct Function<'a> {
 
 pub fn is_strict(tool: &Value) -> bool {
     tool["function"]["strict"] == true
+}
+
+pub fn get_function_name(tool: &Value) -> &str {
+    tool["function"]["name"].as_str().unwrap_or_default()
+}
+
+/// The result allows only objects.
+pub fn get_parameter_schema(tool: &Value) -> Value {
+    let mut parameters = match &tool["function"]["parameters"] {
+        Value::Null => json!({"additionalProperties": false}),
+        schema @ Value::Object(_) => schema.clone(),
+        _ => json!({}),
+    };
+    parameters["type"] = "object".into();
+    parameters
 }
 
 /// Returns the rule of the reply after its reasoning. `content` is the rule of a reply without calls, or `None` for any text.
@@ -50,6 +68,9 @@ pub fn write_tool_reply(
     };
     // The end of the turn may replace the last end marker.
     let calls = match format.get_end_marker().map(|marker| writer.add_marked_rule("SPACE", &[marker])) {
+        // Here the marker is a part of `body`. Otherwise the whole call would be validated after each argument.
+        Some(_) if format == ToolCallFormat::Glm && is_single => body,
+        Some(_) if format == ToolCallFormat::Glm => format!("{body} ({start} {body})*"),
         Some(end) if is_single => format!("{body} {end}?"),
         Some(end) => format!("{body} ({end} {start} {body})* {end}?"),
         None => body,
@@ -70,39 +91,26 @@ pub fn write_tool_reply(
 fn write_call(writer: &mut GrammarWriter, input: &GrammarInput, format: ToolCallFormat) -> SchemaResult<String> {
     let mut alternatives = Vec::new();
     let padding = if input.chat.has_unpadded_values { "" } else { QWEN_CODER_TAGS.padding };
-    for tool in input.tools.iter().filter(|tool| input.rules.tool_choice.allows_tool(tool)) {
-        let name = tool["function"]["name"].as_str().unwrap_or_default();
-        let mut parameters =
-            match (input.enforces_all_tools || is_strict(tool)).then_some(&tool["function"]["parameters"]) {
-                Some(Value::Null) => json!({"additionalProperties": false}),
-                Some(schema @ Value::Object(_)) => schema.clone(),
-                _ => json!({}),
-            };
-        parameters["type"] = "object".into();
+    for tool in input.list_allowed_tools() {
+        let (name, is_enforced) = (get_function_name(tool), input.enforces_all_tools || is_strict(tool));
+        let parameters = if is_enforced { get_parameter_schema(tool) } else { json!({"type": "object"}) };
         let function = Function { name, parameters };
         let decode_argument = |key: &str, text: &str| {
             input.chat.tool_types.convert_argument(name, key, text, format == ToolCallFormat::QwenCoder)
         };
+        let write_arguments = |writer: &mut GrammarWriter, tags| -> SchemaResult<String> {
+            let (rule, syntax) = write_tagged_arguments(writer, &function.parameters, &tags, decode_argument)?;
+            writer.argument_table.extend(is_enforced.then(|| (name.to_owned(), syntax)));
+            Ok(rule)
+        };
         alternatives.push(match format {
             ToolCallFormat::Hermes | ToolCallFormat::Granite => write_json_call(writer, &function, "arguments")?,
             ToolCallFormat::Llama3 => write_json_call(writer, &function, "parameters")?,
-            ToolCallFormat::Glm => {
-                format!(
-                    "{} {}",
-                    quote_literal(name),
-                    write_tagged_arguments(writer, &function.parameters, &GLM_TAGS, decode_argument)?
-                )
-            }
+            ToolCallFormat::Glm => format!("{} {}", quote_literal(name), write_arguments(writer, GLM_TAGS)?),
             ToolCallFormat::QwenCoder => format!(
-                "{} {} {}",
+                "{} {}",
                 writer.add_terminal(&format!("SPACE {}", quote_literal(&format!("<function={name}>")))),
-                write_tagged_arguments(
-                    writer,
-                    &function.parameters,
-                    &ArgumentTags { padding, ..QWEN_CODER_TAGS },
-                    decode_argument
-                )?,
-                writer.add_marked_rule("SPACE", &["</function>"])
+                write_arguments(writer, ArgumentTags { padding, ..QWEN_CODER_TAGS })?
             ),
             ToolCallFormat::Kimi => {
                 let id = format!("{} /[0-9]{{1,4}}/", quote_literal(&format!("functions.{name}:")));
@@ -121,11 +129,10 @@ fn write_call(writer: &mut GrammarWriter, input: &GrammarInput, format: ToolCall
                 )?
             ),
             ToolCallFormat::Dsml => format!(
-                "{} {} {} {}",
+                "{} {} {}",
                 writer.add_marked_rule("SPACE", &[DSML_INVOKE_START]),
                 quote_literal(&format!("{name}\">")),
                 write_dsml_arguments(writer, &function.parameters)?,
-                writer.add_marked_rule("SPACE", &[DSML_INVOKE_END])
             ),
         });
         writer.check_size()?;

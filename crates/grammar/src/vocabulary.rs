@@ -9,6 +9,7 @@ use llguidance::toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTr
 
 use crate::numbers::is_number_byte;
 use crate::recognizer::needs_value_check;
+use crate::terminators::may_overlap_tag;
 
 pub struct MaskFactory {
     pub parsers: ParserFactory,
@@ -25,6 +26,8 @@ pub struct MaskFactory {
     pub number_continuation_tokens: SimpleVob,
     /// The special tokens, and those that start with `<` after any whitespace.
     pub markup_tokens: SimpleVob,
+    /// The tokens for which `may_overlap_tag` holds.
+    tag_token_ids: Vec<u32>,
 }
 
 impl MaskFactory {
@@ -55,6 +58,7 @@ impl MaskFactory {
         let checked_tokens = select_tokens(needs_value_check);
         let markup_tokens =
             select_tokens(|word| matches!(word.trim_ascii_start(), [b'<' | TokTrie::SPECIAL_TOKEN_MARKER, ..]));
+        let tag_token_ids = select_tokens(may_overlap_tag).to_list();
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
         // Without a canonical tokenizer, llguidance forces no tokenization, so a mask depends on the token table alone.
@@ -82,6 +86,7 @@ impl MaskFactory {
             point_tokens,
             number_continuation_tokens,
             markup_tokens,
+            tag_token_ids,
         })
     }
 
@@ -91,6 +96,15 @@ impl MaskFactory {
 
     pub fn encode_bytes(&self, bytes: &[u8]) -> Vec<u32> {
         bytes.iter().map(|&byte| self.byte_token_ids[usize::from(byte)]).collect()
+    }
+
+    /// Returns the tokens of `allowed` for which `may_overlap_tag` and `is_selected` hold.
+    pub fn select_tag_tokens(&self, allowed: &SimpleVob, mut is_selected: impl FnMut(&[u8]) -> bool) -> SimpleVob {
+        let (trie, mut tokens) = (self.get_trie(), self.get_trie().alloc_token_set());
+        for &token_id in &self.tag_token_ids {
+            tokens.set(token_id as usize, allowed.is_allowed(token_id) && is_selected(trie.token(token_id)));
+        }
+        tokens
     }
 
     /// Returns `None` if the model has none of `tokens`.

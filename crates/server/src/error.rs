@@ -180,7 +180,9 @@ impl From<RequestError> for ApiError {
 impl From<TextError> for ApiError {
     fn from(error: TextError) -> Self {
         let code = match error {
-            TextError::TemplateUnavailable(_) | TextError::TemplateFailed(_) => "chat_template_error",
+            TextError::TemplateUnavailable(_) | TextError::TemplateFailed(_) | TextError::AmbiguousSwitch { .. } => {
+                "chat_template_error"
+            }
             _ => "invalid_parameter",
         };
         Self::invalid_body(code, error.to_string()).with_parameter(error.get_parameter())

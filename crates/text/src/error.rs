@@ -27,6 +27,11 @@ pub enum TextError {
     TemplateUnavailable(String),
     #[error("the model's chat template refused the messages: {0}")]
     TemplateFailed(String),
+    #[error(
+        "{parameter} has `{switch}` after a URL and CJK text, where it may be a switch or a part of the URL; put a \
+         space before a switch, or set `enable_thinking` in `chat_template_kwargs` to keep it as text"
+    )]
+    AmbiguousSwitch { parameter: String, switch: &'static str },
     #[error("the tokenizer cannot encode the text")]
     EncodingFailed,
 }
@@ -39,7 +44,7 @@ impl TextError {
     /// Returns the path of the request field at fault, such as `messages[2].role`.
     pub fn get_parameter(&self) -> &str {
         match self {
-            Self::InvalidParameter { parameter, .. } => parameter,
+            Self::InvalidParameter { parameter, .. } | Self::AmbiguousSwitch { parameter, .. } => parameter,
             Self::TemplateUnavailable(_) | Self::TemplateFailed(_) => "messages",
             Self::EncodingFailed => "prompt",
         }

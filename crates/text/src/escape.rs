@@ -223,12 +223,17 @@ fn find_url_offset(word: &str) -> Option<usize> {
     })
 }
 
+/// Returns whether `character` is Chinese or Japanese. Those scripts have no spaces that would end a URL.
+fn is_cjk_character(character: char) -> bool {
+    matches!(character, '\u{3040}'..='\u{9fff}')
+}
+
 /// Returns whether Chinese or Japanese text follows a top-level domain or a file extension in the last segment of `url`.
 fn ends_with_prose(url: &str) -> bool {
     let segment = url.rsplit('/').next().unwrap_or(url);
     segment.rsplit_once('.').is_some_and(|(_, label)| {
         let suffix = label.trim_start_matches(|next: char| next.is_ascii_alphabetic());
-        label.len() - suffix.len() >= 2 && suffix.starts_with(|next| matches!(next, '\u{3040}'..='\u{9fff}'))
+        label.len() - suffix.len() >= 2 && suffix.starts_with(is_cjk_character)
     })
 }
 
@@ -242,14 +247,23 @@ fn is_continuation(suffix: &str) -> bool {
 }
 
 /// Breaks each `switch`, such as `/think`, that is part of a URL, a longer word or a tag. A template would find it there too,
-/// and delete it from the text.
-pub(crate) fn break_embedded_switches(escaped: &str, switch: &str) -> String {
+/// and delete it from the text. With `refuses_ambiguity`, returns `None` if a switch ends a URL whose previous path segment
+/// has CJK text, which may be prose before a real switch.
+pub(crate) fn break_embedded_switches(escaped: &str, switch: &str, refuses_ambiguity: bool) -> Option<String> {
     let mut output = String::with_capacity(escaped.len());
     for word in escaped.split_inclusive(is_url_delimiter) {
         let (url_offset, mut copied_length) = (find_url_offset(word).unwrap_or(word.len()), 0);
         for (offset, _) in word.match_indices(switch) {
             let is_in_url = offset >= url_offset && !ends_with_prose(&word[..offset]);
-            if is_in_url || is_continuation(&word[offset + switch.len()..]) {
+            let is_continued = is_continuation(&word[offset + switch.len()..]);
+            let follows_cjk_text =
+                word[..offset].rsplit('/').next().is_some_and(|text| text.contains(is_cjk_character));
+            let follows_host =
+                word[..offset].trim_end_matches(|last| last != '/').ends_with("//") || offset == url_offset;
+            if refuses_ambiguity && is_in_url && !is_continued && follows_cjk_text && !follows_host {
+                return None;
+            }
+            if is_in_url || is_continued {
                 output.push_str(&word[copied_length..=offset]);
                 output.push(BREAK);
                 copied_length = offset + 1;
@@ -257,7 +271,7 @@ pub(crate) fn break_embedded_switches(escaped: &str, switch: &str) -> String {
         }
         output.push_str(&word[copied_length..]);
     }
-    output
+    Some(output)
 }
 
 pub(crate) fn remove_escapes(escaped: &str) -> String {

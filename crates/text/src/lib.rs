@@ -22,13 +22,14 @@ pub use definition::plain::{
 pub use error::{TextError, TextLoadError};
 pub use model::{TextModel, TextOptions};
 pub use output::{
-    CallMarkers, ChatOutputOptions, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, DSML_PARAMETER_END,
-    DSML_PARAMETER_START, DSML_TOKEN, DecodingVersion, KIMI_MARKERS, OutputDecoder, OutputDelta, OutputOptions,
-    REASONING_END, REASONING_START, ToolCall, ToolCallFormat, ToolTypes,
+    ArgumentTable, ArgumentTags, CallMarkers, ChatOutputOptions, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START,
+    DSML_PARAMETER_END, DSML_PARAMETER_START, DSML_TOKEN, DecodingVersion, FunctionSyntax, GLM_TAGS, KIMI_MARKERS,
+    OutputDecoder, OutputDelta, OutputOptions, QWEN_CODER_TAGS, REASONING_END, REASONING_START, ToolCall,
+    ToolCallFormat, ToolTypes, ValueSyntax,
 };
 pub use sampling::SamplingDefaults;
 pub use saved_floats::restore_parsed_floats;
 
 /// The version of the rules that turn a request body into a prompt and a grammar, and tokens into a reply. Nodes compare
 /// it, and it enters `system_fingerprint`. Raise it in each release that can give one seeded body another reply.
-pub const RENDERING_VERSION: u32 = 3;
+pub const RENDERING_VERSION: u32 = 4;

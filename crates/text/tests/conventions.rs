@@ -131,7 +131,7 @@ fn template_switch_inside_a_url_word_or_tag_stays_text() {
         "ws1:8000/think",
         "https://user@a.example/think",
         "https://例子.中国/think",
-        "https://a.example/中文/think",
+        "https://a.example/中文/think/1",
         "https://a.example/köln/think",
         "https://a.example/ko\u{308}ln/think",
         "GET /think/1",
@@ -159,9 +159,17 @@ fn template_switch_inside_a_url_word_or_tag_stays_text() {
 }
 
 #[test]
-#[should_panic(expected = "the switch is ignored")]
-fn known_issue_template_switch_applies_after_chinese_text_that_follows_a_url_path() {
-    let messages = [json!({"role": "system", "content": "请根据https://a.example/docs的内容回答/think"})];
-    let prompt = render_prompt("{{ '/think' in messages[0].content }} {{ messages[0].content }}", &messages, &[]);
-    assert!(prompt.unwrap().starts_with("True"), "the switch is ignored");
+fn template_switch_after_a_cjk_path_segment_needs_a_space_or_enable_thinking() {
+    let template = "{{ '/think' in messages[0].content }} {{ messages[0].content }}";
+    let (model, arguments) = (TextModel::from_plain_vocabulary(&[], Some(template)), json!({"enable_thinking": false}));
+    for text in ["请根据https://a.example/docs的内容回答/think", "https://a.example/中文/think"] {
+        let messages = [json!({"role": "system", "content": text})];
+        let input = ChatInput { messages: &messages, ..ChatInput::default() };
+        let expected_error = TextError::AmbiguousSwitch { parameter: "messages[0].content".into(), switch: "/think" };
+        assert_eq!(model.encode_chat(&input).err(), Some(expected_error));
+        let prompt = model.encode_chat(&ChatInput { template_arguments: arguments.as_object(), ..input }).unwrap();
+        assert_eq!(prompt.token_ids, Vec::from_iter(format!("False {text}").bytes().map(u32::from)));
+        let messages = [json!({"role": "system", "content": text.replace("/think", " /think")})];
+        assert!(render_prompt(template, &messages, &[]).unwrap().starts_with("True"));
+    }
 }

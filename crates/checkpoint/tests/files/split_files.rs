@@ -117,17 +117,18 @@ fn pinned_hashes_detect_a_part_of_another_model() {
 }
 
 #[test]
-#[should_panic(expected = "the mixed parts load")]
-fn known_issue_part_of_another_quantization_is_refused() {
+fn part_of_another_quantization_changes_the_content_hash() {
     let other_shape = GeneratedShape { weight_types: WeightTypeMix::Uniform(WeightType::Q8_0), ..get_preset("tiny") };
     let directory = tempfile::tempdir().unwrap();
     let other_part = fs::read(&write_parts(&GgufFile::generate(&other_shape), 5, directory.path())[2]).unwrap();
     let paths = write_parts(&GgufFile::generate(&get_preset("tiny")), 5, directory.path());
+    let compute_hash = || open_path(&paths[0]).unwrap().get_content_hash(None).unwrap();
+    let original_hash = compute_hash();
     fs::write(&paths[2], other_part).unwrap();
-    assert!(open_path(&paths[0]).is_err(), "the mixed parts load");
+    assert_ne!(compute_hash(), original_hash);
 }
 
-/// No check can refuse the parts of the known issue above without refusing a valid model.
+/// No check can refuse the parts of the test above without refusing a valid model.
 #[test]
 fn parts_of_two_quantizations_equal_those_of_one_mixed_quantization() {
     let other_shape = GeneratedShape { weight_types: WeightTypeMix::Uniform(WeightType::Q8_0), ..get_preset("tiny") };

@@ -132,7 +132,7 @@ pub enum Refusal {
     AlreadyFinished,
     #[error("the model produced a non-finite or out-of-range value for this request")]
     NonFiniteValue,
-    #[error("the schema is too complex to enforce after this output, or another version of Caldera compiled it")]
+    #[error("the output is not valid under its schema, or the schema is too complex to enforce after this output")]
     ConstraintFailed,
 }
 

@@ -1,11 +1,19 @@
 //! The values of the keyword `format`, as patterns.
 
+use crate::terminals::CountRange;
+
+pub const HOST_NAME_LENGTHS: CountRange = CountRange { min: 0, max: Some(253) };
+
 /// RFC 3339. February has 29 days only in leap years.
 const DATE: &str = concat!(
     r"(\d{4}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)",
     r"|(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)-02-29)"
 );
-const TIME: &str = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)";
+/// A leap second is valid at 23:59 UTC. For a numeric offset that takes 2,880 alternatives, so the validator checks it.
+const TIME: &str = concat!(
+    r"((([01]\d|2[0-3]):[0-5]\d:[0-5]\d|23:59:60)(\.\d+)?[Zz]",
+    r"|([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?[+-]([01]\d|2[0-3]):[0-5]\d)"
+);
 const OCTET: &str = r"([1-9]?\d|1\d\d|2[0-4]\d|25[0-5])";
 const HEX_DIGIT: &str = "[0-9A-Fa-f]";
 const DNS_LABEL: &str = "[0-9A-Za-z]([0-9A-Za-z-]{0,61}[0-9A-Za-z])?";
@@ -17,20 +25,16 @@ pub fn get_format_pattern(name: &str) -> Option<String> {
         "time" => TIME.into(),
         "date-time" => format!("{DATE}[Tt]{TIME}"),
         "duration" => {
-            // RFC 3339 lacks the sign, the last component's fraction and weeks beside other units. pydantic reads them,
-            // and masking them would change the value.
-            let [date, time] = ["YMWD", "HMS"].map(|units| {
-                let format_last = |unit: &str| format!(r"\d+(\.\d+)?{unit}");
-                let (larger_units, smallest_unit) = units.split_at(units.len() - 1);
-                larger_units.rmatches(char::is_alphabetic).fold(format_last(smallest_unit), |rest, unit| {
-                    format!(r"({}|(\d+{unit})?{rest})", format_last(unit))
-                })
+            // RFC 3339, appendix A: the units are consecutive, and weeks stand alone.
+            let [date, time] = [["Y", "M", "D"], ["H", "M", "S"]].map(|[large, medium, small]| {
+                format!(r"(\d+{large}(\d+{medium}(\d+{small})?)?|\d+{medium}(\d+{small})?|\d+{small})")
             });
-            format!(r"-?P({date}|(\d+Y)?(\d+M)?(\d+W)?(\d+D)?T{time})")
+            format!(r"P({date}(T{time})?|T{time}|\d+W)")
         }
         "email" => {
-            let atom = r"[\w!#$%&'*+/=?^`{|}~-]+";
-            format!(r"{atom}(\.{atom})*@({host_name}|\[{ipv4}\])")
+            let (atom, quoted_text) = (r"[\w!#$%&'*+/=?^`{|}~-]+", r#""([ !#-\[\]-~]|\\[ -~])*""#);
+            let ipv6 = format_ipv6_pattern(&ipv4);
+            format!(r"({atom}(\.{atom})*|{quoted_text})@({host_name}|\[({ipv4}|IPv6:({ipv6}))\])")
         }
         "hostname" => host_name,
         "ipv4" => ipv4,

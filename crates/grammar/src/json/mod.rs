@@ -5,6 +5,7 @@
 
 mod formats;
 mod graph;
+mod normalization;
 mod numbers;
 mod patterns;
 mod references;
@@ -17,11 +18,13 @@ use serde_json::Value;
 
 use self::graph::build_graph;
 pub use self::graph::{NodeId, ROOT_NODE};
+pub use self::normalization::{NormalizedSchema, normalize_schema};
 use self::shapes::{ArrayShape, Property};
 pub use self::shapes::{JsonType, ObjectShape, Shape, Structure};
+pub use self::strings::add_matching_string;
 use self::strings::{add_constant_string, add_restricted_constant, add_restricted_constants};
 use crate::lark::GrammarWriter;
-use crate::members::{NamedMember, write_open_members};
+use crate::members::{Member, NamedMember, write_open_members};
 use crate::numbers::NumberSet;
 use crate::schema::SchemaResult;
 use crate::terminals::CountRange;
@@ -152,17 +155,30 @@ impl CompiledSchema {
         let unnamed_members = pattern_members.iter().chain(additional_member);
         let unnamed_members =
             Vec::from_iter(unnamed_members.filter_map(|&(key, value)| format_member(writer, key, value)));
-        let unnamed_member = (!unnamed_members.is_empty()).then(|| writer.add_rule(&unnamed_members.join(" | ")));
-        if let Some(unnamed_member) = unnamed_member.as_ref().filter(|_| *counts == CountRange::default()) {
+        let mut unnamed_member = (!unnamed_members.is_empty()).then(|| writer.add_rule(&unnamed_members.join(" | ")));
+        let mut properties = &properties[..];
+        if let Some(unnamed_member) = &mut unnamed_member {
+            let ordered_count =
+                properties.iter().rposition(|property| property.is_required).map_or(0, |index| index + 1);
+            let add_comma = |expression| Member::with_separator(expression, &comma);
             let members = Vec::from_iter(properties.iter().filter_map(|Property { name, value, is_required }| {
+                // Where an unnamed member may start, its key allows every escape, and masking the rest would change the name.
                 let [key, late_key] =
                     [add_restricted_constant, add_constant_string].map(|add_key| add_key(&mut writer.terminals, name));
-                let late_expression = if *is_required { None } else { format_member(writer, late_key, *value) };
-                Some(NamedMember { expression: format_member(writer, key, *value)?, late_expression })
+                let late = if *is_required { None } else { format_member(writer, late_key, *value).map(add_comma) };
+                Some(NamedMember { ordered: add_comma(format_member(writer, key, *value)?), late })
             }));
-            if let Some(members) = write_open_members(writer, &members, unnamed_member, &comma) {
-                return writer.check_size().map(|()| format!("{start} {members} {end}"));
+            if *counts == CountRange::default()
+                && let Some(members) = write_open_members(writer, &members, &add_comma(unnamed_member.clone()))
+            {
+                let quantifier = if ordered_count == 0 { "?" } else { "" };
+                return writer.check_size().map(|()| format!("{start} {members}{quantifier} {end}"));
             }
+            // An optional property can then repeat like an additional one, and the validator counts it once.
+            let late_members = members.into_iter().filter_map(|member| Some(member.late?.last));
+            *unnamed_member =
+                writer.add_rule(&Vec::from_iter(late_members.chain([unnamed_member.clone()])).join(" | "));
+            properties = &properties[..ordered_count];
         }
         // Larger numbers of earlier members have the rules of this one.
         let last_count = properties.len().min(counts.max.unwrap_or(counts.min) as usize);
@@ -175,10 +191,7 @@ impl CompiledSchema {
         }));
         let mut is_rest_optional = true;
         for (index, property) in properties.iter().enumerate().rev() {
-            // Where an unnamed member may start, its key allows every escape, and masking the rest would change the name.
-            let allows_unnamed_member = unnamed_member.is_some() && is_rest_optional && !property.is_required;
-            let add_key = if allows_unnamed_member { add_constant_string } else { add_restricted_constant };
-            let key = add_key(&mut writer.terminals, &property.name);
+            let key = add_restricted_constant(&mut writer.terminals, &property.name);
             let Some(member) = format_member(writer, key, property.value) else { continue };
             let write_members = |count: usize| {
                 let may_end = is_rest_optional && counts.contains_count(count + 1);

@@ -86,11 +86,6 @@ pub fn list_number_ranges(
         minima.iter().map(|bound| convert_to_float_bound(bound, true)).chain(min_float).max(),
         maxima.iter().map(|bound| convert_to_float_bound(bound, false)).chain(max_float).min(),
     ];
-    // Python reads plain digits as an integer, which differs from a binary64 constant such as 6.022e23.
-    let float_constant = alternative.constant.filter(|value| value.is_f64()).and_then(Value::as_f64);
-    if is_integer && float_constant.is_some_and(|value| format!("{value:.0}") != value.to_string()) {
-        return Ok(NumberRange::list_by_sign(float_bounds, divisor, Spelling::Float));
-    }
     if float_bounds == exact_bounds {
         return Ok(NumberRange::list_by_sign(exact_bounds, divisor, Spelling::Any));
     }

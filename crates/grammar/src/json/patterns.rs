@@ -1,7 +1,7 @@
 //! Parses the regular expressions of a schema.
 //!
 //! JSON Schema specifies ECMA-262, but pydantic sends patterns in the syntax of Rust's `regex`. A pattern has Rust's
-//! meaning only if it is not valid ECMA-262, or has a POSIX class or `[^]]`, which are invalid under the flag `u`.
+//! meaning only if JavaScript rejects it. One that needs Rust's meaning and that JavaScript accepts is refused.
 
 use regex_syntax::ast::{self, Ast, ClassBracketed, ClassSet, ClassSetBinaryOp, ClassSetBinaryOpKind, ClassSetItem};
 use regex_syntax::hir::Hir;
@@ -9,8 +9,8 @@ use regex_syntax::hir::translate::Translator;
 
 use crate::schema::SchemaResult;
 
-const AMBIGUOUS_PATTERN: &str = "has an ambiguous `pattern`, whose class differs between ECMA-262 and Rust's `regex` \
-    (escape a literal `[`, `]`, `&`, `-` or `~`, or start with `(?u)` for Rust's meaning)";
+const AMBIGUOUS_PATTERN: &str = "has an ambiguous `pattern`, whose meaning differs between ECMA-262 and Rust's `regex` \
+    (start it with `(?u)` for Rust's meaning, or escape a literal `[`, `]`, `&`, `-` or `~`)";
 /// (escape, class). The spelling `\x30` distinguishes these classes from a pattern's own nested ones.
 const ASCII_CLASSES: [(&str, &str); 4] =
     [(r"\d", r"[\x30-9]"), (r"\D", r"[^\x30-9]"), (r"\w", r"[\x30-9A-Za-z_]"), (r"\W", r"[^\x30-9A-Za-z_]")];
@@ -26,13 +26,28 @@ enum Dialect {
 /// Returns `None` if `pattern` is invalid in both dialects, or has look-around or backreferences.
 pub fn parse_pattern(pattern: &str) -> Option<SchemaResult<Hir>> {
     let rust_pattern = expand_ascii_classes(pattern);
-    let ecma_expression = translate_pattern(&split_tokens(pattern))
+    let tokens = split_tokens(pattern);
+    let ecma_expression = translate_pattern(&tokens)
         .and_then(|translation| regex_syntax::parse(&expand_ascii_classes(&translation)).ok());
-    match (ecma_expression, detect_dialect(&rust_pattern)) {
-        (Some(expression), Dialect::Ecma262) => Some(Ok(expression)),
-        (Some(_), Dialect::Ambiguous) => Some(Err(AMBIGUOUS_PATTERN.into())),
-        (None, _) | (_, Dialect::Rust) => regex_syntax::parse(&rust_pattern).ok().map(Ok),
-    }
+    let (expression, has_rust_meaning) = match (ecma_expression, detect_dialect(&rust_pattern)) {
+        (Some(expression), Dialect::Ecma262) => (expression, has_rust_token(&tokens)),
+        (Some(_), Dialect::Ambiguous) => return Some(Err(AMBIGUOUS_PATTERN.into())),
+        (None, _) | (_, Dialect::Rust) => (regex_syntax::parse(&rust_pattern).ok()?, true),
+    };
+    let is_ambiguous = has_rust_meaning && regress::Regex::new(pattern).is_ok();
+    Some(if is_ambiguous { Err(AMBIGUOUS_PATTERN.into()) } else { Ok(expression) })
+}
+
+/// Returns whether `translate_pattern` leaves an escape or a count to Rust's parser that ECMA-262 lacks.
+fn has_rust_token(tokens: &[&str]) -> bool {
+    tokens.iter().enumerate().any(|(index, token)| match (token.as_bytes(), &tokens[index + 1..]) {
+        ([b'\\', b'p' | b'P', b'{', ..], _) => false,
+        ([b'\\', b'A' | b'z' | b'a' | b'U' | b'p' | b'P', ..] | [b'\\', b'x', b'{', ..], _) => true,
+        (b"{", rest) if starts_with_counts(rest) => {
+            rest.iter().take_while(|&&token| token != "}").any(|token| token.trim().is_empty())
+        }
+        _ => false,
+    })
 }
 
 fn expand_ascii_classes(pattern: &str) -> String {

@@ -22,6 +22,10 @@ impl<'a> Document<'a> {
     pub fn get_target(&self, schema: &Value) -> SchemaResult<&'a Value> {
         Ok(self.targets.get(&ptr::from_ref(schema)).ok_or(UNRESOLVED_REFERENCE)?)
     }
+
+    pub fn list_targets(&self) -> impl Iterator<Item = &'a Value> {
+        self.targets.values().copied()
+    }
 }
 
 pub fn read_document<T>(schema: &Value, read: impl FnOnce(&Document) -> SchemaResult<T>) -> SchemaResult<T> {

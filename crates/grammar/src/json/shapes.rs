@@ -3,7 +3,7 @@
 use indexmap::IndexSet;
 use serde_json::{Map, Value};
 
-use super::formats::get_format_pattern;
+use super::formats::{HOST_NAME_LENGTHS, get_format_pattern};
 use super::graph::{Alternative, Condition, GraphBuilder, NodeId};
 use super::numbers::list_number_ranges;
 use super::strings::{add_constant_string, add_matching_string, add_string_of_length};
@@ -137,7 +137,7 @@ pub fn list_keyword_items<'a>(schema: &'a Value, name: &str) -> SchemaResult<&'a
     Ok(read_keyword(schema, name, Value::as_array)?.map_or(&[], Vec::as_slice))
 }
 
-fn parse_types(names: &Value) -> Option<Vec<JsonType>> {
+pub fn parse_types(names: &Value) -> Option<Vec<JsonType>> {
     let parse_name = |name: &Value| Some(TYPE_NAMES.iter().find(|(known_name, _)| name == known_name)?.1);
     names.as_array().map_or(std::slice::from_ref(names), Vec::as_slice).iter().map(parse_name).collect()
 }
@@ -233,6 +233,7 @@ impl<'a> GraphBuilder<'a> {
         for name in alternative.read_keywords("format", Value::as_str)? {
             let pattern = get_format_pattern(name).ok_or("has an unknown `format`")?;
             restrictions.push(add_matching_string(self.terminals, &pattern)?);
+            restrictions.extend((name == "hostname").then(|| add_string_of_length(self.terminals, HOST_NAME_LENGTHS)));
         }
         let lengths = alternative.read_counts("minLength", "maxLength", None)?;
         restrictions.extend((lengths != CountRange::default()).then(|| add_string_of_length(self.terminals, lengths)));

@@ -1,18 +1,21 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
-mod known_issues;
 mod patterns;
 mod prefixes;
+mod properties;
 mod recovery;
 mod spellings;
 mod substitutes;
 mod tagged_arguments;
+mod validation;
 
 use std::sync::Arc;
 
 use caldera_grammar::{GrammarCompiler, GrammarError, OutputRules, ToolChoice};
+use caldera_kernels::Kernels;
 use caldera_sampling::{
-    Constraint, LogitsProcessor, MaskError, SamplingContext, SamplingParameters, TokenSet, TokenSets,
+    Constraint, LogitsProcessor, Lookahead, MaskError, RowSampling, Sampler, SamplingContext, SamplingParameters,
+    TokenSet, TokenSets,
 };
 use caldera_text::{
     ChatOutputOptions, OutputDecoder, OutputOptions, PLAIN_END_OF_TURN_ID, PLAIN_FIRST_PIECE_ID, TextModel,
@@ -52,6 +55,16 @@ const PIECES: &[&str] = &[
     "1,",
     "</arg_value>\n",
 ];
+/// Tokens that span an end tag and its terminator.
+const TAG_PIECES: &[&str] = &[
+    "></",
+    ">\n<",
+    "</arg_value><arg_key>",
+    "</arg_value></tool_call>",
+    "</parameter><parameter=",
+    "</parameter></function>",
+    "</parameter>\n</",
+];
 const SPECIAL_PIECES: &[&str] = &["｜DSML｜", "<|tool_call_begin|>"];
 const FORMATS: [ToolCallFormat; 7] = [
     ToolCallFormat::Hermes,
@@ -75,6 +88,16 @@ struct Reply {
     text: String,
     /// (name, arguments).
     calls: Vec<(String, Value)>,
+}
+
+/// Why a random walk has no end, with its output.
+enum WalkError {
+    FailedMask(String),
+    TooLong(String),
+}
+
+fn encode_bytes(text: &str) -> Vec<u32> {
+    text.bytes().map(u32::from).collect()
 }
 
 fn compute_mask(constraint: &Constraint, generated: &[u32]) -> Result<Option<TokenSet>, MaskError> {
@@ -136,28 +159,97 @@ fn force_text(constraint: &Constraint, text: &str) -> Option<Vec<u32>> {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_pieces(PIECES, SPECIAL_PIECES)
+    }
+
+    fn with_tag_pieces() -> Self {
+        Self::with_pieces(&[PIECES, TAG_PIECES].concat(), SPECIAL_PIECES)
+    }
+
+    fn with_pieces(pieces: &[&str], special_pieces: &[&str]) -> Self {
         let [pieces, special_pieces] =
-            [PIECES, SPECIAL_PIECES].map(|pieces| Vec::from_iter(pieces.iter().map(|piece| piece.as_bytes())));
+            [pieces, special_pieces].map(|pieces| Vec::from_iter(pieces.iter().map(|piece| piece.as_bytes())));
         let text_model = Arc::new(TextModel::from_special_vocabulary(&pieces, &special_pieces, None));
         Self { compiler: GrammarCompiler::new(Arc::clone(&text_model)), text_model }
     }
 
     fn define_content(&self, schema: &Value) -> Result<String, GrammarError> {
         let rules = OutputRules { json_schema: Some(schema.clone()), ..OutputRules::default() };
-        self.compiler.define_constraint(&rules, &[], None, 1).map(Option::unwrap)
+        self.compiler.define_constraint(&rules, &[], None, 1).map(|defined| defined.definition_json.unwrap())
+    }
+
+    /// Returns the definition, and the options for its decoder.
+    fn define_chat(
+        &self,
+        rules: &OutputRules,
+        tools: &[Value],
+        chat: &ChatOutputOptions,
+    ) -> Result<(String, ChatOutputOptions), GrammarError> {
+        let defined = self.compiler.define_constraint(rules, tools, Some(chat), 1)?;
+        Ok((defined.definition_json.unwrap(), defined.chat.unwrap()))
+    }
+
+    /// Returns one of the tokenizations of `text`.
+    fn encode_randomly(&self, text: &str, random: &mut ChaCha8Rng) -> Vec<u32> {
+        let (mut rest, mut token_ids) = (text.as_bytes(), Vec::new());
+        while let Some(&byte) = rest.first() {
+            let piece_ids = PLAIN_FIRST_PIECE_ID..self.text_model.get_token_count() as u32;
+            let candidates = piece_ids.filter(|&id| rest.starts_with(self.text_model.get_token_bytes(id)));
+            let token_id = *Vec::from_iter(candidates.chain([byte.into()])).choose(random).unwrap();
+            rest = &rest[self.text_model.get_token_bytes(token_id).len()..];
+            token_ids.push(token_id);
+        }
+        token_ids
+    }
+
+    /// Returns the tokens of a greedy model that prefers `intended` and a stop token, up to the first substitute.
+    fn generate_until_substitute(&self, constraint: &Constraint, intended: &[u32]) -> Result<Vec<u32>, MaskError> {
+        let (intended, mut sampler) = ([intended, &[PLAIN_END_OF_TURN_ID]].concat(), Sampler::new(Kernels::detect()));
+        let row = RowSampling::new(0, SamplingParameters { temperature: 0.0, ..SamplingParameters::default() });
+        let (mut generated, mut lookahead) = (Vec::new(), Lookahead::default());
+        while generated.len() < intended.len() && intended.starts_with(&generated) {
+            let token_ids = [generated.clone(), lookahead.list_token_ids()].concat();
+            let mut logits = vec![0.0; self.text_model.get_token_count()];
+            logits[intended[token_ids.len()] as usize] = 100.0;
+            let sample = sampler.sample_token(&logits, &row, &compute_token_sets(constraint, &token_ids)?).unwrap();
+            generated.extend(lookahead.push_sample(sample, usize::MAX).into_iter().map(|(token_id, _)| token_id));
+        }
+        Ok(generated)
+    }
+
+    fn is_reply_unchanged(&self, constraint: &Constraint, intended: &[u32]) -> bool {
+        self.generate_until_substitute(constraint, intended) == Ok([intended, &[PLAIN_END_OF_TURN_ID]].concat())
+    }
+
+    fn decode_reply(&self, chat: &ChatOutputOptions, token_ids: Vec<u32>) -> Reply {
+        let options = OutputOptions { chat: Some(chat.clone()), ..OutputOptions::default() };
+        let (mut decoder, mut reply) = (OutputDecoder::new(&self.text_model, &options), Reply::default());
+        for &token_id in &token_ids {
+            let delta = decoder.push(token_id, self.text_model.get_stop_token_ids().contains(&token_id));
+            reply.text += &delta.text;
+            reply.reasoning += &delta.reasoning;
+            reply.calls.extend(delta.tool_calls.into_iter().map(|call| (call.name, call.arguments.parse().unwrap())));
+        }
+        Reply { token_ids, ..reply }
+    }
+
+    fn sample_reply(&self, definition: &str, chat: &ChatOutputOptions, seed: u64) -> Reply {
+        self.try_sample_reply(definition, chat, seed).unwrap_or_else(|error| match error {
+            WalkError::FailedMask(output) => panic!("no mask after {output:?}"),
+            WalkError::TooLong(output) => panic!("no end after {output:?}"),
+        })
     }
 
     /// Favours the pieces and the end of the turn, so that replies are short. Between steps it verifies random drafts.
-    /// At every second index, it selects like a model whose preferred token is masked.
-    fn sample_reply(&self, definition: &str, chat: &ChatOutputOptions, seed: u64) -> Reply {
+    /// At every second index and inside a tag, it selects like a model whose preferred token is masked.
+    fn try_sample_reply(&self, definition: &str, chat: &ChatOutputOptions, seed: u64) -> Result<Reply, WalkError> {
         let (constraint, mut random) = (self.compiler.start_constraint(definition), ChaCha8Rng::seed_from_u64(seed));
-        let options = OutputOptions { chat: Some(chat.clone()), ..OutputOptions::default() };
-        let (mut decoder, mut reply) = (OutputDecoder::new(&self.text_model, &options), Reply::default());
+        let mut token_ids = Vec::new();
         let list_allowed = |generated: &[u32]| {
             let sets = compute_token_sets(&constraint, generated)?;
             let mask = sets
                 .fallback
-                .filter(|_| (seed + generated.len() as u64) % 2 == 1)
+                .filter(|_| (seed + generated.len() as u64) % 2 == 1 || self.is_inside_tag(generated))
                 .map(|fallback| fallback.substitutes)
                 .or(sets.allowed);
             let token_ids = 0..self.text_model.get_token_count() as u32;
@@ -172,26 +264,29 @@ impl Fixture {
             _ => 2,
         };
         let is_stop_token = |token_id: &u32| self.text_model.get_stop_token_ids().contains(token_id);
-        while !reply.token_ids.last().is_some_and(is_stop_token) {
-            let describe_output = || self.spell_tokens(&reply.token_ids);
-            let allowed =
-                list_allowed(&reply.token_ids).unwrap_or_else(|_| panic!("no mask after {:?}", describe_output()));
-            let mut drafted = reply.token_ids.clone();
+        while !token_ids.last().is_some_and(is_stop_token) {
+            let describe_output = || self.spell_tokens(&token_ids);
+            let allowed = list_allowed(&token_ids).map_err(|_| WalkError::FailedMask(describe_output()))?;
+            let mut drafted = token_ids.clone();
             drafted.extend([*allowed.choose(&mut random).unwrap(), random.random_range(0..128)]);
             let _ = list_allowed(&drafted[..drafted.len() - random.random_range(0..2)]);
             if random.random_ratio(1, 16) {
-                let replayed = compute_mask(&self.compiler.start_constraint(definition), &reply.token_ids);
-                assert!(replayed == compute_mask(&constraint, &reply.token_ids), "after {:?}", describe_output());
+                let replayed = compute_mask(&self.compiler.start_constraint(definition), &token_ids);
+                assert!(replayed == compute_mask(&constraint, &token_ids), "after {:?}", describe_output());
             }
-            assert!(reply.token_ids.len() < 5000, "{:?}", describe_output());
+            if token_ids.len() >= 5000 {
+                return Err(WalkError::TooLong(describe_output()));
+            }
             let token_id = *allowed.choose_weighted(&mut random, get_weight).unwrap();
-            reply.token_ids.push(token_id);
-            let delta = decoder.push(token_id, is_stop_token(&token_id));
-            reply.text += &delta.text;
-            reply.reasoning += &delta.reasoning;
-            reply.calls.extend(delta.tool_calls.into_iter().map(|call| (call.name, call.arguments.parse().unwrap())));
+            token_ids.push(token_id);
         }
-        reply
+        Ok(self.decode_reply(chat, token_ids))
+    }
+
+    /// A random walk would hardly ever spell the whole terminator that ends an unquoted string.
+    fn is_inside_tag(&self, token_ids: &[u32]) -> bool {
+        let text = self.spell_tokens(&token_ids[token_ids.len().saturating_sub(16)..]);
+        text.rfind('<') > text.rfind('>')
     }
 
     fn spell_tokens(&self, token_ids: &[u32]) -> String {
@@ -251,7 +346,7 @@ fn content_after_reasoning_is_valid_by_the_schema() {
     let mut reasoning_count = 0;
     for seed in 0..45 {
         let chat = create_chat_options(None, seed);
-        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat), 1).unwrap().unwrap();
+        let (definition, chat) = fixture.define_chat(&rules, &[], &chat).unwrap();
         let reply = fixture.sample_reply(&definition, &chat, seed);
         assert!(
             reply.text.parse().is_ok_and(|value| matches_schema(&value)),
@@ -288,7 +383,7 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
                 reasoning_budget: None,
             };
             let chat = create_chat_options(Some(format), seed);
-            let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat), 1).unwrap().unwrap();
+            let (definition, chat) = fixture.define_chat(&rules, &tools, &chat).unwrap();
             let reply = fixture.sample_reply(&definition, &chat, seed);
             let output = format!("{format:?}, seed {seed}: {:?}", fixture.spell_tokens(&reply.token_ids));
             assert!(call_counts.contains(&reply.calls.len()), "{output}");
@@ -317,9 +412,19 @@ fn a_reply_without_calls_may_be_json_in_every_format() {
     let (fixture, rules) = (Fixture::new(), OutputRules { tool_choice: ToolChoice::None, ..OutputRules::default() });
     for format in FORMATS {
         let chat = create_chat_options(Some(format), 0);
-        let definition = fixture.compiler.define_constraint(&rules, &create_tools(), Some(&chat), 1).unwrap().unwrap();
+        let (definition, _) = fixture.define_chat(&rules, &create_tools(), &chat).unwrap();
         assert!(is_text_allowed(&fixture.compiler.start_constraint(&definition), r#"{"claims": 12}"#), "{format:?}");
     }
+}
+
+#[test]
+fn markup_without_a_start_marker_is_text_if_calls_are_forbidden() {
+    let (fixture, rules) = (Fixture::new(), OutputRules { tool_choice: ToolChoice::None, ..OutputRules::default() });
+    let chat = create_chat_options(Some(ToolCallFormat::Hermes), 0);
+    let (definition, chat) = fixture.define_chat(&rules, &create_tools(), &chat).unwrap();
+    let (constraint, text) = (fixture.compiler.start_constraint(&definition), r#"</tool_call>{"name": "chart"}"#);
+    let reply = fixture.decode_reply(&chat, force_text(&constraint, text).unwrap());
+    assert!(reply.text == text && reply.calls.is_empty() && !is_text_allowed(&constraint, "<tool_call>"));
 }
 
 #[test]
@@ -327,7 +432,7 @@ fn a_schema_does_not_reopen_reasoning_that_the_prompt_has_closed() {
     let (fixture, rules) = (Fixture::new(), OutputRules { json_schema: Some(json!({})), ..OutputRules::default() });
     for starts_after_reasoning in [false, true] {
         let chat = ChatOutputOptions { starts_after_reasoning, ..create_chat_options(None, 1) };
-        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat), 1).unwrap().unwrap();
+        let (definition, _) = fixture.define_chat(&rules, &[], &chat).unwrap();
         let constraint = fixture.compiler.start_constraint(&definition);
         assert!(is_text_allowed(&constraint, "{}"));
         assert_eq!(is_text_allowed(&constraint, "<think>a</think>{}"), !starts_after_reasoning);
@@ -340,7 +445,7 @@ fn reasoning_is_closed_at_its_budget() {
     let chat = create_chat_options(None, 2);
     for json_schema in [None, Some(create_schema())] {
         let rules = OutputRules { json_schema, reasoning_budget: Some(3), ..OutputRules::default() };
-        let definition = fixture.compiler.define_constraint(&rules, &[], Some(&chat), 1).unwrap().unwrap();
+        let (definition, _) = fixture.define_chat(&rules, &[], &chat).unwrap();
         let (constraint, mut generated) = (fixture.compiler.start_constraint(&definition), vec![u32::from(b'a'); 2]);
         assert!(compute_mask(&constraint, &generated).unwrap().is_none_or(|mask| mask.contains_token(b'a'.into())));
         generated.push(b'a'.into());
@@ -395,10 +500,14 @@ fn only_a_strict_tool_is_refused_for_its_schema() {
         let parameters = json!({"properties": {"pages": {"type": "array", "uniqueItems": true}}});
         let define = |is_strict: bool| {
             let tools = [json!({"function": {"name": "chart", "strict": is_strict, "parameters": parameters}})];
-            fixture.compiler.define_constraint(&rules, &tools, Some(&create_chat_options(Some(format), 0)), 1)
+            fixture.define_chat(&rules, &tools, &create_chat_options(Some(format), 0))
         };
-        assert_eq!(define(true), Err(GrammarError::ToolSchema("has the unsupported keyword `uniqueItems`".into())));
-        let reply = fixture.sample_reply(&define(false).unwrap().unwrap(), &create_chat_options(Some(format), 0), 1);
+        assert_eq!(
+            define(true).err(),
+            Some(GrammarError::ToolSchema("has the unsupported keyword `uniqueItems`".into()))
+        );
+        let (definition, chat) = define(false).unwrap();
+        let reply = fixture.sample_reply(&definition, &chat, 1);
         assert_eq!(reply.calls[0].0, "chart", "{}", fixture.spell_tokens(&reply.token_ids));
     }
 }
@@ -410,7 +519,7 @@ fn dsml_call_has_special_tokens_and_a_restricted_string() {
     let parameters = json!({"properties": properties, "required": ["code", "note"]});
     let tools = [json!({"function": {"name": "file", "strict": true, "parameters": parameters}})];
     let (rules, chat) = (OutputRules::default(), create_chat_options(Some(ToolCallFormat::Dsml), 0));
-    let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat), 1).unwrap().unwrap();
+    let (definition, _) = fixture.define_chat(&rules, &tools, &chat).unwrap();
     let constraint = fixture.compiler.start_constraint(&definition);
     let is_allowed = |code_argument: &str| {
         let reply = format!(

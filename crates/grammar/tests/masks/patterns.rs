@@ -86,19 +86,34 @@ fn a_random_class_matches_exactly_its_members() {
 }
 
 #[test]
-fn a_pattern_with_rust_syntax_keeps_its_meaning() {
+fn a_pattern_that_javascript_rejects_has_the_meaning_of_rust() {
     assert_matches(&[
-        ("^[[:alpha:]]+$", &["Zz"], &["a]", ":"]),
-        (r"^[[:alpha:]\d-.]+$", &["Z1-."], &["a]"]),
-        ("^[a-z--!]$", &["a"], &["-"]),
         (r"(?u)^[a-z&&[^aeiou]][\w--\d][a[_.]]$", &["ba_"], &["aa_", "&a_", "b1_"]),
-        (r"^\[[^]]*]$", &["[ab]"], &["[a]]"]),
-        (r"^\[[^]]*\][]a]$", &["[ab]]", "[]a"], &["[a]]]"]),
         (r"\A(?P<name>\pL)[\x{41}-\x{43}]\U00000044{1, 2}\z", &["éBDD"], &["éDD"]),
         (r"(?is)^a.[\w-.]$", &["A\n-"], &["b\n-"]),
-        ("^(?s:.)$", &["\n"], &[""]),
+        ("^[a-z--!]$", &["a"], &["-"]),
         ("(?x)^ a # [ comment\n b $", &["ab"], &["a b"]),
     ]);
+}
+
+#[test]
+fn a_pattern_that_javascript_accepts_has_the_meaning_of_rust_only_with_a_flag() {
+    let cases: [PatternCase; 9] = [
+        ("^[[:alpha:]]+$", &["Zz"], &["a]", ":"]),
+        (r"^[[:alpha:]\d-.]+$", &["Z1-."], &["a]"]),
+        (r"^\[[^]]*]$", &["[ab]"], &["[a]]"]),
+        (r"^\[[^]]*\][]a]$", &["[ab]]", "[]a"], &["[a]]]"]),
+        ("^[^]]$", &["a"], &["a]"]),
+        ("^(?s:.)$", &["\n"], &[""]),
+        (r"\Aa\z", &["a"], &["Aaz"]),
+        (r"^\pL$", &["é"], &["pL"]),
+        ("^a{1, 2}$", &["aa"], &["a{1, 2}"]),
+    ];
+    for (pattern, valid_texts, invalid_texts) in cases {
+        let error = Fixture::new().define_content(&json!({"pattern": pattern})).expect_err(pattern);
+        assert!(error.to_string().contains("start it with `(?u)`"), "{pattern}: {error}");
+        assert_matches(&[(&format!("(?u){pattern}"), valid_texts, invalid_texts)]);
+    }
 }
 
 /// Without the flag `u`, JavaScript accepts these with another meaning than their authors intend.

@@ -25,7 +25,7 @@ const NUMBERS: &str = "0 1 2 -1 7 15 20 100 -250 1024 0.5 -0.25 1.5 19.99 1e-6 2
 const FURTHER_NUMBERS: &str = "1e16 1e21 -1e300 5e-324 5.0 -0.0 2.5e-5 1.5e-7 1.5e17 6.02e23 1.7976931348623157e308";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Encoder {
+pub enum Encoder {
     /// `json.dumps`.
     Python,
     /// `JSON.stringify`, with integers of any size.
@@ -85,7 +85,7 @@ impl Encoder {
     }
 }
 
-struct Generator(ChaCha8Rng);
+pub struct Generator(pub ChaCha8Rng);
 
 impl Generator {
     fn choose_number(&mut self, lists: &[&str]) -> Value {
@@ -110,7 +110,7 @@ impl Generator {
     }
 
     /// Only a schema for a part of its parent's value may be `is_nested`, since a reference would otherwise be circular.
-    fn generate_schema(&mut self, depth: usize, is_nested: bool) -> Value {
+    pub fn generate_schema(&mut self, depth: usize, is_nested: bool) -> Value {
         let generate_pair = |generator: &mut Self, is_nested| {
             json!([generator.generate_schema(depth - 1, is_nested), generator.generate_schema(depth - 1, is_nested)])
         };
@@ -147,7 +147,7 @@ impl Generator {
 }
 
 /// Returns a reply that calls the function `chart`.
-fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value, parameters: &Value) -> String {
+pub fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value, parameters: &Value) -> String {
     let json = encoder.encode_value(arguments, parameters);
     let format_members = |format_member: fn(&str, String, bool) -> String| -> String {
         let unquote =
@@ -202,20 +202,16 @@ impl<'a> StrictCall<'a> {
         let tools = [json!({"function": {"name": "chart", "strict": true, "parameters": parameters}})];
         let chat = ChatOutputOptions { tool_types: ToolTypes::from_tools(&tools), ..chat };
         let rules = OutputRules { tool_choice: ToolChoice::Required, ..OutputRules::default() };
-        let definition = fixture.compiler.define_constraint(&rules, &tools, Some(&chat), 1)?.unwrap();
+        let (definition, chat) = fixture.define_chat(&rules, &tools, &chat)?;
         Ok(Self { fixture, chat, constraint: fixture.compiler.start_constraint(&definition) })
     }
 
     /// Returns the arguments that the client gets, or `None` if the masks do not allow `reply`.
     pub fn decode_arguments(&self, reply: &str) -> Option<Value> {
         force_text(&self.constraint, reply).map(|token_ids| {
-            let options = OutputOptions { chat: Some(self.chat.clone()), ..OutputOptions::default() };
-            let mut decoder = OutputDecoder::new(&self.fixture.text_model, &options);
-            let calls = Vec::from_iter(
-                token_ids.into_iter().flat_map(|id| decoder.push(id, id == PLAIN_END_OF_TURN_ID).tool_calls),
-            );
+            let mut calls = self.fixture.decode_reply(&self.chat, token_ids).calls;
             assert_eq!(calls.len(), 1, "{reply}");
-            calls[0].arguments.parse().unwrap()
+            calls.remove(0).1
         })
     }
 
@@ -250,7 +246,7 @@ fn is_documented_refusal(cause: &str) -> bool {
     ["`oneOf`", "64 bits", "tool format"].iter().any(|words| cause.contains(words))
 }
 
-fn get_seed_count(default_count: u64) -> u64 {
+pub fn get_seed_count(default_count: u64) -> u64 {
     std::env::var("CALDERA_SCHEMA_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 
@@ -322,11 +318,11 @@ fn multiples_formats_and_references_are_exact() {
         (json!({"minimum": 0, "maximum": 1e30}), "3.0 -0.0 1.5e17 6.02e23", "1.7976931348623157e308"),
         (
             json!({"const": 6.022e23}),
-            "6.022e23 6.022E+23 602200000000000000000000e0",
-            "602200000000000000000000 6.022 6.022e22 6.0221e23",
+            "6.022e23 6.022E+23 602200000000000000000000e0 602200000000000000000000",
+            "6.022 6.022e22 6.0221e23",
         ),
         (json!({"enum": [-1.989e30, 1e20, 1e300], "maximum": 1e21}), "-1.989e+30 1e20", "1.989e30 1e300"),
-        (json!({"multipleOf": 15}), "15 -45 30 3e1 15e21 1.5e22 123456789012345678901230", "5 3 20 1e21 1.5"),
+        (json!({"multipleOf": 15}), "15 -45 30 3e1 15e21 1.5e22", "5 3 20 1e21 1.5"),
         (json!({"multipleOf": 1024}), "1024 3072 1e10 1.024e3", "512 1e9 1025"),
         (json!({"multipleOf": 256}), "256 3072 1e8", "128 1e7 257"),
         (json!({"type": "integer", "multipleOf": 65536}), "65536 -196608 0", "4096 65537"),
@@ -355,11 +351,16 @@ fn multiples_formats_and_references_are_exact() {
             r#""2024-02-29" "2000-02-29" "2023-12-31""#,
             r#""2023-02-29" "1900-02-29" "2023-04-31""#,
         ),
-        (json!({"format": "date-time"}), r#""2024-02-01T23:59:60.5\u002B01:00""#, r#""2024-02-01T24:00:00Z""#),
+        (
+            json!({"format": "date-time"}),
+            r#""2024-02-01T00:59:60.5\u002B01:00""#,
+            r#""2024-02-01T24:00:00Z" "2024-02-01T10:30:00""#,
+        ),
+        (json!({"format": "time"}), r#""10:30:00Z" "23:59:60Z""#, r#""10:30:00" "10:30:60Z""#),
         (
             json!({"format": "duration"}),
-            r#""P20Y" "P1DT2H3S" "P3W" "PT2.25S" "-P1Y35DT0.5S" "PT1.5H" "P1.5D" "P0.5W" "P1DT1H2.5M" "P2W3D" "P1WT2H""#,
-            r#""P" "PT" "P1H" "PT2.S" "P1DT" "PT1.5H30M" "P1.5DT1H""#,
+            r#""P20Y" "P1DT2H0M3S" "P3W" "PT2S" "P1Y2M""#,
+            r#""P" "PT" "P1H" "PT2.S" "P1DT" "PT1.5H30M" "P1.5DT1H" "PT1H5S" "PT1.5H" "-P1D" "P2W3D" "P1WT2H""#,
         ),
         (json!({"format": "email"}), r#""a.b+c@example.com" "a@[10.0.0.1]""#, r#""a@" "a..b@c" "a@-b""#),
         (
@@ -523,7 +524,7 @@ fn integers_that_the_parser_rounds_are_refused() {
     for schema in [r#"{"const": 123456789012345678901}"#, r#"{"type": "integer", "minimum": 123456789012345678901}"#] {
         let (json_schema, rounded_integers) = (schema.parse().ok(), vec![123456789012345678901_u128 as f64]);
         let rules = OutputRules { json_schema, rounded_integers, ..OutputRules::default() };
-        let error = Fixture::new().compiler.define_constraint(&rules, &[], None, 1).unwrap_err();
+        let error = Fixture::new().compiler.define_constraint(&rules, &[], None, 1).err().unwrap();
         assert!(error.to_string().contains("64 bits"), "{error}");
     }
 }

@@ -2,9 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use caldera_kernels::Kernels;
-use caldera_sampling::{Lookahead, RowSampling, Sampler};
-
 use super::*;
 
 /// What the model selects if its intended byte is masked, most likely first. The harmful choices lead.
@@ -42,7 +39,10 @@ fn a_valid_number_keeps_its_value() {
         (json!({"type": "integer", "minimum": 1, "maximum": 100}), "2.5e1 500e-1 0.3e1"),
         (json!({"enum": [1, 1.5]}), "1.0"),
         (json!({"minimum": 1000}), "6.02e23 15e3"),
-        (json!({"enum": [6.022e23, 6.022e26]}), "6.022e23 6.022e+23 6.022E23 6.0220e23 6022e20 6.022e26"),
+        (
+            json!({"enum": [6.022e23, 6.022e26]}),
+            "6.022e23 6.022e+23 6.022E23 6.0220e23 6022e20 6.022e26 602200000000000000000000",
+        ),
         (json!({"multipleOf": 1024}), "1e10"),
         (json!({"multipleOf": 199.99}), "1999.9"),
         (json!({"multipleOf": 0.01}), "1.2345e6"),
@@ -58,7 +58,6 @@ fn an_invalid_number_gets_no_arbitrary_exponent() {
     for (schema, intended, expected) in [
         (json!({"minimum": 0, "maximum": 1, "multipleOf": 0.25}), "7", "-0"),
         (json!({"minimum": 1e-9, "maximum": 1}), "25", "1.0"),
-        (json!({"const": 6.022e23}), "602200000000000000000000", "602200000000000000000000e-0"),
         (json!({"minimum": 10}), "4.5", "495"),
         (json!({"type": "integer", "maximum": 100}), "2.5e3", "2"),
         (json!({"minimum": -1, "maximum": 1}), "-4", "-1"),
@@ -145,23 +144,18 @@ fn an_escape_in_a_constant_never_replaces_a_masked_token() {
 }
 
 #[test]
-#[should_panic(expected = "the long mantissa is discarded")]
-fn known_issue_mantissa_may_exceed_the_limit_on_tentative_tokens() {
-    let text = "1.2345678901234567890123e30";
-    assert_eq!(generate_item(&json!({"type": "integer"}), text), text, "the long mantissa is discarded");
+fn a_number_that_is_undecided_at_the_limit_on_tentative_tokens_fails() {
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"type": "integer"})).unwrap());
+    let [longest, undecided] = [20, 21].map(|digit_count| encode_bytes(&format!("1.{}e30", "2".repeat(digit_count))));
+    assert!(fixture.is_reply_unchanged(&constraint, &longest));
+    assert_eq!(fixture.generate_until_substitute(&constraint, &undecided), Err(MaskError::Failed));
 }
 
+/// Masking the sign would change a valid `-0.0`.
 #[test]
-#[should_panic(expected = "the constant gains zeros")]
-fn known_issue_large_float_constant_may_end_in_plain_digits() {
-    let digits = "602200000000000000000000";
-    let item = generate_item(&json!({"enum": [6.022e23, 6.022e26]}), digits);
-    assert_eq!(item.split(['.', 'e']).next(), Some(digits), "the constant gains zeros");
-}
-
-#[test]
-#[should_panic(expected = "the number is a negative zero")]
-fn known_issue_negative_number_below_a_minimum_of_zero_loses_its_sign() {
-    let item = generate_item(&json!({"type": "number", "minimum": 0}), "-5");
-    assert!(!item.starts_with("-0"), "the number is a negative zero: {item}");
+fn a_negative_number_below_a_minimum_of_zero_becomes_zero() {
+    let schema = json!({"type": "number", "minimum": 0});
+    assert_eq!(generate_item(&schema, "-5").parse(), Ok(0.0));
+    assert_eq!(generate_item(&schema, "-0.0"), "-0.0");
 }

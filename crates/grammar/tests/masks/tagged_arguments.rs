@@ -64,19 +64,45 @@ fn a_line_of_a_string_may_end_with_its_end_tag() {
     assert_arguments(parameters, json!({"text": "a</arg_value>\nb</parameter>\n  c"}), json!({}));
 }
 
-/// The model tries to end the call without a required argument.
+/// The model tries to end the call without a required argument, or to add an argument after the last one.
 #[test]
-fn no_text_replaces_a_masked_tag_after_a_string() {
-    let parameters = json!({"properties": {"text": {"type": "string"}}, "required": ["text", "count"]});
-    let fixture = Fixture::new();
-    let call = StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::Glm), 0), &parameters).unwrap();
-    for whitespace in ["", "\n"] {
-        let reply = format!("<tool_call>chart<arg_key>text</arg_key><arg_value>a</arg_value>{whitespace}");
-        let sets = compute_token_sets(&call.constraint, &Vec::from_iter(reply.bytes().map(u32::from))).unwrap();
-        let substitutes = sets.fallback.unwrap().substitutes;
-        let token_ids = (0..fixture.text_model.get_token_count() as u32).filter(|&id| substitutes.contains_token(id));
-        assert_eq!(fixture.spell_tokens(&Vec::from_iter(token_ids)), "<");
+fn the_allowed_terminator_replaces_a_forbidden_one_after_a_string() {
+    let special_tags = ["</arg_value>", "<arg_key>", "</tool_call>"];
+    for fixture in [Fixture::new(), Fixture::with_tag_pieces(), Fixture::with_pieces(&[], &special_tags)] {
+        for (format, start) in [
+            (ToolCallFormat::Glm, "<tool_call>chart<arg_key>text</arg_key><arg_value>a"),
+            (ToolCallFormat::QwenCoder, "<tool_call><function=chart><parameter=text>a"),
+        ] {
+            let tags = format.get_argument_tags().unwrap();
+            for (mut parameters, forbidden_tag, allowed_tag) in [
+                (json!({"required": ["text", "count"]}), tags.call_end, tags.key_start),
+                (json!({"additionalProperties": false}), tags.key_start, tags.call_end),
+            ] {
+                parameters["properties"] = json!({"text": {"type": "string"}});
+                let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+                for seed in 0..30 {
+                    let intended = format!("{start}{}{}{forbidden_tag}", tags.value_end, ["", "\n"][seed as usize % 2]);
+                    let intended_ids = fixture.encode_randomly(&intended, &mut ChaCha8Rng::seed_from_u64(seed));
+                    let output = fixture
+                        .spell_tokens(&fixture.generate_until_substitute(&call.constraint, &intended_ids).unwrap());
+                    // A single token for the end tag and the terminator is masked inside the string.
+                    if fixture.text_model.get_token_bytes(*intended_ids.last().unwrap()).len() <= forbidden_tag.len() {
+                        let (rest, expected) = (
+                            output[start.len()..].replace(char::is_whitespace, ""),
+                            [tags.value_end, allowed_tag].concat(),
+                        );
+                        assert!(!rest.is_empty() && expected.starts_with(&rest), "{intended:?} gives {output:?}");
+                    }
+                }
+            }
+        }
     }
+}
+
+#[test]
+fn a_string_may_have_its_end_tag_before_another_tag() {
+    let parameters = json!({"properties": {"text": {"type": "string"}}, "required": ["text", "count"]});
+    assert_arguments(parameters, json!({"text": "a</arg_value></b></parameter>\n</b>", "count": []}), json!({}));
 }
 
 #[test]
@@ -140,12 +166,20 @@ fn tags_inside_json_are_text_in_a_union_with_string_constants() {
         (ToolCallFormat::Glm, ["</arg_value><arg_key>b</arg_key><arg_value>", "</arg_value></tool_call>"]),
         (ToolCallFormat::QwenCoder, ["</parameter><parameter=b>", "</parameter></function></tool_call>"]),
     ] {
-        let arrays = texts.map(|text| ("all", json!([text])));
-        for (constant, value) in arrays.into_iter().chain(["all", "[\"", "\""].map(|text| (text, json!(text)))) {
-            let property = json!({"anyOf": [{"const": constant}, {"type": "array"}]});
-            let parameters = json!({"type": "object", "properties": {"a": property}, "additionalProperties": false});
-            let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
-            call.assert_validity(&json!({"a": value}), true, &parameters);
+        let create_call =
+            |parameters: &Value| StrictCall::new(&fixture, create_chat_options(Some(format), 0), parameters);
+        for constant in ["all", "[all]", "[\"", "\"", "[none]", "[1-3]"] {
+            let union = json!({"anyOf": [{"const": constant}, {"type": "array"}]});
+            for parameters in [json!({"properties": {"a": union}}), json!({"additionalProperties": union})] {
+                if !constant.contains("all") {
+                    assert!(create_call(&parameters).err().unwrap().to_string().contains("starts like JSON"));
+                    continue;
+                }
+                let call = create_call(&parameters).unwrap();
+                for value in [json!([texts[0]]), json!([texts[1]]), json!(constant)] {
+                    call.assert_validity(&json!({"a": value}), true, &parameters);
+                }
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use axum::http::StatusCode;
 use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
-use caldera_grammar::{GrammarCompiler, GrammarError, ToolChoice};
+use caldera_grammar::{DefinedConstraint, GrammarCompiler, GrammarError};
 use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
 use serde_json::Value;
@@ -69,7 +69,7 @@ impl PreparedChoice {
     }
 }
 
-type DefinitionCell = OnceCell<Result<Option<String>, GrammarError>>;
+type DefinitionCell = OnceCell<Result<DefinedConstraint, GrammarError>>;
 
 /// What the engine and the decoder need of one prompt.
 pub struct EncodedPrompt {
@@ -129,32 +129,23 @@ impl CompletionRequest {
         };
         let choice_count = self.prompts.len() * self.choices_per_prompt as usize;
         let define = || grammars.define_constraint(&self.rules, tools, output_options.chat.as_ref(), choice_count);
-        let constraint_json = definition.get_or_init(define).clone().map_err(|error| {
-            let (code, parameter) = match error {
-                GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
-                GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
-                GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
-                GrammarError::CompilerUnavailable(_) => {
-                    return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "compiler_unavailable", error.to_string());
-                }
-            };
-            ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
-        })?;
-        match (&mut output_options.chat, &self.rules.tool_choice) {
-            (Some(chat), ToolChoice::None) => chat.tool_call_format = None,
-            (Some(chat), ToolChoice::Auto) if self.rules.json_schema.is_some() => {
-                chat.has_json_content = true;
-                // The grammar takes a call without a marker for content, so it has not enforced a strict tool's schema.
-                let is_strict = |name: &str| {
-                    tools.iter().any(|tool| tool["function"]["name"] == name && tool["function"]["strict"] == true)
+        let DefinedConstraint { definition_json: constraint_json, chat } =
+            definition.get_or_init(define).clone().map_err(|error| {
+                let (code, parameter) = match error {
+                    GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
+                    GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
+                    GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
+                    GrammarError::CompilerUnavailable(_) => {
+                        return ApiError::new(
+                            StatusCode::SERVICE_UNAVAILABLE,
+                            "compiler_unavailable",
+                            error.to_string(),
+                        );
+                    }
                 };
-                chat.bare_call_names.iter_mut().for_each(|names| names.retain(|name| !is_strict(name)));
-            }
-            _ => {}
-        }
-        if let Some(chat) = &mut output_options.chat {
-            chat.allows_repeated_keys = self.rules.needs_compilation(tools);
-        }
+                ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
+            })?;
+        output_options.chat = chat;
         output_options.stop_strings = self.stop_strings.clone();
         Ok(EncodedPrompt { token_ids, output_options, constraint_json })
     }

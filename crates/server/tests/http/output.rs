@@ -220,8 +220,7 @@ async fn required_call_of_a_non_strict_tool_keeps_the_last_value_of_a_declared_k
 }
 
 #[tokio::test]
-#[should_panic(expected = "the required call is content")]
-async fn known_issue_required_call_of_a_non_strict_tool_may_have_an_unterminated_string() {
+async fn required_call_of_a_non_strict_tool_may_have_an_unterminated_string() {
     let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
     let pieces = [
         "<tool_call>f<arg_key>lines</arg_key><arg_value>[\"x]</arg_value>",
@@ -232,7 +231,7 @@ async fn known_issue_required_call_of_a_non_strict_tool_may_have_an_unterminated
     let parameters = json!({"type": "object", "properties": properties});
     let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
     let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": "required"})).await;
-    assert_ne!(choice["message"]["content"], pieces.concat(), "the required call is content");
+    assert_eq!(choice["message"]["tool_calls"][0]["function"]["arguments"], r#"{"lines":"[\"x]","country":"EP"}"#);
 }
 
 #[tokio::test]
@@ -249,8 +248,8 @@ async fn embedded_tags_cannot_replace_a_declared_argument() {
         json!({"type": "object", "properties": {"mode": {"enum": ["read"]}}, "additionalProperties": union});
     let tools = json!([{"type": "function", "function": {"name": "f", "strict": true, "parameters": parameters}}]);
     let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools})).await;
-    assert_eq!(choice["message"]["tool_calls"][0], json!(null));
-    assert_eq!(choice["message"]["content"], pieces.concat());
+    let expected = json!({"mode": "read", "lines": [format!("a{}b", &pieces[1])]});
+    assert_eq!(choice["message"]["tool_calls"][0]["function"]["arguments"], expected.to_string());
 }
 
 #[tokio::test]

@@ -98,7 +98,8 @@ impl<'a> Conversation<'a> {
             variables.push((name, converter.convert_value(value)));
         }
         let mut tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
-        let mut messages = parse_messages(input.messages, template, &converter)?;
+        let sets_thinking = variables.iter().any(|&(name, _)| name == "enable_thinking");
+        let mut messages = parse_messages(input.messages, template, &converter, sets_thinking)?;
         if !tools.is_empty() && template.needs_tool_description {
             describe_tools(&mut messages, &std::mem::take(&mut tools), template);
         }

@@ -71,6 +71,7 @@ pub(super) fn parse_messages<'a>(
     messages: &'a [Value],
     template: &ChatTemplate,
     converter: &ValueConverter,
+    sets_thinking: bool,
 ) -> Result<Vec<Message<'a>>, TextError> {
     if messages.is_empty() {
         return Err(TextError::for_parameter("messages", "must have at least one message"));
@@ -92,7 +93,8 @@ pub(super) fn parse_messages<'a>(
         let mut content = converter.escape_text(&join_content(message, is_assistant, &path)?, exempt_spellings);
         for switch in TEMPLATE_SWITCHES {
             if role == "system" && content.contains(switch) && template.has_string_literal(switch) {
-                content = break_embedded_switches(&content, switch);
+                content = break_embedded_switches(&content, switch, !sets_thinking && switch.ends_with("think"))
+                    .ok_or_else(|| TextError::AmbiguousSwitch { parameter: format!("{path}.content"), switch })?;
             }
         }
         let mut optional_fields = Vec::new();

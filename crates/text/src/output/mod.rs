@@ -1,5 +1,6 @@
 //! Turns generated tokens into text, reasoning and tool calls, one token at a time.
 
+mod arguments;
 mod call_sections;
 mod literal;
 mod recovery;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::TextModel;
 use crate::token_table::TokenTable;
+pub use arguments::{ArgumentTable, ArgumentTags, FunctionSyntax, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
 pub use call_sections::{
     CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, DSML_PARAMETER_END, DSML_PARAMETER_START,
     DSML_TOKEN, KIMI_MARKERS,
@@ -58,6 +60,12 @@ pub struct OutputOptions {
     pub stop_token_ids: Option<Vec<u32>>,
 }
 
+impl OutputOptions {
+    pub fn get_tool_call_format(&self) -> Option<ToolCallFormat> {
+        self.chat.as_ref()?.tool_call_format
+    }
+}
+
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChatOutputOptions {
     /// Whether a reply that starts with `<think>` starts with reasoning.
@@ -72,6 +80,10 @@ pub struct ChatOutputOptions {
     /// Empty unless the format writes values without quotes.
     #[serde(default)]
     pub tool_types: ToolTypes,
+    /// How the request's grammar writes unquoted values. With it, the last value of a repeated key counts, as in JSON.
+    /// `None` without a grammar, and up to version 0.6.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub argument_table: Option<ArgumentTable>,
     /// `ToolCallFormat::QwenCoder` only: the template writes no line feeds around a value, as MiMo's does.
     #[serde(default)]
     pub has_unpadded_values: bool,
@@ -81,7 +93,7 @@ pub struct ChatOutputOptions {
     /// A grammar makes the reply either calls or one JSON value, in which a start marker is text.
     #[serde(default)]
     pub has_json_content: bool,
-    /// A grammar promises valid calls but cannot forbid a repeated additional key, so its last value counts, as in JSON.
+    /// Set by version 0.6.0 under a grammar: the last value of a repeated additional key counts, as in JSON.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allows_repeated_keys: bool,
     /// `ToolCallFormat::Llama3` only: the names that make an object without a marker a call. `None` allows any.

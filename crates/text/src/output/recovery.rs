@@ -125,7 +125,7 @@ impl ToolCallFormat {
         if self.has_unquoted_values() {
             return match is_cut {
                 true => Vec::from_iter((!self.may_have_prose(text)).then(|| create_markup_block(0..full_length))),
-                false => self.find_calls(text, syntax),
+                false => self.find_tagged_calls(text, syntax),
             };
         }
         let mut blocks = Vec::from_iter((taken_length > 0).then(|| create_markup_block(0..taken_length)));
@@ -161,6 +161,18 @@ impl ToolCallFormat {
             (offset, invalid_count) = (call_start + distance, invalid_count + 1);
         }
         blocks
+    }
+
+    /// A grammar that does not enforce a tool's schema allows any text where its types suggest JSON. If those types
+    /// leave a part of `text` outside the calls, the grammar's reading applies.
+    fn find_tagged_calls(self, text: &str, syntax: CallSyntax) -> Vec<CallBlock> {
+        let blocks = self.find_calls(text, syntax);
+        let skip_block =
+            |end, block: &CallBlock| text[end..block.range.start].trim().is_empty().then_some(block.range.end);
+        match syntax.argument_table.is_some() && blocks.iter().try_fold(0, skip_block) != Some(text.len()) {
+            true => self.find_calls(text, CallSyntax { infers_value_syntax: false, ..syntax }),
+            false => blocks,
+        }
     }
 
     fn list_section_markers(self) -> impl Iterator<Item = &'static str> {

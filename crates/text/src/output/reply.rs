@@ -1,5 +1,7 @@
 //! Splits an assistant's reply into reasoning, content and tool calls.
 
+use std::sync::Arc;
+
 use super::recovery::CallSplitter;
 use super::scanner::{MarkerScanner, WhitespaceTrimmer};
 use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat, ValueTracker};
@@ -22,7 +24,8 @@ enum Section {
 
 #[derive(Clone)]
 pub(super) struct ReplyParser {
-    options: ChatOutputOptions,
+    /// Shared, because a validator clones the parser for each token.
+    options: Arc<ChatOutputOptions>,
     version: DecodingVersion,
     section: Section,
     scanner: MarkerScanner,
@@ -48,7 +51,17 @@ impl ReplyParser {
             Section::Content
         };
         let (scanner, buffer, values, splitter) = Default::default();
-        Self { options, version, section, scanner, trimmer, buffer, values, splitter, tool_call_count: 0 }
+        Self {
+            options: Arc::new(options),
+            version,
+            section,
+            scanner,
+            trimmer,
+            buffer,
+            values,
+            splitter,
+            tool_call_count: 0,
+        }
     }
 
     /// Returns whether a special token with these bytes is markup that the parser must see.
@@ -131,7 +144,7 @@ impl ReplyParser {
 
     fn end_reasoning(&mut self) {
         self.trimmer.trim_here();
-        self.options.parses_reasoning = false;
+        Arc::make_mut(&mut self.options).parses_reasoning = false;
         let allows_bare_call =
             self.version != DecodingVersion::V1 && self.options.tool_call_format == Some(ToolCallFormat::Llama3);
         self.section = if allows_bare_call { Section::Opening } else { Section::Content };
@@ -170,11 +183,10 @@ impl ReplyParser {
 
     fn parse_content(&mut self, text: &str, is_last: bool, delta: &mut OutputDelta) -> Option<String> {
         // Every start marker has this first character, and no JSON value does.
-        if !text.trim().is_empty()
-            && std::mem::take(&mut self.options.has_json_content)
-            && !text.trim_start().starts_with('<')
-        {
-            self.options.tool_call_format = None;
+        if self.options.has_json_content && !text.trim().is_empty() {
+            let options = Arc::make_mut(&mut self.options);
+            options.has_json_content = false;
+            options.tool_call_format.take_if(|_| !text.trim_start().starts_with('<'));
         }
         let markers = self.get_start_markers();
         let scan = self.scanner.scan_text(text, markers, is_last);

@@ -42,7 +42,7 @@ struct FunctionTypes {
     /// The keys that allow arrays or objects, and strings only as constants that do not start like those.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     json_or_constant_keys: BTreeSet<String>,
-    /// The tool lacks `strict`, so its grammar may allow any object, in which a declared key can repeat.
+    /// Set by version 0.6.0: the tool lacks `strict`, so its grammar may allow any object, in which a declared key can repeat.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_schema_optional: bool,
 }
@@ -52,7 +52,7 @@ impl ToolTypes {
     pub fn from_tools(tools: &[Value]) -> Self {
         let resolve_function = |function: &Value| {
             let mut resolver = SchemaResolver { root: &function["parameters"], resolved_types: HashMap::new() };
-            Some((function["name"].as_str()?.to_owned(), resolver.resolve_parameters(function["strict"] != true)))
+            Some((function["name"].as_str()?.to_owned(), resolver.resolve_parameters()))
         };
         Self(tools.iter().filter_map(|tool| resolve_function(&tool["function"])).collect())
     }
@@ -150,7 +150,7 @@ impl<'a> SchemaResolver<'a> {
     }
 
     /// Unites what the root and its subschemas say about each property, since any alternative may apply.
-    fn resolve_parameters(&mut self, is_schema_optional: bool) -> FunctionTypes {
+    fn resolve_parameters(&mut self) -> FunctionTypes {
         let (mut properties, mut additional_properties) = (BTreeMap::new(), ANY);
         let (mut string_constants, mut search_cost) = (BTreeMap::<String, Vec<String>>::new(), 0);
         let mut is_json_or_constant = BTreeMap::new();
@@ -191,7 +191,13 @@ impl<'a> SchemaResolver<'a> {
             .for_each(|types| *types = ANY);
         let json_or_constant_keys =
             is_json_or_constant.into_iter().filter(|&(_, is_member)| is_member).map(|(key, _)| key.clone()).collect();
-        FunctionTypes { properties, additional_properties, string_constants, json_or_constant_keys, is_schema_optional }
+        FunctionTypes {
+            properties,
+            additional_properties,
+            string_constants,
+            json_or_constant_keys,
+            is_schema_optional: false,
+        }
     }
 
     /// Returns the schemas that apply, or may apply, to the same value as `schema`.

@@ -6,6 +6,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::arguments::{ArgumentTable, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
 use super::call_sections::{DSML_TOKEN, ends_inside_dsml_value};
 use super::literal::{QuoteTracker, measure_json, normalize_literal};
 use super::schema::ToolTypes;
@@ -50,6 +51,9 @@ pub(super) struct CallBlock {
 #[derive(Clone, Copy)]
 pub(super) struct CallSyntax<'a> {
     pub types: &'a ToolTypes,
+    pub argument_table: Option<&'a ArgumentTable>,
+    /// For a function outside `argument_table`, `types` says which values are JSON. Otherwise all are text.
+    pub infers_value_syntax: bool,
     pub has_unpadded_values: bool,
     pub allows_repeated_keys: bool,
     pub bare_call_names: Option<&'a [String]>,
@@ -61,10 +65,20 @@ impl<'o> CallSyntax<'o> {
     pub(super) fn new(options: &'o ChatOutputOptions, version: DecodingVersion) -> Self {
         Self {
             types: &options.tool_types,
+            argument_table: options.argument_table.as_ref(),
+            infers_value_syntax: true,
             has_unpadded_values: options.has_unpadded_values,
             allows_repeated_keys: options.allows_repeated_keys,
             bare_call_names: options.bare_call_names.as_deref(),
             is_strict: version >= DecodingVersion::V3,
+        }
+    }
+
+    fn get_value_syntax(self, function: &str, key: &str) -> ValueSyntax {
+        match self.argument_table.and_then(|table| table.get(function)) {
+            Some(syntax) => *syntax.properties.get(key).unwrap_or(&syntax.additional_properties),
+            None if self.infers_value_syntax && !self.types.allows_json_like_string(function, key) => ValueSyntax::Json,
+            None => ValueSyntax::Text,
         }
     }
 
@@ -86,8 +100,9 @@ impl<'o> CallSyntax<'o> {
         value: Box<RawValue>,
     ) -> Option<()> {
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
-        // A strict tool's grammar repeats no declared key: a second value is unvalidated text of another argument.
-        let may_repeat = self.allows_repeated_keys && !self.types.forbids_repeated_key(function, key);
+        // Requests of version 0.6.0 have no validator, so a declared key's second value may be text of another argument.
+        let may_repeat = self.argument_table.is_some()
+            || self.allows_repeated_keys && !self.types.forbids_repeated_key(function, key);
         (!(is_lost && self.is_strict) || may_repeat).then_some(())
     }
 }
@@ -100,22 +115,6 @@ pub(super) struct ValueTracker {
     parse_count: usize,
 }
 
-/// The delimiters of a format that writes each argument as a tagged key and an unquoted value.
-struct ArgumentTags {
-    key_start: &'static str,
-    key_end: &'static str,
-    value_start: &'static str,
-    value_end: &'static str,
-}
-
-const GLM_TAGS: ArgumentTags = ArgumentTags {
-    key_start: "<arg_key>",
-    key_end: "</arg_key>",
-    value_start: "<arg_value>",
-    value_end: "</arg_value>",
-};
-const QWEN_CODER_TAGS: ArgumentTags =
-    ArgumentTags { key_start: "<parameter=", key_end: ">", value_start: "", value_end: "</parameter>" };
 pub(super) const FUNCTION_START: &str = "<function=";
 pub(super) const FUNCTION_END: &str = "</function>";
 
@@ -172,7 +171,7 @@ impl ToolCallFormat {
     }
 
     pub(crate) fn has_unquoted_values(self) -> bool {
-        matches!(self, Self::Glm | Self::QwenCoder)
+        self.get_argument_tags().is_some()
     }
 
     /// Returns whether `body`, the text after a start marker, ends inside a value, where any marker is text. For one
@@ -251,7 +250,8 @@ impl ToolCallFormat {
             let (_, value_and_rest) =
                 after_key.split_once(tags.value_start).filter(|(gap, _)| !syntax.is_strict || gap.trim().is_empty())?;
             // A value may contain its end tag, so the tag counts only before the next key or the end of the call.
-            let json_length = syntax.skip_json(value_and_rest, syntax.types.allows_json_like_string(name, key))?;
+            let json_length =
+                syntax.skip_json(value_and_rest, syntax.get_value_syntax(name, key) == ValueSyntax::Text)?;
             let mut text;
             (text, remainder) = (value_and_rest.match_indices(tags.value_end))
                 .filter(|&(offset, _)| offset >= json_length)

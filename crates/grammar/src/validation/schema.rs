@@ -1,0 +1,104 @@
+//! Validates one JSON text with the `jsonschema` crate. The result is a boolean, so no error holds client text.
+
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use jsonschema::{Draft, Keyword, PatternOptions, PatternSyntax, ValidationError, Validator};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::json::{NormalizedSchema, add_matching_string, normalize_schema};
+use crate::schema::{SchemaResult, TOO_COMPLEX};
+use crate::terminals::{Terminal, Terminals};
+
+/// Bounds a value's nesting depth times `NormalizedSchema::applicator_depth`, so that the validator's recursion fits
+/// into `MASK_STACK_SIZE`.
+const MAX_RECURSION_DEPTH: usize = 1 << 14;
+/// Bounds the automaton of a key of `patternProperties`.
+const MAX_REGEX_BYTE_COUNT: usize = 32 << 20;
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct SchemaValidator {
+    schema: NormalizedSchema,
+    /// Built for the first value, since a reply calls few of a request's tools.
+    #[serde(skip)]
+    validator: OnceLock<Option<Validator>>,
+}
+
+impl SchemaValidator {
+    /// Builds the validator once, so that the limits of a compilation apply to it.
+    pub fn compile(schema: &Value) -> SchemaResult<Self> {
+        let schema = normalize_schema(schema)?;
+        build_validator(&schema).filter(|_| schema.applicator_depth < MAX_RECURSION_DEPTH).ok_or(TOO_COMPLEX)?;
+        Ok(Self { schema, validator: OnceLock::new() })
+    }
+
+    pub fn get_schema_byte_count(&self) -> usize {
+        self.schema.json.len()
+    }
+
+    pub fn accepts_json(&self, json: &str) -> bool {
+        let validator = self.validator.get_or_init(|| build_validator(&self.schema));
+        measure_nesting_depth(json) < MAX_RECURSION_DEPTH / self.schema.applicator_depth
+            && validator.as_ref().zip(parse_json(json)).is_some_and(|(validator, value)| validator.is_valid(&value))
+    }
+}
+
+/// The caller has limited the nesting depth.
+fn parse_json(json: &str) -> Option<Value> {
+    let mut deserializer = serde_json::Deserializer::from_str(json);
+    deserializer.disable_recursion_limit();
+    Value::deserialize(&mut deserializer).ok().filter(|_| deserializer.end().is_ok())
+}
+
+fn measure_nesting_depth(json: &str) -> usize {
+    let (mut bytes, mut is_in_string, mut depth, mut max_depth) = (json.bytes(), false, 0_usize, 0);
+    while let Some(byte) = bytes.next() {
+        match (byte, is_in_string) {
+            (b'\\', true) => _ = bytes.next(),
+            (b'"', _) => is_in_string = !is_in_string,
+            (b'[' | b'{', false) => depth += 1,
+            (b']' | b'}', false) => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        max_depth = max_depth.max(depth);
+    }
+    max_depth
+}
+
+fn build_validator(schema: &NormalizedSchema) -> Option<Validator> {
+    let terminals = Arc::default();
+    jsonschema::options()
+        .offline()
+        .with_draft(Draft::Draft202012)
+        .should_validate_formats(true)
+        .with_pattern_options(PatternOptions::regex().syntax(PatternSyntax::Engine).size_limit(MAX_REGEX_BYTE_COUNT))
+        .with_keyword("pattern", move |_, pattern, _| {
+            let (pattern, terminals) = (pattern.as_str().unwrap_or_default().into(), Arc::clone(&terminals));
+            Ok(Box::new(PatternKeyword { pattern, terminals, terminal: OnceLock::new() }))
+        })
+        .build(&parse_json(&schema.json)?)
+        .ok()
+}
+
+/// Matches with the compiler's expression. The crate's engines lack the choice of a dialect, and expand counted
+/// repetitions such as `\p{L}{1,1000}` beyond their size limit.
+struct PatternKeyword {
+    pattern: String,
+    terminals: Arc<Mutex<Terminals>>,
+    /// `None` for an invalid pattern, which the compiler accepts only where no string is valid.
+    terminal: OnceLock<Option<Terminal>>,
+}
+
+impl<'i> Keyword<'i> for PatternKeyword {
+    fn validate(&self, value: &'i Value) -> Result<(), ValidationError<'i>> {
+        if self.is_valid(value) { Ok(()) } else { Err(ValidationError::custom("the string does not match `pattern`")) }
+    }
+
+    fn is_valid(&self, value: &'i Value) -> bool {
+        let mut terminals = self.terminals.lock().unwrap_or_else(PoisonError::into_inner);
+        !value.is_string()
+            || (self.terminal.get_or_init(|| add_matching_string(&mut terminals, &self.pattern).ok()))
+                .is_some_and(|terminal| terminals.matches_text(terminal, &value.to_string()) == Ok(true))
+    }
+}

@@ -1,0 +1,164 @@
+//! A reply ends its turn only if the validator accepts what the client receives.
+
+use std::time::{Duration, Instant};
+
+use super::spellings::{Encoder, StrictCall, format_call};
+use super::*;
+
+fn start_content(fixture: &Fixture, schema: &Value) -> Constraint {
+    fixture
+        .compiler
+        .start_constraint(&fixture.define_content(schema).unwrap_or_else(|error| panic!("{schema}: {error}")))
+}
+
+fn has_mask_after(constraint: &Constraint, text: &str) -> bool {
+    compute_mask(constraint, &encode_bytes(text)).is_ok()
+}
+
+#[test]
+fn invalid_content_that_the_grammar_allows_fails_after_its_last_token() {
+    let fixture = Fixture::new();
+    for (schema, invalid_text, valid_text) in [
+        (json!({"minProperties": 2}), r#"{"a":1,"a":2}"#, r#"{"a":1,"b":2}"#),
+        (json!({"minProperties": 2, "properties": {"a": true}}), r#"{"a":1,"a":2}"#, r#"{"b":1,"a":2}"#),
+        (json!({"format": "time"}), r#""10:30:60+01:00""#, r#""00:59:60+01:00""#),
+        (json!({"items": {"type": "number"}}), "[1e999]", "[1e308]"),
+        // As binary64, which most clients use, these numbers are no multiples.
+        (json!({"items": {"multipleOf": 15}}), "[123456789012345678901230]", "[12345678901234567890]"),
+        (json!({"items": {"multipleOf": 15}}), "[15e31]", "[15e20]"),
+    ] {
+        let constraint = start_content(&fixture, &schema);
+        assert!(has_mask_after(&constraint, &invalid_text[..invalid_text.len() - 1]), "{invalid_text}");
+        assert!(!has_mask_after(&constraint, invalid_text), "{invalid_text}");
+        assert!(is_text_allowed(&constraint, valid_text), "{valid_text}");
+    }
+}
+
+#[test]
+fn an_invalid_strict_call_fails_in_every_format() {
+    let (fixture, parameters) =
+        (Fixture::new(), json!({"properties": {"map": {"type": "object", "minProperties": 2}}}));
+    for format in FORMATS {
+        let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+        let arguments = json!({"map": {"first": 1, "second": 2}, "note": "text ".repeat(20)});
+        let reply = format_call(format, Encoder::Python, &arguments, &parameters);
+        assert!(!has_mask_after(&call.constraint, &reply.replace("second", "first")), "{format:?}");
+        assert_eq!(call.decode_arguments(&reply), Some(arguments), "{format:?}");
+    }
+}
+
+#[test]
+fn a_valid_call_does_not_hide_an_earlier_invalid_one() {
+    let (fixture, parameters) = (Fixture::new(), json!({"minProperties": 2}));
+    let call = StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::Kimi), 0), &parameters).unwrap();
+    let format_one = |key| {
+        format!(
+            r#"<|tool_call_begin|>functions.chart:0<|tool_call_argument_begin|>{{"a":1,"{key}":2}}<|tool_call_end|>"#
+        )
+    };
+    for (key, is_valid) in [("a", false), ("b", true)] {
+        let reply = format!("<|tool_calls_section_begin|>{}{}", format_one(key), format_one("b"));
+        assert_eq!(has_mask_after(&call.constraint, &reply), is_valid);
+    }
+}
+
+#[test]
+fn a_call_that_the_decoder_delivers_as_text_fails() {
+    let (fixture, chat) = (Fixture::new(), create_chat_options(Some(ToolCallFormat::Glm), 0));
+    for (name, is_valid) in [("two words", false), ("word", true)] {
+        let tools = [json!({"function": {"name": name, "strict": true}})];
+        let (definition, _) = fixture.define_chat(&OutputRules::default(), &tools, &chat).unwrap();
+        let reply = format!("<tool_call>{name}</tool_call>");
+        assert_eq!(has_mask_after(&fixture.compiler.start_constraint(&definition), &reply), is_valid);
+    }
+}
+
+#[test]
+fn the_validator_reads_a_schema_as_the_compiler_does() {
+    let fixture = Fixture::new();
+    let long_name = json!("é".repeat(1500)).to_string();
+    for (schema, text) in [
+        (json!({"type": "string", "enum": ["a"], "nullable": true}), "null"),
+        (json!({"type": [], "nullable": true}), "null"),
+        (json!({"maximum": 2, "exclusiveMaximum": false, "minimum": null, "allOf": []}), "2"),
+        (json!({"type": ["integer", "integer"], "format": "int32", "required": true, "pattern": "(?=a)"}), "1"),
+        (json!({"type": "null", "properties": {"a": {"$ref": "#/missing"}}, "minLength": "1"}), "null"),
+        (json!({"required": ["a", "a"], "maxProperties": 1e30}), r#"{"a":1}"#),
+        (json!({"$schema": "http://json-schema.org/draft-04/schema#", "items": [{"type": "integer"}]}), "[1e1,{}]"),
+        (json!({"nullable": true, "properties": {"a": {"const": 1}, "b": {"$ref": "#/properties/a"}}}), r#"{"b":1}"#),
+        (json!({"const": {"$ref": "#/missing", "nullable": true}}), r##"{"$ref":"#/missing","nullable":true}"##),
+        (json!({"properties": {"pattern": {"pattern": "(?u)^[[:alpha:]]$"}}}), r#"{"pattern":"a"}"#),
+        (json!({"pattern": r"^\p{L}{1,2000}$"}), &long_name),
+    ] {
+        assert!(is_text_allowed(&start_content(&fixture, &schema), text), "{schema}");
+    }
+}
+
+#[test]
+fn no_reference_is_fetched_or_read() {
+    let (fixture, listener) = (Fixture::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "{}").unwrap();
+    for uri in
+        [format!("http://{}/schema", listener.local_addr().unwrap()), format!("file://{}", file.path().display())]
+    {
+        for schema in [json!({"$ref": uri}), json!({"$schema": uri}), json!({"$id": uri, "$ref": "other"})] {
+            assert!(matches!(fixture.define_content(&schema), Err(GrammarError::Schema(_))), "{schema}");
+        }
+        assert!(is_text_allowed(&start_content(&fixture, &json!({"$id": uri, "items": {"$ref": uri}})), "[[]]"));
+    }
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+#[test]
+fn nesting_fails_before_it_overflows_the_stack() {
+    let fixture = Fixture::new();
+    for (chain_length, valid_depth) in [(0, 4000), (400, 15)] {
+        let create_link =
+            |index: usize| (index.to_string(), json!({"anyOf": [{"$ref": format!("#/$defs/{}", index + 1)}]}));
+        let last = (chain_length.to_string(), json!({"type": "array", "items": {"$ref": "#/$defs/0"}}));
+        let definitions = Value::from_iter((0..chain_length).map(create_link).chain([last]));
+        let constraint = start_content(&fixture, &json!({"$ref": "#/$defs/0", "$defs": definitions}));
+        for depth in [valid_depth, 100_000] {
+            let text = "[".repeat(depth) + &"]".repeat(depth);
+            assert_eq!(has_mask_after(&constraint, &text), depth == valid_depth, "{chain_length}, {depth}");
+        }
+    }
+}
+
+/// Without memoization, each of these validations would visit 2^60 schemas.
+#[test]
+fn shared_definitions_are_not_validated_exponentially_often() {
+    let (fixture, text) = (Fixture::new(), "[".repeat(60) + &"]".repeat(60));
+    let create_pair =
+        |reference: String| json!({"type": "array", "allOf": vec![json!({"items": {"$ref": reference}}); 2]});
+    let chain = (0..60).map(|index| (index.to_string(), create_pair(format!("#/$defs/{}", index + 1))));
+    let definitions = Value::from_iter(chain.chain([("60".into(), json!({}))]));
+    for schema in [create_pair("#".into()), json!({"$ref": "#/$defs/0", "$defs": definitions})] {
+        assert!(is_text_allowed(&start_content(&fixture, &schema), &text));
+    }
+}
+
+/// Free text may end after every token. A new constraint must decode the whole reply, and a running one must not.
+#[test]
+fn the_validator_does_not_decode_a_long_reply_again() {
+    let (fixture, chat) = (Fixture::new(), create_chat_options(Some(ToolCallFormat::Glm), 0));
+    let (definition, chat) = fixture.define_chat(&OutputRules::default(), &create_tools(), &chat).unwrap();
+    let (constraint, token_ids) =
+        (fixture.compiler.start_constraint(&definition), encode_bytes(&"word ".repeat(20_000)));
+    let measure_min_duration = |run: &dyn Fn(usize)| -> Duration {
+        let measure = |length| (Instant::now(), run(length)).0.elapsed();
+        (token_ids.len() - 30..token_ids.len()).map(measure).min().unwrap()
+    };
+    let decoding = measure_min_duration(&|length| _ = fixture.decode_reply(&chat, token_ids[..length].into()));
+    let masking = measure_min_duration(&|length| _ = compute_mask(&constraint, &token_ids[..length]).unwrap());
+    assert!(masking < decoding / 2, "a mask takes {masking:?}, and decoding the reply takes {decoding:?}");
+}
+
+#[test]
+fn a_reply_that_exceeds_the_limit_on_work_fails() {
+    let constraint = start_content(&Fixture::new(), &json!({"anyOf": vec![json!({"items": {"type": "number"}}); 40]}));
+    let has_mask = |item_count| has_mask_after(&constraint, &format!("[{}", "1,".repeat(item_count)));
+    assert_eq!([1000, 50_000].map(has_mask), [true, false]);
+}
