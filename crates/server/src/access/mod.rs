@@ -13,12 +13,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::header::{HOST, ORIGIN};
 use axum::http::request::Parts;
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use caldera_requests::{ANONYMOUS_OWNER, Owner};
+use headers::authorization::{Basic, Bearer};
+use headers::{Authorization, Header, HeaderMapExt, Host, Origin};
 
 use self::key_ring::KeyRing;
 use self::keys::{KeyLimits, KeyList, KeyRecord, hash_key};
@@ -92,14 +92,22 @@ impl AccessPolicy {
 
     /// Refuses what a page of another site could make a browser send: directly (`Origin`), or by DNS rebinding (`Host`).
     pub fn check_host_and_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let host = headers.get(HOST).and_then(|host| host.to_str().ok()?.parse::<Authority>().ok());
-        if self.is_loopback && !host.as_ref().is_some_and(|host| is_loopback_name(host.host()) || self.is_allowed(host))
-        {
+        // RFC 9112, section 3.2. A proxy and this server could each read another line.
+        if headers.get_all(HOST).iter().nth(1).is_some() {
+            return Err(ApiError::invalid_parameter("Host", "given only once"));
+        }
+        let host = headers.typed_get::<Host>();
+        let is_own_name = |name| is_loopback_name(name) || self.is_allowed(name);
+        if self.is_loopback && !host.as_ref().map(Host::hostname).is_some_and(is_own_name) {
             let message = "the Host header is not a loopback name; add a reverse proxy's name to `allowed_hosts`";
             return Err(ApiError::new(StatusCode::FORBIDDEN, "foreign_host", message));
         }
-        let Some(origin) = headers.get(ORIGIN) else { return Ok(()) };
-        if host.is_some() && parse_origin(origin) == host || self.is_group_origin(origin) {
+        let is_same_origin = |origin| {
+            host.as_ref().zip(parse_origin(origin)).is_some_and(|(host, origin)| {
+                host.hostname().eq_ignore_ascii_case(origin.hostname()) && host.port() == origin.port()
+            })
+        };
+        if headers.get_all(ORIGIN).iter().all(|origin| is_same_origin(origin) || self.is_group_origin(origin)) {
             return Ok(());
         }
         Err(ApiError::new(StatusCode::FORBIDDEN, "foreign_origin", "the Origin header names another site"))
@@ -108,11 +116,11 @@ impl AccessPolicy {
     /// Returns whether `origin` is that of a page from another node, or from one of `allowed_hosts`.
     pub fn is_group_origin(&self, origin: &HeaderValue) -> bool {
         origin.to_str().is_ok_and(|origin| self.peers.iter().any(|peer| peer.matches_origin(origin)))
-            || parse_origin(origin).is_some_and(|authority| self.is_allowed(&authority))
+            || parse_origin(origin).is_some_and(|origin| self.is_allowed(origin.hostname()))
     }
 
-    fn is_allowed(&self, authority: &Authority) -> bool {
-        self.allowed_hosts.iter().any(|name| name.eq_ignore_ascii_case(authority.host()))
+    fn is_allowed(&self, host_name: &str) -> bool {
+        self.allowed_hosts.iter().any(|name| name.eq_ignore_ascii_case(host_name))
     }
 
     /// A key is required off loopback, behind a reverse proxy, and as soon as one has been created.
@@ -180,8 +188,8 @@ pub fn get_identifier(headers: &HeaderMap, name: &str) -> Result<Option<String>,
     }
 }
 
-fn parse_origin(origin: &HeaderValue) -> Option<Authority> {
-    origin.to_str().ok()?.split_once("://")?.1.parse().ok()
+fn parse_origin(origin: &HeaderValue) -> Option<Origin> {
+    Origin::decode(&mut std::iter::once(origin)).ok().filter(|origin| !origin.is_null())
 }
 
 fn is_loopback_name(host: &str) -> bool {
@@ -191,18 +199,9 @@ fn is_loopback_name(host: &str) -> bool {
 
 /// Anthropic's SDKs send `x-api-key`. With the Basic scheme, the key is the password.
 fn extract_key(headers: &HeaderMap) -> Option<String> {
-    let Some(authorization) = headers.get(AUTHORIZATION) else {
-        return Some(headers.get("x-api-key")?.to_str().ok()?.trim().into());
-    };
-    let (scheme, credentials) = authorization.to_str().ok()?.split_once(' ')?;
-    match scheme.to_ascii_lowercase().as_str() {
-        "bearer" => Some(credentials.trim().into()),
-        "basic" => {
-            let credentials = String::from_utf8(BASE64_STANDARD.decode(credentials.trim()).ok()?).ok()?;
-            Some(credentials.split_once(':')?.1.trim().into())
-        }
-        _ => None,
-    }
+    (headers.typed_get::<Authorization<Bearer>>().map(|bearer| bearer.token().into()))
+        .or_else(|| Some(headers.typed_get::<Authorization<Basic>>()?.password().trim().into()))
+        .or_else(|| Some(headers.get("x-api-key")?.to_str().ok()?.into()))
 }
 
 #[cfg(test)]
@@ -222,5 +221,11 @@ mod tests {
         assert_eq!(policy.authenticate(&headers).err().unwrap().status, StatusCode::UNAUTHORIZED);
         headers.insert(ORIGIN, "https://site.example".parse().unwrap());
         assert_eq!(policy.check_host_and_origin(&headers).unwrap_err().code, "foreign_origin");
+        headers.insert(ORIGIN, "https://NODE-0.example:8080".parse().unwrap());
+        assert!(policy.check_host_and_origin(&headers).is_ok());
+        headers.append(ORIGIN, "null".parse().unwrap());
+        assert_eq!(policy.check_host_and_origin(&headers).unwrap_err().code, "foreign_origin");
+        headers.append(HOST, "site.example".parse().unwrap());
+        assert_eq!(policy.check_host_and_origin(&headers).unwrap_err().status, StatusCode::BAD_REQUEST);
     }
 }

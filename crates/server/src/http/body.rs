@@ -6,12 +6,12 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_ENCODING, EXPECT};
 use http_body_util::BodyExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::error::ApiError;
+use crate::http::headers::{expects_continue, is_body_encoded};
 use crate::limits::{BODY_TIMEOUT, MAX_BODY_BYTE_COUNT, MAX_SMALL_BODY_BYTE_COUNT};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -83,7 +83,7 @@ pub async fn read_body(mut request: Request, budget: &Arc<Semaphore>) -> Result<
 }
 
 fn check_headers(request: &Request) -> Result<(), ApiError> {
-    if request.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
+    if is_body_encoded(request.headers()) {
         return Err(ApiError::unsupported_parameter("Content-Encoding", "send the body uncompressed"));
     }
     check_byte_count(request.body().size_hint().lower())
@@ -99,7 +99,7 @@ fn check_byte_count(byte_count: u64) -> Result<(), ApiError> {
 
 /// For a request that is refused before its body is read. A client that sent `Expect` has not started its body.
 pub fn discard_request(request: Request) {
-    if !request.headers().contains_key(EXPECT) {
+    if !expects_continue(request.headers()) {
         discard_body(request.into_body());
     }
 }

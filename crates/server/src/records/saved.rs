@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path, Query, State};
-use axum::http::header::ACCEPT;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -24,6 +23,7 @@ use crate::delivery::source::{OutputEvent, OutputSource};
 use crate::delivery::stream::{StreamOptions, respond_with_events};
 use crate::delivery::unsent_results::ResultAccount;
 use crate::error::ApiError;
+use crate::http::headers::accepts_event_stream;
 use crate::http::routes::{ServerState, SharedState};
 use crate::monitoring::trace::CallStart;
 
@@ -156,7 +156,7 @@ pub async fn resume_request(
         // An `EventSource` reconnects to the same URL, until it gets this status.
         return Ok(StatusCode::NO_CONTENT.into_response());
     };
-    let has_event_ids = headers.get(ACCEPT).is_some_and(|types| types == "text/event-stream");
+    let has_event_ids = accepts_event_stream(&headers);
     target.open_stream(state, &headers, StreamOptions { resume_point, has_event_ids }).await
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
 use futures_util::future::try_join_all;
@@ -20,6 +20,7 @@ use crate::delivery::stream::{StreamOptions, respond_with_events};
 use crate::delivery::unsent_results::ResultAccount;
 use crate::error::ApiError;
 use crate::http::body::read_body;
+use crate::http::headers::prefers_async_response;
 use crate::http::routes::{ServerState, SharedState};
 use crate::monitoring::trace::CallStart;
 use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
@@ -184,11 +185,4 @@ pub async fn load_history(
         Ok(messages)
     };
     state.run_job(false, read_history).await
-}
-
-/// By RFC 7240, `Prefer` is a list that may span several headers, and each preference may have parameters.
-fn prefers_async_response(headers: &HeaderMap) -> bool {
-    let lists = headers.get_all("prefer").iter().filter_map(|list| list.to_str().ok());
-    let mut names = lists.flat_map(|list| list.split(',')).filter_map(|preference| preference.split(';').next());
-    names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
 }
