@@ -1,6 +1,7 @@
 //! Anthropic's Messages API.
 
 use axum::http::StatusCode;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use caldera_text::DecodingVersion;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -11,6 +12,9 @@ use super::encode_json;
 use crate::delivery::output::{OutputSummary, StopCause};
 use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
+
+/// Precedes the encoded text in the signature of a thinking block that omits it.
+const SIGNATURE_PREFIX: &str = "caldera.";
 
 pub struct MessagesFormat;
 
@@ -57,19 +61,36 @@ fn describe_stop(summary: &OutputSummary) -> (Option<&'static str>, Option<&str>
         Some(StopCause::EndOfTurn) => (Some("end_turn"), None),
         Some(StopCause::StopString(text)) => (Some("stop_sequence"), Some(text)),
         Some(StopCause::ToolCalls) => (Some("tool_use"), None),
+        Some(StopCause::Length) if summary.is_context_exhausted() => (Some("model_context_window_exceeded"), None),
         Some(StopCause::Length) => (Some("max_tokens"), None),
     }
 }
 
 /// Clients return a thinking block as such only if it has a signature. It is never verified.
-fn get_signature(request: &RequestView) -> Option<&'static str> {
-    (request.output_options.version >= DecodingVersion::V3).then_some("caldera")
+fn create_signature(request: &RequestView, block: &Block) -> Option<String> {
+    let has_signature = block.kind == BlockKind::Reasoning && request.output_options.version >= DecodingVersion::V3;
+    has_signature.then(|| match is_omitted(request, block) {
+        true => format!("{SIGNATURE_PREFIX}{}", BASE64_STANDARD.encode(&block.text)),
+        false => "caldera".into(),
+    })
+}
+
+/// Returns the omitted text of a thinking block, or `None` for any other signature.
+pub fn decode_signature(signature: &str) -> Option<String> {
+    String::from_utf8(BASE64_STANDARD.decode(signature.strip_prefix(SIGNATURE_PREFIX)?).ok()?).ok()
+}
+
+fn is_omitted(request: &RequestView, block: &Block) -> bool {
+    block.kind == BlockKind::Reasoning && request.presentation.omits_reasoning
 }
 
 /// The `input` of a tool call is empty.
-fn render_block(block: &Block, signature: &str) -> Value {
+fn render_block(request: &RequestView, block: &Block, signature: &str) -> Value {
     match &block.kind {
-        BlockKind::Reasoning => json!({"type": "thinking", "thinking": block.text, "signature": signature}),
+        BlockKind::Reasoning => {
+            let text = if is_omitted(request, block) { "" } else { &block.text };
+            json!({"type": "thinking", "thinking": text, "signature": signature})
+        }
         BlockKind::Text => json!({"type": "text", "text": block.text}),
         BlockKind::ToolCall { id, name } => json!({"type": "tool_use", "id": id, "name": name, "input": {}}),
     }
@@ -87,13 +108,15 @@ impl BlockProtocol for MessagesFormat {
     fn render_block_event(request: &RequestView, block: &Block, event: BlockEvent) -> Vec<Value> {
         let create_delta_event =
             |delta: Value| json!({"type": "content_block_delta", "index": block.index, "delta": delta});
-        let ends_reasoning = block.kind == BlockKind::Reasoning && matches!(event, BlockEvent::Stop | BlockEvent::Cut);
-        let signature_event = (get_signature(request).filter(|_| ends_reasoning))
+        let ends_block = matches!(event, BlockEvent::Stop | BlockEvent::Cut);
+        let signature_event = (ends_block.then(|| create_signature(request, block)).flatten())
             .map(|signature| create_delta_event(json!({"type": "signature_delta", "signature": signature})));
         let last_event = match event {
             BlockEvent::Start => {
-                json!({"type": "content_block_start", "index": block.index, "content_block": render_block(block, "")})
+                let content_block = render_block(request, block, "");
+                json!({"type": "content_block_start", "index": block.index, "content_block": content_block})
             }
+            BlockEvent::Delta(_) if is_omitted(request, block) => return Vec::new(),
             BlockEvent::Delta(text) => {
                 let delta = match block.kind {
                     BlockKind::Reasoning => json!({"type": "thinking_delta", "thinking": text}),
@@ -134,9 +157,10 @@ impl BlockProtocol for MessagesFormat {
             members: Value,
             content: Vec<Content<'a>>,
         }
+        let request = &summary.request;
         let content = blocks.iter().map(|block| match (&block.kind, serde_json::from_str(&block.text)) {
             (BlockKind::ToolCall { id, name }, Ok(input)) => Content::ToolUse { r#type: "tool_use", id, name, input },
-            _ => Content::Other(render_block(block, get_signature(&summary.request).unwrap_or_default())),
+            _ => Content::Other(render_block(request, block, &create_signature(request, block).unwrap_or_default())),
         });
         let (mut members, (stop_reason, stop_sequence)) =
             (render_new_message(&summary.request), describe_stop(summary));

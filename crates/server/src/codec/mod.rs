@@ -14,7 +14,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use self::anthropic::MessagesFormat;
-pub use self::anthropic::render_anthropic_error;
+pub use self::anthropic::{decode_signature, render_anthropic_error};
 use self::blocks::{BlockCodec, render_block_result};
 use self::completions::CompletionCodec;
 pub use self::completions::render_reply_message;

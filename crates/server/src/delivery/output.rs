@@ -61,6 +61,13 @@ pub struct OutputSummary {
     pub may_have_lost_tokens: bool,
 }
 
+impl OutputSummary {
+    /// Returns whether the context, and not the request's token limit, has caused a `StopCause::Length`.
+    pub fn is_context_exhausted(&self) -> bool {
+        Some(self.output_token_count) < self.request.presentation.max_token_count
+    }
+}
+
 /// All tokens of a request up to some time.
 pub struct Output {
     pub tokens: Vec<OutputToken>,

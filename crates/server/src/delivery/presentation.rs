@@ -37,6 +37,12 @@ pub struct Presentation {
     /// `Some` for a compaction: the chat messages that precede the summary in its result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retained_messages: Option<Vec<Value>>,
+    /// The limit on the output. `None` before version 0.7.0, whose requests report the end of the context as that limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_token_count: Option<u32>,
+    /// As in `CompletionRequest`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub omits_reasoning: bool,
 }
 
 /// Each choice of a call with several is a saved request of its own.

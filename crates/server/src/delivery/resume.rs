@@ -9,6 +9,7 @@ use crate::access::get_identifier;
 use crate::codec::ResumePoint;
 use crate::delivery::stream::FINAL_EVENT_ID;
 use crate::error::ApiError;
+use crate::parse::check_included_data;
 
 pub const STREAM_ROUTE: &str = "/v1/requests/{id}/stream";
 pub const RESPONSE_ROUTE: &str = "/v1/responses/{id}";
@@ -46,7 +47,7 @@ pub fn parse_response_resume(query: &[(String, String)]) -> Result<Option<Resume
         match name.as_str() {
             "stream" => is_streamed = value.eq_ignore_ascii_case("true"),
             "starting_after" => resume_point.sequence_number = parse_position(name, value)?,
-            _ if name.starts_with("include") => {}
+            _ if name.starts_with("include") => check_included_data(value)?,
             _ => return Err(ApiError::invalid_parameter("query", "made of `stream` and `starting_after`")),
         }
     }

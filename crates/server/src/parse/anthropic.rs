@@ -1,50 +1,72 @@
 //! Anthropic's Messages API.
 
+use std::collections::HashSet;
+
 use caldera_grammar::{OutputRules, ToolChoice};
 use caldera_requests::hash_label_value;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::content::{
-    append_text_after_call, convert_content, convert_part, create_text_part, find_latest_turn, list_parts,
-};
+use super::content::{append_text_after_call, convert_content, convert_part, count_answered_messages};
 use super::fields::{Fields, normalize_name};
-use super::messages::{append_to_description, create_tool, create_tool_call, repair_history};
+use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
 use super::openai::parse_output_format;
 use super::sampling::parse_token_limit;
-use super::thinking::{create_chat_with_variables, disable_reasoning_by_default};
+use super::thinking::{create_chat_with_variables, disable_reasoning_by_default, parse_output_effort};
+use super::tool_results::prepend_outcome;
 use super::{Chat, CompletionRequest, Prompt};
+use crate::codec::decode_signature;
 use crate::error::ApiError;
 
-/// Starts a tool result that has `is_error`.
-const TOOL_ERROR_TEXT: &str = "[The tool call failed.]";
+#[derive(Default)]
+struct Conversation {
+    messages: Vec<Value>,
+    /// Of the last message that has an `output_config.effort`.
+    effort: Option<String>,
+    /// The tools that a message calls or refers to. They are in the prompt despite `defer_loading`.
+    loaded_tool_names: HashSet<String>,
+}
 
 pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
     // Like `user`, it is saved only as a hash.
     for (_, value) in request.labels.iter_mut().filter(|(name, _)| normalize_name(name) == "user_id") {
         *value = hash_label_value(value);
     }
-    let messages = parse_messages(body)?;
+    let Conversation { messages, effort, mut loaded_tool_names } = parse_conversation(body)?;
+    parse_tool_choice(body, &mut request.rules)?;
+    if let ToolChoice::Named(name) = &request.rules.tool_choice {
+        loaded_tool_names.insert(name.clone());
+    }
     let mut chat = Chat {
         continues_final_message: messages
             .last()
             .is_some_and(|last| last["role"] == "assistant" && last["tool_calls"].is_null()),
         messages,
-        tools: (body.get_objects("tools", "an array of tools")?.into_iter().enumerate())
-            .map(|(index, tool)| convert_tool(index, tool))
-            .collect::<Result<_, _>>()?,
-        ..create_chat_with_variables(body)?
+        tools: parse_tools(body, &loaded_tool_names)?,
+        ..create_chat_with_variables(body, effort)?
     };
     // Clients that ask for no thinking take the first block for the text.
     disable_reasoning_by_default(&mut chat.template_variables);
     request.prompts = vec![Prompt::Chat(chat)];
     request.max_token_count = parse_token_limit(body, "max_tokens", 1)?;
-    parse_tool_choice(body, &mut request.rules)?;
     let format = body.get_object("output_config")?.map(|config| config.get_object("format")).transpose()?.flatten();
     if let Some(format) = format.or(body.get_object("output_format")?) {
         request.rules.json_schema = parse_output_format(&format, &format)?;
     }
     Ok(())
+}
+
+/// A prompt is never shortened, and an edit without `keep` would remove earlier reasoning or tool results.
+pub fn check_context_edits(body: &Fields) -> Result<(), ApiError> {
+    let Ok(Some(management)) = body.get_object("context_management") else { return Ok(()) };
+    let edits = management.get_objects("edits", "an array of edits")?;
+    match edits.iter().position(|edit| edit["keep"] != "all" && edit["keep"] != json!({"type": "all"})) {
+        Some(index) => {
+            let hint = "shorten the conversation in the client";
+            Err(ApiError::unsupported_parameter(&management.get_path(&format!("edits[{index}]")), hint))
+        }
+        None => Ok(()),
+    }
 }
 
 fn parse_tool_choice(body: &Fields, rules: &mut OutputRules) -> Result<(), ApiError> {
@@ -60,6 +82,17 @@ fn parse_tool_choice(body: &Fields, rules: &mut OutputRules) -> Result<(), ApiEr
     Ok(())
 }
 
+fn parse_tools(body: &Fields, loaded_names: &HashSet<String>) -> Result<Vec<Value>, ApiError> {
+    let mut tools = Vec::new();
+    for (index, tool) in body.get_objects("tools", "an array of tools")?.into_iter().enumerate() {
+        let is_deferred =
+            tool["defer_loading"] == true && tool["name"].as_str().is_some_and(|name| !loaded_names.contains(name));
+        let tool = convert_tool(index, tool)?;
+        tools.extend((!is_deferred).then_some(tool));
+    }
+    Ok(tools)
+}
+
 fn convert_tool(index: usize, mut tool: Value) -> Result<Value, ApiError> {
     if !tool["input_schema"].is_object() {
         return Err(ApiError::invalid_parameter(
@@ -67,17 +100,18 @@ fn convert_tool(index: usize, mut tool: Value) -> Result<Value, ApiError> {
             "a JSON schema; no built-in tool exists here",
         ));
     }
+    check_allowed_callers(index, &tool)?;
     append_to_description(&mut tool, "input_examples", "Examples of input");
     let names =
         [("name", "name"), ("description", "description"), ("parameters", "input_schema"), ("strict", "strict")];
     Ok(create_tool(names.map(|(name, source)| (name, tool[source].take()))))
 }
 
-fn parse_messages(body: &Fields) -> Result<Vec<Value>, ApiError> {
-    let mut messages = Vec::new();
+fn parse_conversation(body: &Fields) -> Result<Conversation, ApiError> {
+    let mut conversation = Conversation::default();
     let system = body.get_structured::<Value>("system", "a string or an array of text blocks")?;
     if let Some(content) = system.filter(|system| *system != "" && *system != json!([])) {
-        messages.push(json!({"role": "system", "content": convert_content(content, "system", false)?}));
+        conversation.messages.push(json!({"role": "system", "content": convert_content(content, "system", false)?}));
     }
     let values: Vec<&RawValue> = body.get_structured("messages", "an array of messages")?.unwrap_or_default();
     let mut sources = Vec::new();
@@ -85,23 +119,33 @@ fn parse_messages(body: &Fields) -> Result<Vec<Value>, ApiError> {
         let source = Fields::parse_object(value, format!("messages[{index}]"))?;
         sources.push((source.get_keyword("role")?.unwrap_or_default(), source));
     }
-    let latest_index = find_latest_turn(&Vec::from_iter(sources.iter().map(|(role, _)| role.as_str())));
+    let roles = Vec::from_iter(sources.iter().map(|(role, _)| role.as_str()));
+    let (answered_count, last_user_index) =
+        (count_answered_messages(&roles), roles.iter().rposition(|&role| role == "user"));
     for (index, (role, source)) in sources.iter().enumerate() {
         if source.get_raw("tool_calls")?.is_some() {
             return Err(ApiError::unsupported_parameter(&source.get_path("tool_calls"), "use `tool_use` blocks"));
         }
-        convert_message(source, role, index < latest_index, &mut messages)?;
+        let is_cleared = match source.get_keyword("clear_at")?.as_deref() {
+            None | Some("never") => false,
+            Some("next_user_message") if role == "system" => Some(index) < last_user_index,
+            _ => return Err(source.create_error("clear_at", "`never`, or `next_user_message` in a system message")),
+        };
+        if !is_cleared {
+            convert_message(source, role, index < answered_count, &mut conversation)?;
+        }
+        conversation.effort = parse_output_effort(source)?.or(conversation.effort);
     }
-    repair_history(&mut messages);
-    Ok(messages)
+    repair_history(&mut conversation.messages);
+    Ok(conversation)
 }
 
 /// Each tool result becomes a message of its own, before the rest of the user's message.
 fn convert_message(
     source: &Fields,
     role: &str,
-    is_earlier_turn: bool,
-    messages: &mut Vec<Value>,
+    is_answered: bool,
+    Conversation { messages, loaded_tool_names, .. }: &mut Conversation,
 ) -> Result<(), ApiError> {
     let mut message = json!({"role": role, "name": source.get_string("name")?});
     let blocks: Vec<&RawValue> = match source.get_string("content") {
@@ -113,39 +157,37 @@ fn convert_message(
         Err(_) => source.get("content", "a string or an array of blocks")?.unwrap_or_default(),
     };
     let (first_index, mut parts, mut calls, mut thoughts) = (messages.len(), Vec::new(), Vec::new(), Vec::new());
-    let mut typed_blocks = Vec::new();
+    let mut follows_call = false;
     for (index, json) in blocks.into_iter().enumerate() {
         let path = source.get_path(&format!("content[{index}]"));
         let block = Fields::parse_object(json, path.clone())?;
-        typed_blocks.push((block.get_keyword("type")?, block, json, path));
-    }
-    // The user's text is a later turn than the results beside it, which the user cannot edit.
-    let has_earlier_results =
-        is_earlier_turn || typed_blocks.iter().any(|(kind, ..)| kind.as_deref() != Some("tool_result"));
-    let mut follows_call = false;
-    for (kind, block, json, path) in typed_blocks {
         let get_value = |name| Ok::<_, ApiError>(block.get::<Value>(name, "valid JSON")?.unwrap_or_default());
-        match kind.as_deref() {
-            Some("thinking") => thoughts.extend(block.get_string("thinking")?),
+        match block.get_keyword("type")?.as_deref() {
+            Some("thinking") => {
+                let (text, signature) = (block.get_string("thinking")?, get_value("signature")?);
+                let signature = signature.as_str().filter(|_| text.as_ref().is_none_or(String::is_empty));
+                thoughts.extend(signature.and_then(decode_signature).or(text));
+            }
             // Only Anthropic can decrypt it.
             Some("redacted_thinking") => {}
             Some("tool_use") => {
                 // The text of the input keeps the digits of its numbers.
                 let arguments = block.get_raw("input")?.map(RawValue::get);
                 calls.push(create_tool_call(get_value("id")?, get_value("name")?, arguments.into()));
+                loaded_tool_names.extend(block.get_string("name")?);
                 follows_call = true;
             }
             Some("tool_result") => {
-                let mut content =
-                    convert_content(get_value("content")?, &block.get_path("content"), has_earlier_results)?;
-                if block.get_flag("is_error")? {
-                    content = [create_text_part(TOOL_ERROR_TEXT)].into_iter().chain(list_parts(content)).collect();
-                }
+                let content = get_value("content")?;
+                let references = content.as_array().into_iter().flatten().filter_map(|part| part["tool_name"].as_str());
+                loaded_tool_names.extend(references.map(String::from));
+                let content = convert_content(content, &block.get_path("content"), is_answered)?;
+                let content = prepend_outcome(content, &get_value("is_error")?, &get_value("status")?, &path)?;
                 messages.push(json!({"role": "tool", "tool_call_id": get_value("tool_use_id")?, "content": content}));
             }
             _ => {
                 let part = json.get().parse().map_err(|_| ApiError::invalid_parameter(&path, "valid JSON"))?;
-                let later_parts = convert_part(part, &path, is_earlier_turn)?;
+                let later_parts = convert_part(part, &path, is_answered)?;
                 match calls.last().filter(|_| std::mem::take(&mut follows_call)) {
                     Some(call) => append_text_after_call(&mut parts, call, later_parts),
                     None => parts.extend(later_parts),

@@ -37,31 +37,25 @@ pub fn append_text_after_call(parts: &mut Vec<Value>, call: &Value, mut later_pa
     parts.extend(later_parts);
 }
 
-/// Returns the index of the message, or of the first of the tool results, that the reply answers. Instructions or the
-/// start of that reply may follow them.
-pub fn find_latest_turn(roles: &[&str]) -> usize {
-    let is_trailer = |index: usize| match roles[index] {
-        "assistant" => index + 1 == roles.len(),
-        role => role == "system" || role == "developer",
-    };
-    let Some(last_index) = (0..roles.len()).rfind(|&index| !is_trailer(index)) else { return 0 };
-    let result_count = roles[..=last_index].iter().rev().take_while(|role| **role == "tool").count();
-    last_index + 1 - result_count.max(1)
+/// Returns the number of messages up to and including the last finished reply. The new reply answers all later ones.
+pub fn count_answered_messages(roles: &[&str]) -> usize {
+    let input_index = roles.iter().rposition(|&role| role == "user" || role == "tool").unwrap_or(0);
+    roles[..input_index].iter().rposition(|&role| role == "assistant").map_or(0, |index| index + 1)
 }
 
-/// Converts an array of parts, and returns other content unchanged. `is_earlier_turn` turns each image into a note,
-/// because the user cannot edit the history.
-pub fn convert_content(content: Value, path: &str, is_earlier_turn: bool) -> Result<Value, ApiError> {
+/// Converts an array of parts, and returns other content unchanged. `is_answered` turns each image into a note, so that a
+/// conversation with another model can continue.
+pub fn convert_content(content: Value, path: &str, is_answered: bool) -> Result<Value, ApiError> {
     let Value::Array(parts) = content else { return Ok(content) };
     let mut text_parts = Vec::new();
     for (index, part) in parts.into_iter().enumerate() {
-        text_parts.extend(convert_part(part, &format!("{path}[{index}]"), is_earlier_turn)?);
+        text_parts.extend(convert_part(part, &format!("{path}[{index}]"), is_answered)?);
     }
     Ok(text_parts.into())
 }
 
 /// Returns the text parts that stand for `part`.
-pub fn convert_part(mut part: Value, path: &str, is_earlier_turn: bool) -> Result<Vec<Value>, ApiError> {
+pub fn convert_part(mut part: Value, path: &str, is_answered: bool) -> Result<Vec<Value>, ApiError> {
     let create_error = || ApiError::invalid_parameter(path, "a text part; images, audio and files are not supported");
     if !part.is_object() {
         return Err(create_error());
@@ -72,8 +66,11 @@ pub fn convert_part(mut part: Value, path: &str, is_earlier_turn: bool) -> Resul
             (part["text"].take(), "text")
         }
         Some("refusal") => (part["refusal"].take(), "refusal"),
-        Some("image" | "image_url" | "input_image") if is_earlier_turn => {
+        Some("image" | "image_url" | "input_image") if is_answered => {
             return Ok(vec![create_text_part(OMITTED_IMAGE_TEXT)]);
+        }
+        Some("tool_reference") => {
+            (part["tool_name"].as_str().map(|name| format!("[The tool {name} is now available.]")).into(), "tool_name")
         }
         Some("search_result") => (part["content"].take(), "content"),
         Some("document") => {
@@ -98,7 +95,7 @@ pub fn convert_part(mut part: Value, path: &str, is_earlier_turn: bool) -> Resul
             _ => return Err(ApiError::invalid_parameter(&format!("{path}.{name}"), "a string")),
         }
     }
-    text_parts.extend(list_parts(convert_content(content, &format!("{path}.{content_member}"), is_earlier_turn)?));
+    text_parts.extend(list_parts(convert_content(content, &format!("{path}.{content_member}"), is_answered)?));
     Ok(text_parts)
 }
 

@@ -63,9 +63,14 @@ impl<'a> Fields<'a> {
         ApiError::invalid_parameter(&self.get_path(name), expected)
     }
 
+    /// Returns the (name, value) pairs that are not `null`.
+    pub fn list_members(&self) -> impl Iterator<Item = (&str, &'a RawValue)> {
+        self.members.iter().filter(|(_, value)| value.get() != "null").map(|(name, value)| (name.as_str(), *value))
+    }
+
     pub fn get_raw(&self, name: &str) -> Result<Option<&'a RawValue>, ApiError> {
-        let mut values = self.members.iter().filter(|(key, value)| key == name && value.get() != "null");
-        let value = values.next().map(|(_, value)| *value);
+        let mut values = self.list_members().filter(|&(key, _)| key == name);
+        let value = values.next().map(|(_, value)| value);
         if values.next().is_some() {
             return Err(self.create_error(name, "given only once"));
         }

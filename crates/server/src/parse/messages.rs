@@ -3,8 +3,9 @@
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::content::{convert_content, find_latest_turn, gather_content};
+use super::content::{convert_content, count_answered_messages, gather_content};
 use super::fields::{normalize_object, replace_unpaired_surrogates};
+use super::tool_results::prepend_outcome;
 use crate::error::ApiError;
 
 pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
@@ -20,10 +21,14 @@ pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
             ));
         }
     }
-    let latest_index = find_latest_turn(&list_roles(messages));
+    let answered_count = count_answered_messages(&list_roles(messages));
     for (index, message) in messages.iter_mut().enumerate().filter(|(_, message)| message.is_object()) {
-        let content = gather_content(message);
-        message["content"] = convert_content(content, &format!("messages[{index}].content"), index < latest_index)?;
+        let path = format!("messages[{index}]");
+        let mut content = convert_content(gather_content(message), &format!("{path}.content"), index < answered_count)?;
+        if message["role"] == "tool" {
+            content = prepend_outcome(content, &message["is_error"], &message["status"], &path)?;
+        }
+        message["content"] = content;
     }
     repair_history(messages);
     Ok(())
@@ -31,6 +36,18 @@ pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
 
 fn list_roles(messages: &[Value]) -> Vec<&str> {
     messages.iter().map(|message| message["role"].as_str().unwrap_or_default()).collect()
+}
+
+/// Returns the index of the message, or of the first of the tool results, that the reply answers. Instructions or the
+/// start of that reply may follow them.
+fn find_latest_turn(roles: &[&str]) -> usize {
+    let is_trailer = |index: usize| match roles[index] {
+        "assistant" => index + 1 == roles.len(),
+        role => role == "system" || role == "developer",
+    };
+    let Some(last_index) = (0..roles.len()).rfind(|&index| !is_trailer(index)) else { return 0 };
+    let result_count = roles[..=last_index].iter().rev().take_while(|role| **role == "tool").count();
+    last_index + 1 - result_count.max(1)
 }
 
 /// Leaves the latest message alone, since the user has just written it, and can correct it.
@@ -48,6 +65,15 @@ pub fn append_to_description(tool: &mut Value, name: &str, label: &str) {
     if let Some(value) = tool.get(name).filter(|value| **value != json!([])) {
         let description = tool["description"].as_str().unwrap_or_default();
         tool["description"] = format!("{description}\n{label}: {value}").trim_start().into();
+    }
+}
+
+/// Refuses tool `index` if only a provider's code execution may call it.
+pub fn check_allowed_callers(index: usize, tool: &Value) -> Result<(), ApiError> {
+    let allows_model = |callers: &Value| callers.as_array().is_some_and(|callers| callers.contains(&"direct".into()));
+    match tool.get("allowed_callers").is_none_or(allows_model) {
+        true => Ok(()),
+        false => Err(ApiError::unsupported_parameter(&format!("tools[{index}].allowed_callers"), "include `direct`")),
     }
 }
 

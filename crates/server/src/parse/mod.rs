@@ -14,7 +14,8 @@ mod sampling;
 #[cfg(test)]
 mod tests;
 mod thinking;
-mod unsupported;
+mod tool_results;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
@@ -27,7 +28,7 @@ use serde_json::{Map, Value};
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
-pub use self::responses::ResponsesParameters;
+pub use self::responses::{ResponsesParameters, check_included_data};
 use crate::error::ApiError;
 
 /// The names are saved with requests, and the positions enter the hashes of idempotency keys.
@@ -111,6 +112,8 @@ pub struct CompletionRequest {
     /// `false` shortens the retention.
     pub is_stored: bool,
     pub includes_usage: bool,
+    /// Thinking blocks have their text only in their signature.
+    pub omits_reasoning: bool,
     pub labels: BTreeMap<String, String>,
     /// A hash of the parameters that divide an owner's prefix cache, if the request has any.
     pub cache_partition: Option<[u8; 32]>,
@@ -126,7 +129,7 @@ pub fn parse_request(
     // A client that cuts a tool's output inside an emoji would otherwise be refused in every later turn.
     let json = if endpoint == Endpoint::Completions { body.into() } else { replace_unpaired_surrogates(body) };
     let body = Fields::parse_body(&json)?;
-    unsupported::refuse_unsupported_parameters(endpoint, &body)?;
+    verdicts::check_parameters(endpoint, &body)?;
     // A group has one model, and every name selects it.
     body.get_string("model")?;
     let (sampling, has_seed) = sampling::parse_sampling(&body, defaults)?;
@@ -150,6 +153,7 @@ pub fn parse_request(
         includes_usage: body
             .get_object("stream_options")?
             .map_or(Ok(false), |options| options.get_flag("include_usage"))?,
+        omits_reasoning: thinking::parse_display(endpoint, &body)?,
         labels: labels::parse_labels(&body)?,
         cache_partition: hash_cache_partition(endpoint, &body)?,
         responses_parameters: None,
@@ -161,6 +165,8 @@ pub fn parse_request(
         Endpoint::Compaction => responses::parse_compaction_request(&body, &mut request),
         Endpoint::Messages => anthropic::parse_message_request(&body, &mut request),
     }?;
+    anthropic::check_context_edits(&body)?;
+    verdicts::check_nested_members(endpoint, &body)?;
     if let [Prompt::Chat(chat)] = &mut request.prompts[..] {
         chat.has_optional_tools = request.rules.tool_choice == ToolChoice::None;
     }
@@ -197,7 +203,9 @@ pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
         let mut rules = OutputRules::default();
         openai::parse_tool_rules(&body, false, &mut rules)?;
         let has_optional_tools = rules.tool_choice == ToolChoice::None;
-        return Ok(Prompt::Chat(Chat { has_optional_tools, ..openai::parse_chat(&body)? }));
+        let chat = Chat { has_optional_tools, ..openai::parse_chat(&body)? };
+        verdicts::check_nested_members(Endpoint::ChatCompletions, &body)?;
+        return Ok(Prompt::Chat(chat));
     }
     let [prompt] = openai::parse_prompts(&body)?.try_into().map_err(|_| body.create_error("prompt", "one prompt"))?;
     Ok(prompt)

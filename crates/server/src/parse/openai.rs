@@ -123,6 +123,6 @@ pub fn parse_chat(body: &Fields) -> Result<Chat, ApiError> {
         tools: body.get_structured("tools", "an array of tools")?.unwrap_or_default(),
         adds_special_tokens: body.get("add_special_tokens", "true or false")?,
         continues_final_message,
-        ..create_chat_with_variables(body)?
+        ..create_chat_with_variables(body, None)?
     })
 }

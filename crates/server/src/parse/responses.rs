@@ -4,12 +4,13 @@ use caldera_grammar::ToolChoice;
 use caldera_requests::RequestId;
 use serde_json::{Map, Value, json};
 
-use super::content::{append_text_after_call, convert_content, create_text_part, find_latest_turn, list_parts};
+use super::content::{append_text_after_call, convert_content, count_answered_messages, create_text_part, list_parts};
 use super::fields::Fields;
-use super::messages::{append_to_description, create_tool, create_tool_call, repair_history};
+use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
 use super::openai::{parse_output_format, parse_tool_rules};
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
+use super::tool_results::prepend_outcome;
 use super::{Chat, CompletionRequest, Prompt};
 use crate::error::ApiError;
 use crate::submission::compaction::{decode_summary, list_texts};
@@ -47,15 +48,13 @@ pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) ->
     let chat = Chat {
         messages: parse_input(body)?,
         tools: tools.iter().enumerate().map(|(index, tool)| convert_tool(index, tool)).collect::<Result<_, _>>()?,
-        ..create_chat_with_variables(body)?
+        ..create_chat_with_variables(body, None)?
     };
     parse_tool_rules(body, !tools.is_empty(), &mut request.rules)?;
     request.prompts = vec![Prompt::Chat(chat)];
     request.max_token_count = parse_token_limit(body, "max_output_tokens", 1)?;
     let included: Vec<String> = body.get_structured("include", "an array of strings")?.unwrap_or_default();
-    if included.iter().any(|name| name.ends_with("logprobs")) {
-        return Err(ApiError::unsupported_parameter("include", "request log-probabilities from /v1/chat/completions"));
-    }
+    included.iter().try_for_each(|name| check_included_data(name))?;
     let format = body.get_object("text")?.map(|text| text.get_object("format")).transpose()?.flatten();
     request.rules.json_schema =
         format.as_ref().map(|format| parse_output_format(format, format)).transpose()?.flatten();
@@ -70,6 +69,14 @@ pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) ->
         settings: list_settings(body, request, &tools)?,
     });
     Ok(())
+}
+
+/// Takes an element of `include`. The others concern built-in tools, images and encrypted reasoning, which no reply has.
+pub fn check_included_data(name: &str) -> Result<(), ApiError> {
+    match name.ends_with("logprobs") {
+        true => Err(ApiError::unsupported_parameter("include", "request log-probabilities from /v1/chat/completions")),
+        false => Ok(()),
+    }
 }
 
 /// The reply is always a summary. Any tools stay in the prompt, so that the conversation's cached prefix stays valid.
@@ -133,6 +140,7 @@ fn convert_tool(index: usize, tool: &Value) -> Result<Value, ApiError> {
             "only `function` tools exist here",
         ));
     }
+    check_allowed_callers(index, tool)?;
     let mut tool = tool.clone();
     append_to_description(&mut tool, "output_schema", "Schema of the output");
     Ok(create_tool(["name", "description", "parameters", "strict"].map(|name| (name, tool[name].take()))))
@@ -153,13 +161,13 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
         Ok(text) => Vec::from_iter(text.map(|text| json!({"role": "user", "content": text}))),
         Err(_) => body.get_objects("input", "a string or an array of items")?,
     };
-    let latest_index = find_latest_turn(&Vec::from_iter(items.iter().map(get_item_role)));
+    let answered_count = count_answered_messages(&Vec::from_iter(items.iter().map(get_item_role)));
     let mut messages: Vec<Value> = Vec::new();
     let mut is_call = false;
     for (index, mut item) in items.into_iter().enumerate() {
         let follows_call = std::mem::replace(&mut is_call, item["type"] == "function_call");
         let take_content = |item: &mut Value, name: &str| {
-            convert_content(item[name].take(), &format!("input[{index}].{name}"), index < latest_index)
+            convert_content(item[name].take(), &format!("input[{index}].{name}"), index < answered_count)
         };
         let open_reply = messages.last_mut().filter(|message| message["role"] == "assistant");
         match (item["type"].as_str().unwrap_or("message"), open_reply) {
@@ -197,7 +205,9 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
             }
             ("function_call_output", _) => {
                 let content = take_content(&mut item, "output")?;
-                messages.push(json!({"role": "tool", "tool_call_id": item["call_id"].take(), "content": content}));
+                let content = prepend_outcome(content, &item["is_error"], &item["status"], &format!("input[{index}]"))?;
+                let (call_id, name) = (item["call_id"].take(), item["name"].take());
+                messages.push(json!({"role": "tool", "tool_call_id": call_id, "name": name, "content": content}));
             }
             ("compaction", _) => {
                 let create_error = || {

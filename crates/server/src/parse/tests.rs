@@ -2,7 +2,6 @@ use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
 use serde_json::{Value, json};
 
-use super::unsupported::UNSUPPORTED_PARAMETERS;
 use super::*;
 use crate::limits::{MAX_NESTING_DEPTH, MAX_VALUE_COUNT};
 
@@ -66,7 +65,7 @@ fn saved_forms_of_a_body_equal_the_clean_form() {
 
 #[test]
 fn documented_and_unsupported_parameters_are_validated_without_quoting() {
-    let unsupported_names = UNSUPPORTED_PARAMETERS.iter().map(|(name, _)| name.to_string());
+    let unsupported_names = verdicts::list_restricted_parameters(Endpoint::ChatCompletions);
     for name in list_documented_parameters().into_iter().chain(unsupported_names).filter(|name| {
         !["chat_template_kwargs", "metadata", "stream_options", "cache_salt", "user"].contains(&name.as_str())
     }) {

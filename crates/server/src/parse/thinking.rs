@@ -2,25 +2,43 @@
 
 use serde_json::{Map, Value};
 
-use super::Chat;
 use super::fields::Fields;
 use super::sampling::parse_token_limit;
+use super::{Chat, Endpoint};
 use crate::error::ApiError;
 
 /// The template variables that switch reasoning: Qwen's and GLM's, then DeepSeek's, Kimi's and Granite's.
 const SWITCH_VARIABLES: [&str; 2] = ["enable_thinking", "thinking"];
 
-/// Returns a chat that has only the template variables of `body`.
-pub fn create_chat_with_variables(body: &Fields) -> Result<Chat, ApiError> {
+/// Returns a chat that has only the template variables of `body`. `turn_effort` overrides its `output_config.effort`.
+pub fn create_chat_with_variables(body: &Fields, turn_effort: Option<String>) -> Result<Chat, ApiError> {
     let mut template_variables = body.get_structured("chat_template_kwargs", "an object")?.unwrap_or_default();
-    let thinking_off_parameter = apply_thinking_parameters(body, &mut template_variables)?;
+    let output_effort = turn_effort.or(parse_output_effort(body)?);
+    let thinking_off_parameter = apply_thinking_parameters(body, output_effort, &mut template_variables)?;
     Ok(Chat { template_variables, thinking_off_parameter, ..Chat::default() })
+}
+
+/// Takes the body or one of its messages.
+pub fn parse_output_effort(object: &Fields) -> Result<Option<String>, ApiError> {
+    object.get_object("output_config")?.map_or(Ok(None), |config| config.get_keyword("effort"))
 }
 
 /// Unlike a parameter, this is not refused if the template always starts reasoning.
 pub fn disable_reasoning_by_default(variables: &mut Map<String, Value>) {
     for name in SWITCH_VARIABLES {
         variables.entry(name).or_insert(false.into());
+    }
+}
+
+/// Returns whether `thinking.display` omits the reasoning.
+pub fn parse_display(endpoint: Endpoint, body: &Fields) -> Result<bool, ApiError> {
+    let Ok(Some(thinking)) = body.get_object("thinking") else { return Ok(false) };
+    match thinking.get_keyword("display")?.as_deref() {
+        None | Some("summarized") => Ok(false),
+        Some("omitted") if endpoint == Endpoint::Messages => Ok(true),
+        _ => {
+            Err(ApiError::unsupported_parameter("thinking.display", "send `summarized`, or `omitted` to /v1/messages"))
+        }
     }
 }
 
@@ -46,6 +64,7 @@ pub fn parse_reasoning_budget(body: &Fields) -> Result<Option<u32>, ApiError> {
 /// `chat_template_kwargs` takes precedence over the top-level switches, which take precedence over an effort.
 fn apply_thinking_parameters(
     body: &Fields,
+    output_effort: Option<String>,
     variables: &mut Map<String, Value>,
 ) -> Result<Option<&'static str>, ApiError> {
     let mut switches = vec![("enable_thinking", body.get("enable_thinking", "true or false")?)];
@@ -68,10 +87,18 @@ fn apply_thinking_parameters(
         .map(|is_enabled| ("chat_template_kwargs", is_enabled))
         .or(switch)
         .or(effort.as_ref().map(|(parameter, effort)| (*parameter, effort != "none")));
+    // Anthropic's effort concerns the whole reply, and does not switch reasoning on.
+    let efforts = effort.map(|(parameter, effort)| (parameter, Some(effort))).into_iter();
+    let effort = select_common_value(efforts.chain([("output_config.effort", output_effort)]).collect())?;
+    // Z.ai's parameter has the name of GLM's template variable.
+    let thinking = body.get_object("thinking").unwrap_or_default();
+    let clears_thinking = thinking.map_or(Ok(None), |thinking| thinking.get("clear_thinking", "true or false"))?;
 
+    let other_values = (effort.map(|(_, effort)| ("reasoning_effort", Value::from(effort))).into_iter())
+        .chain(clears_thinking.map(|is_cleared| ("clear_thinking", Value::Bool(is_cleared))));
     let switch_values =
         switch.into_iter().flat_map(|(_, is_enabled)| SWITCH_VARIABLES.map(|name| (name, is_enabled.into())));
-    for (name, value) in switch_values.chain(effort.map(|(_, effort)| ("reasoning_effort", Value::from(effort)))) {
+    for (name, value) in switch_values.chain(other_values) {
         if variables.get(name).is_none_or(Value::is_null) {
             variables.insert(name.into(), value);
         }

@@ -190,6 +190,8 @@ pub fn prepare_call(
         echo: None,
         history,
         retained_messages: None,
+        max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
+        omits_reasoning: parsed.omits_reasoning,
         response_settings: parsed.responses_parameters.take().map(|parameters| parameters.settings).unwrap_or_default(),
     };
     let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
@@ -211,7 +213,7 @@ pub fn prepare_call(
             idempotency: idempotency.clone(),
             prompt: token_ids,
             sampling: parsed.sampling.clone(),
-            max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
+            max_token_count: presentation.max_token_count,
             policy: SchedulingPolicy {
                 class,
                 max_running_count: limits.max_running_count,

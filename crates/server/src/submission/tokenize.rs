@@ -98,5 +98,9 @@ pub async fn count_input_tokens(
         parsed.prepend_history(history);
         Ok(encode_prompt(&services.text, &parsed.prompts[0])?.0.len())
     };
-    Ok(Json(json!({"input_tokens": state.run_job(false, count_tokens).await?})))
+    let mut result = json!({"input_tokens": state.run_job(false, count_tokens).await?});
+    if endpoint == Endpoint::Responses {
+        result["object"] = "response.input_tokens".into();
+    }
+    Ok(Json(result))
 }

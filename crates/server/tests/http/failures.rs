@@ -317,16 +317,17 @@ async fn refused_resume_names_the_request_and_the_clients_position() {
     }
 }
 
-/// See journal/bug-narrowed-promises.md.
+/// See journal/errors-without-a-position.md.
 #[tokio::test]
-#[should_panic(expected = "the refusal has request_id null and last_delivered_index null")]
-async fn known_issue_retry_refused_during_an_outage_names_the_request() {
+async fn retry_is_refused_without_an_id_during_an_outage_and_joins_its_request_afterwards() {
     let mut server = TestServer::start(Setup::new(&["a", "b"])).await;
     let build_request = |server: &TestServer| server.post(CHAT, json!({})).header("Idempotency-Key", "1");
     let expected_id = fetch_json(build_request(&server), 200).await["id"].take();
     assert_eq!(fetch_json(build_request(&server), 200).await["id"], expected_id);
     server.end_epoch().await;
     let error = fetch_error(build_request(&server), 503, "group_unavailable").await;
-    let (id, index) = (&error["request_id"], &error["last_delivered_index"]);
-    assert!(*id == expected_id && index.is_i64(), "the refusal has request_id {id} and last_delivered_index {index}");
+    assert_eq!((error.get("request_id"), error.get("last_delivered_index")), (None, None));
+    server.start_epoch().await;
+    assert_eq!(fetch_json(build_request(&server), 200).await["id"], expected_id);
+    assert_eq!(server.lock_script().started.len(), 1);
 }

@@ -3,6 +3,7 @@
 mod decoding;
 mod errors;
 mod input;
+mod members;
 mod saved_floats;
 
 use std::time::Duration;
@@ -183,14 +184,14 @@ async fn message_has_blocks_that_can_be_sent_back() {
     let text = post(MESSAGES, &body.to_string()).send().await.unwrap().text().await.unwrap();
     let members: std::collections::BTreeMap<String, &serde_json::value::RawValue> =
         serde_json::from_str(&text).unwrap();
-    let result = json!([{"type": "tool_result", "tool_use_id": "1", "content": [{"type": "image"}]}, {"type": "text", "text": "Go"}]);
+    let result = json!([{"type": "tool_result", "tool_use_id": "1", "content": "7"}, {"type": "text", "text": "Go"}]);
     let follow_up = format!(
         r#"{{"system": [{{"type": "text", "text": "rule"}}], "messages": [{{"role": "assistant", "content": {}}}, {{"role": "user", "content": {result}}}]}}"#,
         members["content"]
     );
     fetch_json(post(MESSAGES, &follow_up), 200).await;
     let expected_prompt = "system:|rule;assistant:plan|I look.<tool_call>f={\"n\": 123456789012345678901234};\
-        tool:|[An attachment was omitted, because only text is supported.];user:|Go;";
+        tool:|7;user:|Go;";
     assert_eq!(server.get_prompt_text(), expected_prompt);
     assert_eq!(
         fetch_json(post("/v1/messages/count_tokens", &follow_up), 200).await["input_tokens"],

@@ -81,13 +81,15 @@ async fn resume_by_sequence_number_during_an_outage_names_its_position() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the error lacks the index of event 5")]
-async fn known_issue_error_of_a_resume_beyond_the_saved_tokens_names_the_last_index() {
-    let setup =
-        Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b", "c"]) };
-    let (server, _, path) = start_interrupted_response(setup).await;
-    let error = fetch_error(server.get(&path), 503, "group_unavailable").await;
-    assert_eq!(error["last_delivered_index"], 1, "the error lacks the index of event 5");
+async fn same_sequence_number_belongs_to_different_indexes_in_different_outputs() {
+    // This is why an error cannot name the index without the tokens. The second output starts with a partial character.
+    for (pieces, expected_index) in [([&b"a"[..], b"b", b"c"], 1), ([b"\xc3", b"\xa9", b"c"], 2)] {
+        let server = TestServer::start(Setup { pieces: pieces.into(), ..Setup::new(&[]) }).await;
+        let mut stream =
+            EventStream::open(server.post_exactly(RESPONSES, json!({"input": "Hi", "stream": true}))).await;
+        let event = &stream.read_events(6).await[5];
+        assert_eq!([&event["sequence_number"], &event["token_index"]], [5, expected_index]);
+    }
 }
 
 /// After a crash, the client can have events whose tokens the group has yet to generate again.

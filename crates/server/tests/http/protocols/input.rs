@@ -84,20 +84,25 @@ async fn text_of_every_content_type_reaches_the_prompt() {
 }
 
 #[tokio::test]
-async fn image_in_an_earlier_turn_becomes_a_note() {
-    let question = json!({"role": "user", "content": "Why?"});
-    let [user_prompt, tool_prompt] = ["user", "tool"].map(|role| format!("{role}:|{IMAGE_NOTE};user:|Why?;"));
-    assert_prompts(&[
-        (CHAT, json!([create_user_message(&json!({"type": "image_url"})), question]), &user_prompt),
-        (CHAT, json!([{"role": "user", "images": ["AAAA"]}, question]), &user_prompt),
-        (RESPONSES, json!([create_user_message(&json!({"type": "input_image"})), question]), &user_prompt),
-        (
-            MESSAGES,
-            json!([create_user_message(&create_tool_result(&json!({"type": "image"}))), question]),
-            &tool_prompt,
-        ),
-    ])
-    .await;
+async fn image_becomes_a_note_after_a_reply_and_is_refused_before() {
+    let server = start_server().await;
+    let (question, reply) = (json!({"role": "user", "content": "Why?"}), json!({"role": "assistant", "content": "A"}));
+    let result = create_tool_result(&json!({"type": "image"}));
+    let result_and_text = json!({"role": "user", "content": [result, {"type": "text", "text": "Go"}]});
+    for (path, message, role, suffix, parameter) in [
+        (CHAT, create_user_message(&json!({"type": "image_url"})), "user", "", "messages[0].content[0]"),
+        (CHAT, json!({"role": "user", "images": ["AAAA"]}), "user", "", "messages[0].content[0]"),
+        (RESPONSES, create_user_message(&json!({"type": "input_image"})), "user", "", "input[0].content[0]"),
+        (MESSAGES, create_user_message(&result), "tool", "", "messages[0].content[0].content[0]"),
+        (MESSAGES, result_and_text, "tool", "user:|Go;", "messages[0].content[0].content[0]"),
+    ] {
+        fetch_json(server.post_exactly(path, create_body(path, json!([message, reply, question]))), 200).await;
+        assert_eq!(server.get_prompt_text(), format!("{role}:|{IMAGE_NOTE};{suffix}assistant:|A;user:|Why?;"));
+        for messages in [json!([message]), json!([message, question]), json!([message, question, reply, reply])] {
+            let refusal = fetch_json(server.post_exactly(path, create_body(path, messages)), 400).await;
+            assert_eq!(refusal["error"]["param"], parameter);
+        }
+    }
 }
 
 #[tokio::test]
