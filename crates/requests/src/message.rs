@@ -127,8 +127,6 @@ pub(crate) enum Message {
     Events(Vec<(CallId, Event)>),
     /// Tokens to keep in memory, and to write only if the epoch ends before the leader saves them.
     Backup(Vec<Update>),
-    /// For `StoreCommand::LogTokens`. It has no reply.
-    LogTokens(Vec<crate::store::token_log::TokenRun>),
     /// To or from the leader. It has no reply.
     PageEnds(Vec<PageEnd>),
     /// A deletion is confirmed.

@@ -245,9 +245,6 @@ impl RequestNode {
             }
             Message::Barrier => self.send_message(LEADER_RANK, Message::BarrierReply),
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
-            Message::LogTokens(runs) => {
-                self.outputs.push(Output::Store(StoreJob { command: StoreCommand::LogTokens(runs), address: None }));
-            }
             Message::Serve => {
                 self.clients.start_serving(self.now);
                 self.share_page_ends(self.page_ends.list_ends());

@@ -29,7 +29,7 @@ use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contai
 use crate::page_ends::PageEnd;
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
-use crate::store::token_log::SharedTokenLog;
+use crate::store::token_log::TokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::usage::{Usage, UsageFilter};
@@ -67,8 +67,8 @@ struct Shared {
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
     space_check_counters: StoreCounters,
-    /// So has `LogTokens`, so that delivered tokens reach a file during those syncs.
-    token_log: Arc<SharedTokenLog>,
+    /// So has `LogTokens`, so that no token waits for those syncs.
+    token_log: Arc<TokenLog>,
     token_log_wakeups: mpsc::Sender<()>,
     is_draining: AtomicBool,
     may_lack_writes: AtomicBool,
@@ -109,8 +109,8 @@ impl Shared {
                 (Output::Store(job), _) => {
                     let is_queued = match (&job.command, job.address) {
                         (StoreCommand::CheckSpace, Some(address)) => self.space_checks.send(address).is_ok(),
-                        (StoreCommand::LogTokens(runs), _) => {
-                            self.token_log.queue_runs(runs);
+                        (StoreCommand::LogTokens(runs), address) => {
+                            self.token_log.queue_runs(runs, address);
                             self.token_log_wakeups.send(()).is_ok()
                         }
                         _ => self.store_jobs.send(Some(job)).is_ok(),
@@ -239,11 +239,7 @@ impl RequestService {
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count, retention };
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
-        let (token_log, (token_log_wakeups, wakeup_receiver)) = (Arc::clone(&worker.token_log), mpsc::channel());
-        std::thread::Builder::new().name("token-log".into()).spawn(move || {
-            let _guard = PanicGuard::new();
-            wakeup_receiver.iter().for_each(|()| token_log.append_queued_runs());
-        })?;
+        let (token_log_wakeups, wakeup_receiver) = mpsc::channel();
         let mut node = RequestNode::new(settings);
         if worker.has_unmerged_loss() {
             node.handle_store_error(&StoreError::Corrupt("a salvage may have lost records".into()));
@@ -264,7 +260,18 @@ impl RequestService {
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
             epoch_changed: Notify::new(),
         });
-        // This thread ends when `shared` is dropped.
+        // These two threads end when `shared` is dropped.
+        let (token_log, weak_shared) = (Arc::clone(&worker.token_log), Arc::downgrade(&shared));
+        std::thread::Builder::new().name("token-log".into()).spawn(move || {
+            let _guard = PanicGuard::new();
+            while wakeup_receiver.recv().is_ok() {
+                wakeup_receiver.try_iter().for_each(drop);
+                token_log.sync_queued_runs();
+                if let Some(((address, reply), shared)) = token_log.take_confirmation().zip(weak_shared.upgrade()) {
+                    shared.update_node(|node| node.handle_store_reply(address, reply));
+                }
+            }
+        })?;
         let weak_shared = Arc::downgrade(&shared);
         std::thread::Builder::new().name("disk-space".into()).spawn(move || {
             let _guard = PanicGuard::new();

@@ -36,8 +36,10 @@ pub(super) struct Entry {
     /// `state` when `unconfirmed_write_count` was last 0.
     pub confirmed_state: State,
     pub tokens: Vec<Token>,
-    /// Tokens that clients may see.
+    /// Tokens that clients may see once they are synced.
     pub released_count: usize,
+    /// Tokens that at least one disk has synced. See `token_sync`.
+    pub synced_count: usize,
     /// The latest `State::release_limit` that every store has.
     pub confirmed_limit: u32,
     /// The release limit when the record was read. Tokens before it may have been delivered and then lost.
@@ -87,6 +89,7 @@ impl Entry {
             backup_version: record.state.version,
             saved_version: record.state.version,
             released_count: record.tokens.len(),
+            synced_count: record.tokens.len(),
             confirmed_limit: record.state.release_limit,
             inherited_limit: record.state.release_limit,
             confirmed_state: record.state.clone(),
@@ -181,7 +184,7 @@ impl Entry {
         RequestSnapshot {
             info: RequestInfo { id: self.id, prompt_token_count, output_options_json, presentation },
             status: self.get_status(),
-            token_count: self.released_count as u32,
+            token_count: self.get_visible_count() as u32,
             tokens: Vec::new(),
             cached_token_count: self.state.cached_token_count.unwrap_or(0),
             may_have_lost_tokens: self.may_have_lost_tokens(),

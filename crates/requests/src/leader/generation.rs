@@ -179,6 +179,10 @@ impl Leader {
         entry.tokens.push(token);
         let is_cancelled = entry.is_ready_to_cancel() || entry.state.is_cancelling && finish.is_some();
         self.release_tokens(id);
+        if finish.is_some() {
+            // The final write needs every disk, and the last token only one.
+            self.log_tokens();
+        }
         match finish {
             _ if is_cancelled => self.write_phase(id, Phase::Failed(RequestError::Cancelled)),
             Some(reason) => self.write_phase(id, Phase::Completed(reason)),

@@ -16,6 +16,7 @@ mod release;
 mod saving;
 mod shortage;
 mod subscription;
+mod token_sync;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::damaged_files::{DamagedFiles, ERASURE_CORRELATION_ID};
 use self::directory::Directory;
 use self::entry::Entry;
 use self::read_barrier::ReadBarrier;
+use self::token_sync::TokenSync;
 use crate::api::{Admission, Owner, RequestId};
 use crate::epoch::LeaderLoad;
 use crate::marker::{EpochId, Marker};
@@ -107,6 +109,7 @@ pub(crate) struct Leader {
     generations: BTreeMap<GenerationId, RequestId>,
     barrier: ReadBarrier,
     damaged_files: DamagedFiles,
+    token_sync: TokenSync,
     /// Calls that wait for a record from the store.
     loading_calls: BTreeMap<RequestId, Vec<RankCall>>,
     /// Submissions that wait for the lookup of their idempotency key.
@@ -143,6 +146,7 @@ impl Leader {
             epoch,
             barrier: ReadBarrier::default(),
             damaged_files: DamagedFiles::default(),
+            token_sync: TokenSync::default(),
             rank_events: vec![Vec::new(); node_names.len()],
             unproven_durations_ms: vec![0; node_names.len()],
             node_names,
@@ -218,11 +222,12 @@ impl Leader {
     /// Returns when `handle_timeout` is due.
     pub fn get_deadline(&self) -> Option<Duration> {
         let is_idle = self.entries.is_empty();
-        self.serving_since.map(|_| if is_idle { self.next_expiry_at } else { self.next_backup_at })
+        let deadline = if is_idle { self.next_expiry_at } else { self.next_backup_at };
+        self.serving_since.map(|_| deadline.min(self.token_sync.get_deadline().unwrap_or(deadline)))
     }
 
     pub fn handle_timeout(&mut self) {
-        if self.serving_since.is_none() {
+        if self.serving_since.is_none() || self.deliver_synced_steps() && self.now < self.next_backup_at {
             return;
         }
         let now = self.now;
@@ -278,6 +283,10 @@ impl Leader {
         if correlation_id == BACKGROUND_CORRELATION_ID {
             return Ok(());
         }
+        if let StoreReply::TokensSynced = reply {
+            self.confirm_logged_steps(correlation_id);
+            return Ok(());
+        }
         if correlation_id == ERASURE_CORRELATION_ID {
             return self.handle_erasure_reply(reply);
         }
@@ -309,6 +318,7 @@ impl Leader {
                     if self.serving_since.is_none() && !has_second_write {
                         self.start_serving();
                     }
+                    self.log_tokens();
                     self.raise_release_limits();
                 }
             }

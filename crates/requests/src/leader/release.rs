@@ -1,4 +1,4 @@
-//! Releases tokens to clients ahead of the disks, and cancels a request without losing a token that was released.
+//! Releases tokens to clients ahead of the stores, and cancels a request without losing a token that was released.
 //!
 //! A token leaves only if its index is below a release limit that every node has synced. The limit is raised in large
 //! steps before it is reached. After a crash it bounds the lost tokens, which a cancellation first generates again.
@@ -84,10 +84,13 @@ impl Entry {
 }
 
 impl Leader {
-    /// Sends the tokens below the confirmed limit to the open streams.
+    /// Releases the tokens below the confirmed limit. Those of a running request then need `log_tokens`.
     pub(super) fn release_tokens(&mut self, id: RequestId) {
         let entry = self.get_entry(id);
         entry.released_count = entry.tokens.len().min(entry.confirmed_limit as usize).max(entry.released_count);
+        if !entry.state.is_running() && entry.unconfirmed_write_count == 0 {
+            entry.synced_count = entry.released_count;
+        }
         self.update_subscribers(id);
     }
 

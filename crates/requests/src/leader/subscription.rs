@@ -28,7 +28,7 @@ impl Subscriber {
 impl Leader {
     /// Replies with the confirmed state. The tokens up to now follow as events.
     pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
-        let snapshot_token_count = Some(self.entries[&id].released_count as u32);
+        let snapshot_token_count = Some(self.entries[&id].get_visible_count() as u32);
         let window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
         self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, false);
     }
@@ -104,7 +104,7 @@ impl Entry {
             return true;
         }
         let Subscriber { rank, call_id, window, snapshot_token_count } = subscriber;
-        let available_count = snapshot_token_count.unwrap_or(self.released_count as u32);
+        let available_count = snapshot_token_count.unwrap_or(self.get_visible_count() as u32);
         for index in window.first_index..window.end_index.min(available_count) {
             rank_events[*rank].push((*call_id, Event::Token { index, token: self.tokens[index as usize].clone() }));
             window.first_index = index + 1;

@@ -41,7 +41,7 @@ pub(crate) enum StoreCommand {
     /// Returns `Space`.
     CheckSpace,
     Write(Vec<Update>),
-    /// Keeps tokens without a sync, until a `Write` has them or the next epoch begins.
+    /// Keeps tokens until a `Write` has them or the next epoch begins. Returns `TokensSynced`, unless a later one does.
     LogTokens(Vec<TokenRun>),
     /// Returns `Key` with the request that this idempotency key hash selects, or else a later choice of its call.
     FindKey([u8; 32]),
@@ -101,6 +101,8 @@ impl ImageCommand {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum StoreReply {
     Done,
+    /// It also covers each earlier `LogTokens`.
+    TokensSynced,
     Space {
         is_nearly_full: bool,
     },

@@ -18,7 +18,8 @@ const CORRUPT_PREFIX: &str = "requests.corrupt-";
 /// A store of an older format, or one that an image replaces.
 const REPLACED_PREFIX: &str = "requests.replaced-";
 const IMAGE_NAME: &str = "requests.image";
-const TOKEN_LOG_NAME: &str = "requests.tokens";
+/// Versions 0.5.0 and 0.6.0 had only the first segment.
+const TOKEN_LOG_NAMES: [&str; 2] = ["requests.tokens", "requests.tokens-2"];
 /// An empty file. It says that the store may lack records of a quarantined file that was erased before a merge.
 const LOSS_MARKER_NAME: &str = "requests.incomplete";
 /// Only version 0.6.0 used this file.
@@ -142,8 +143,8 @@ impl StoreFiles {
         self.directory.join(DATABASE_NAME)
     }
 
-    pub fn get_token_log_path(&self) -> PathBuf {
-        self.directory.join(TOKEN_LOG_NAME)
+    pub fn get_token_log_paths(&self) -> [PathBuf; 2] {
+        TOKEN_LOG_NAMES.map(|name| self.directory.join(name))
     }
 
     /// Creates the database file for its owner only. SQLite gives a new WAL the same permissions.

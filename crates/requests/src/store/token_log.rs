@@ -1,27 +1,25 @@
-//! The tokens since the last save, in a file that is not synced. They outlive the process, but maybe not a power loss.
+//! The tokens since the last save. A node confirms them once they are synced, and only then may a client receive them.
 //!
-//! The file is a cache, since a lost token is generated again. It holds frames of a length, a payload and a checksum,
-//! and then zeros. It is overwritten in place and never shrinks, so no free block of the disk keeps a token.
+//! Runs are appended to the active one of two segments. To erase some, a rotation syncs the others in the second segment
+//! and then overwrites the first, so a power loss tears no confirmed run. It may leave saved runs, which are harmless.
+//! See journal/token-sync.md.
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+mod segment;
+
+use std::collections::VecDeque;
+use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use caldera_system::overwrite_blocks;
 use serde::{Deserialize, Serialize};
 
-use super::files::{DamagedFileReader, open_private_file};
-use super::{Database, Store, StoreResult};
+use self::segment::{Segment, encode_frame, sync_file};
+use super::files::StoreFiles;
+use super::worker::ReplyAddress;
+use super::{Database, Store, StoreReply, StoreResult};
 use crate::api::{RequestId, Token};
-use crate::record::{Update, encode_value};
+use crate::record::Update;
 
-/// Names the first version with this encoding of `TokenRun`. Frames with another context fail their checksums.
-const CHECKSUM_CONTEXT: &str = "caldera token log 0.5.0";
-const CHECKSUM_BYTE_COUNT: usize = 16;
-
-/// Consecutive released tokens of a running request, without its last one.
+/// Consecutive released tokens of a running request.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TokenRun {
     pub id: RequestId,
@@ -30,146 +28,193 @@ pub(crate) struct TokenRun {
 }
 
 impl TokenRun {
-    fn is_superseded_by(&self, update: &Update) -> bool {
-        let end_index = self.first_index + self.tokens.len() as u32;
-        update.id == self.id && (!update.state.is_running() || update.get_end_index() >= end_index)
+    pub fn get_end_index(&self) -> u32 {
+        self.first_index + self.tokens.len() as u32
+    }
+
+    pub fn is_superseded_by(&self, update: &Update) -> bool {
+        let saved_count = update.get_end_index().min(update.state.released_count.unwrap_or(u32::MAX));
+        update.id == self.id && (!update.state.is_running() || saved_count >= self.get_end_index())
     }
 }
 
-/// Lets another thread append while the store's thread waits for a sync of the database.
-pub(crate) struct SharedTokenLog {
-    log: Mutex<TokenLog>,
-    /// It is never held during I/O.
-    queued_runs: Mutex<Vec<TokenRun>>,
-}
-
-impl SharedTokenLog {
-    pub(super) fn open(path: PathBuf) -> io::Result<Self> {
-        Ok(Self { log: Mutex::new(TokenLog::open(path)?), queued_runs: Mutex::default() })
-    }
-
-    /// It does not block.
-    pub fn queue_runs(&self, runs: &[TokenRun]) {
-        self.queued_runs.lock().unwrap_or_else(PoisonError::into_inner).extend_from_slice(runs);
-    }
-
-    pub fn append_queued_runs(&self) {
-        drop(self.lock_log());
-    }
-
-    /// The log then has every queued run, so none is appended after the erasure of its request.
-    pub(super) fn lock_log(&self) -> MutexGuard<'_, TokenLog> {
-        let mut log = self.log.lock().unwrap_or_else(PoisonError::into_inner);
-        let runs = std::mem::take(&mut *self.queued_runs.lock().unwrap_or_else(PoisonError::into_inner));
-        if !runs.is_empty() {
-            log.append_runs(&runs);
+/// Adds `runs`, which may overlap and have any order, to the running requests of `store`.
+pub(crate) fn replay_runs(mut runs: Vec<TokenRun>, store: &mut Store<impl Database>) -> StoreResult<()> {
+    runs.sort_by_key(|run| run.first_index);
+    for TokenRun { id, first_index, tokens } in runs {
+        if let Some(row) = store.read_row(id)?.filter(|row| row.summary.state.is_running()) {
+            let mut update = Update { first_index, tokens, ..Update::from_state(id, row.summary.state) };
+            update.state.released_count = update.state.released_count.and(Some(update.get_end_index()));
+            store.apply_update(&update)?;
         }
-        log
     }
+    Ok(())
 }
 
-pub(super) struct TokenLog {
-    path: PathBuf,
-    file: Option<File>,
-    runs: Vec<TokenRun>,
-    /// The end of the frames, and the end of the bytes that may not be zero.
-    end_offset: u64,
-    dirty_byte_count: u64,
-    /// The disk may have an earlier content of the file.
-    is_unsynced: bool,
+/// The runs that the store lacks. Each call of `queue_runs` is a batch, and batches are numbered from 1.
+#[derive(Default)]
+struct UnsavedRuns {
+    /// With their batch numbers, in ascending order.
+    runs: Vec<(u64, TokenRun)>,
+    unconfirmed_batches: VecDeque<(u64, ReplyAddress)>,
+    batch_count: u64,
+    synced_batch_count: u64,
+    /// A segment may hold a run that is not in `runs`.
+    needs_rotation: bool,
+    /// The segments are from an earlier process, so either may hold the only copy of a run.
+    needs_replay: bool,
 }
 
-fn compute_checksum(payload: &[u8]) -> [u8; CHECKSUM_BYTE_COUNT] {
-    *blake3::derive_key(CHECKSUM_CONTEXT, payload).first_chunk().expect("a BLAKE3 hash has 32 bytes")
+struct Segments {
+    active: Segment,
+    spare: Segment,
+    /// The disk may still have frames that were overwritten.
+    has_unsynced_erasure: bool,
+    /// The latest `sync_queued_runs` failed.
+    is_failing: bool,
 }
 
-fn encode_frame(runs: &[TokenRun]) -> Vec<u8> {
-    let payload = encode_value(&runs);
-    [&(payload.len() as u32).to_le_bytes()[..], &payload, &compute_checksum(&payload)].concat()
-}
-
-/// Returns the runs of the first frame of `bytes`, and the bytes after it.
-fn decode_frame(bytes: &[u8]) -> Option<(Vec<TokenRun>, &[u8])> {
-    let (length, bytes) = bytes.split_first_chunk()?;
-    let (payload, bytes) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    let (checksum, remainder) = bytes.split_first_chunk()?;
-    (*checksum == compute_checksum(payload)).then(|| Some((postcard::from_bytes(payload).ok()?, remainder)))?
+/// One thread appends, while the store's thread erases what it has saved.
+pub(crate) struct TokenLog {
+    files: StoreFiles,
+    /// Acquired before `unsaved`.
+    segments: Mutex<Segments>,
+    /// It is never held during I/O.
+    unsaved: Mutex<UnsavedRuns>,
 }
 
 impl TokenLog {
-    /// Reads the frames before the first damaged one. The file is created with the first token.
-    pub fn open(path: PathBuf) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        if path.try_exists()? {
-            let file = File::open(&path)?;
-            DamagedFileReader::new(&file, file.metadata()?.len()).read_to_end(&mut bytes)?;
-        }
-        let (mut runs, mut remainder) = (Vec::new(), &bytes[..]);
-        while let Some((frame_runs, next_bytes)) = decode_frame(remainder) {
-            runs.extend(frame_runs);
-            remainder = next_bytes;
-        }
-        let (end_offset, dirty_byte_count) = ((bytes.len() - remainder.len()) as u64, bytes.len() as u64);
-        let file = (!bytes.is_empty()).then(|| open_private_file(&path)).transpose()?;
-        Ok(Self { path, is_unsynced: file.is_some(), file, runs, end_offset, dirty_byte_count })
+    pub(super) fn open(files: StoreFiles) -> io::Result<Self> {
+        let [first_path, second_path] = files.get_token_log_paths();
+        let ((active, first_runs), (spare, second_runs)) = (Segment::open(first_path)?, Segment::open(second_path)?);
+        let needs_replay = active.get_file().or(spare.get_file()).is_some();
+        let runs = first_runs.into_iter().chain(second_runs).map(|run| (0, run)).collect();
+        Ok(Self {
+            files,
+            segments: Mutex::new(Segments { active, spare, has_unsynced_erasure: false, is_failing: false }),
+            unsaved: Mutex::new(UnsavedRuns {
+                runs,
+                needs_replay,
+                needs_rotation: needs_replay,
+                ..UnsavedRuns::default()
+            }),
+        })
     }
 
-    /// After an error, such as a full disk, only this process has the runs.
-    pub fn append_runs(&mut self, runs: &[TokenRun]) {
-        self.runs.extend_from_slice(runs);
-        self.file = self.file.take().or_else(|| open_private_file(&self.path).ok());
-        let Some(file) = &self.file else { return };
-        let frame = encode_frame(runs);
-        let end_offset = self.end_offset + frame.len() as u64;
-        (self.dirty_byte_count, self.is_unsynced) = (self.dirty_byte_count.max(end_offset), true);
-        if file.write_all_at(&frame, self.end_offset).is_ok() {
-            self.end_offset = end_offset;
-        }
+    fn lock_segments(&self) -> MutexGuard<'_, Segments> {
+        self.segments.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Adds the runs to the running requests of `store`. `erase_runs` must follow the commit.
-    pub fn replay_runs(&self, store: &mut Store<impl Database>) -> StoreResult<()> {
-        for TokenRun { id, first_index, tokens } in self.runs.iter().cloned() {
-            if let Some(row) = store.read_row(id)?.filter(|row| row.summary.state.is_running()) {
-                let mut update = Update { first_index, tokens, ..Update::from_state(id, row.summary.state) };
-                update.state.released_count = update.state.released_count.and(Some(update.get_end_index()));
-                store.apply_update(&update)?;
-            }
+    fn lock_unsaved(&self) -> MutexGuard<'_, UnsavedRuns> {
+        self.unsaved.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// It does not block.
+    pub fn queue_runs(&self, runs: &[TokenRun], address: Option<ReplyAddress>) {
+        let mut unsaved = self.lock_unsaved();
+        unsaved.batch_count += 1;
+        let batch_number = unsaved.batch_count;
+        unsaved.runs.extend(runs.iter().map(|run| (batch_number, run.clone())));
+        unsaved.unconfirmed_batches.extend(address.map(|address| (batch_number, address)));
+    }
+
+    /// Commits all queued runs with one sync. After an error, the next call or the next save makes them durable.
+    pub fn sync_queued_runs(&self) {
+        let mut segments = self.lock_segments();
+        let result = self.write_runs(&mut segments, true);
+        if let Err(error) = &result
+            && !segments.is_failing
+        {
+            tracing::warn!(%error, "cannot sync the token log; tokens wait for another node's log or for the next save");
         }
+        segments.is_failing = result.is_err();
+    }
+
+    /// Returns the reply to the latest batch up to which each run is synced, in the log or in the store.
+    pub fn take_confirmation(&self) -> Option<(ReplyAddress, StoreReply)> {
+        let unsaved = &mut *self.lock_unsaved();
+        let mut batch_numbers = unsaved.runs.iter().map(|&(number, _)| number);
+        let unsynced_number = batch_numbers.find(|&number| number > unsaved.synced_batch_count).unwrap_or(u64::MAX);
+        let count = unsaved.unconfirmed_batches.partition_point(|&(number, _)| number < unsynced_number);
+        unsaved.unconfirmed_batches.drain(..count).next_back().map(|(_, address)| (address, StoreReply::TokensSynced))
+    }
+
+    /// Does the rotation that is due. Without `includes_queued_runs`, it needs no free space.
+    fn write_runs(&self, segments: &mut Segments, includes_queued_runs: bool) -> io::Result<()> {
+        let mut unsaved = self.lock_unsaved();
+        let is_rotation = std::mem::take(&mut unsaved.needs_rotation);
+        let first_number = if is_rotation { 0 } else { unsaved.synced_batch_count + 1 };
+        let last_number = if includes_queued_runs { unsaved.batch_count } else { unsaved.synced_batch_count };
+        let runs = unsaved.runs.iter().filter(|(number, _)| (first_number..=last_number).contains(number));
+        let frame = encode_frame(&Vec::from_iter(runs.map(|(_, run)| run)));
+        drop(unsaved);
+        let result = segments.write_frame(&frame, is_rotation, &self.files);
+        match result {
+            Ok(()) => self.lock_unsaved().synced_batch_count = last_number,
+            Err(_) => self.lock_unsaved().needs_rotation |= is_rotation,
+        }
+        result
+    }
+
+    /// If this is true, `move_runs_to_store` must precede every other change.
+    pub(super) fn needs_replay(&self) -> bool {
+        self.lock_unsaved().needs_replay
+    }
+
+    /// Passes all runs to `save_runs`, which must commit them, and then erases them from the disk.
+    pub(super) fn move_runs_to_store(
+        &self,
+        save_runs: impl FnOnce(Vec<TokenRun>) -> StoreResult<()>,
+    ) -> StoreResult<()> {
+        let runs = self.lock_unsaved().runs.iter().map(|(_, run)| run.clone()).collect();
+        save_runs(runs)?;
+        self.erase_runs(|_| true, true)?;
+        self.lock_unsaved().needs_replay = false;
         Ok(())
     }
 
     /// Erases the runs that the committed `updates` supersede. A deletion's are off the disk when it returns.
-    pub fn erase_saved_runs(&mut self, updates: &[Update]) -> io::Result<()> {
-        let run_count = self.runs.len();
-        self.runs.retain(|run| !updates.iter().any(|update| run.is_superseded_by(update)));
+    pub(super) fn erase_saved_runs(&self, updates: &[Update]) -> io::Result<()> {
         let has_deletion = updates.iter().any(|update| update.state.is_deleted());
-        if has_deletion || self.runs.len() < run_count { self.rewrite_file(has_deletion) } else { Ok(()) }
+        self.erase_runs(|run| updates.iter().any(|update| run.is_superseded_by(update)), has_deletion)
     }
 
-    pub fn erase_runs(&mut self) -> io::Result<()> {
-        self.runs.clear();
-        self.rewrite_file(true)
-    }
-
-    /// It writes only where the file has bytes, so it needs no free space.
-    fn rewrite_file(&mut self, needs_sync: bool) -> io::Result<()> {
-        let Some(file) = self.file.as_ref().filter(|_| self.dirty_byte_count > 0 || self.is_unsynced) else {
+    fn erase_runs(&self, is_selected: impl Fn(&TokenRun) -> bool, needs_sync: bool) -> io::Result<()> {
+        let mut unsaved = self.lock_unsaved();
+        unsaved.needs_rotation |= unsaved.runs.extract_if(.., |(_, run)| is_selected(run)).count() > 0;
+        // While requests run, the rotation shares the sync of their next step.
+        if !(needs_sync || unsaved.needs_rotation && unsaved.runs.is_empty()) {
             return Ok(());
-        };
-        let byte_count = self.dirty_byte_count.min(file.metadata()?.len());
-        let frame =
-            Some(encode_frame(&self.runs)).filter(|frame| !self.runs.is_empty() && frame.len() as u64 <= byte_count);
-        let mut bytes = frame.unwrap_or_default();
-        let end_offset = bytes.len() as u64;
-        bytes.resize(byte_count as usize, 0);
-        self.is_unsynced = true;
-        overwrite_blocks(file, bytes, 0)?;
-        (self.end_offset, self.dirty_byte_count) = (end_offset, end_offset);
-        if needs_sync {
-            file.sync_data()?;
-            self.is_unsynced = false;
         }
-        Ok(())
+        drop(unsaved);
+        let mut segments = self.lock_segments();
+        self.write_runs(&mut segments, false)?;
+        if !needs_sync || !std::mem::take(&mut segments.has_unsynced_erasure) {
+            return Ok(());
+        }
+        let files = [segments.active.get_file(), segments.spare.get_file()];
+        // No token waits for these syncs.
+        drop(segments);
+        let result = files.iter().flatten().try_for_each(|file| sync_file(file));
+        result.inspect_err(|_| self.lock_segments().has_unsynced_erasure = true)
+    }
+}
+
+impl Segments {
+    /// If `is_rotation` is true, `frame` replaces all earlier frames.
+    fn write_frame(&mut self, frame: &[u8], is_rotation: bool, files: &StoreFiles) -> io::Result<()> {
+        let end_offset = frame.len() as u64 + if is_rotation { 0 } else { self.active.end_offset };
+        // Both grow together, so that a deletion can rotate on a full disk.
+        self.active.reserve_space(end_offset, files)?;
+        self.spare.reserve_space(end_offset, files)?;
+        if !is_rotation {
+            return self.active.append_frame(frame);
+        }
+        self.has_unsynced_erasure = true;
+        // An earlier process or a failed rotation may have left frames in it.
+        self.spare.erase_frames()?;
+        self.spare.append_frame(frame)?;
+        std::mem::swap(&mut self.active, &mut self.spare);
+        self.spare.erase_frames()
     }
 }

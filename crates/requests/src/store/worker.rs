@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use super::files::StoreFiles;
 use super::quarantine::Quarantine;
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
-use super::token_log::SharedTokenLog;
+use super::token_log::{TokenLog, replay_runs};
 use super::verification::Verification;
 use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::record::Phase;
@@ -53,7 +53,7 @@ pub(crate) struct StoreWorker {
     counters: Arc<StoreCounters>,
     /// `None` after an error, until the files can be opened again.
     store: Option<Store<SqliteDatabase>>,
-    pub token_log: Arc<SharedTokenLog>,
+    pub token_log: Arc<TokenLog>,
     clock_advanced_at: Instant,
     clock_saved_at: Instant,
     /// The bytes of the image that were written without an error or a gap.
@@ -76,7 +76,10 @@ pub fn repair_store(directory: &Path) -> StoreResult<()> {
 
 impl Drop for StoreWorker {
     fn drop(&mut self) {
-        self.token_log.append_queued_runs();
+        // The log's own thread then has nothing left to write.
+        if !self.token_log.needs_replay() {
+            self.token_log.sync_queued_runs();
+        }
         if self.has_ended_requests()
             && let Err(error) = self.attempt_batch(&[StoreCommand::SaveClock])
         {
@@ -91,7 +94,7 @@ impl Drop for StoreWorker {
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
         let mut worker = Self {
-            token_log: Arc::new(SharedTokenLog::open(files.get_token_log_path())?),
+            token_log: Arc::new(TokenLog::open(files.clone())?),
             quarantine: Quarantine::new(files.clone()),
             quarantine_maintained_at: Instant::now(),
             has_recovered_records: false,
@@ -169,7 +172,9 @@ impl StoreWorker {
             self.record_progress();
             self.counters.is_busy.store(false, Ordering::Relaxed);
             on_batch(replies.map(|replies| {
-                addresses.into_iter().zip(replies).filter_map(|(address, reply)| Some((address?, reply))).collect()
+                let replies = addresses.into_iter().zip(replies).filter_map(|(address, reply)| Some((address?, reply)));
+                // A save also confirms the tokens that the log could not sync.
+                replies.chain(self.token_log.take_confirmation()).collect()
             }));
             if is_last_batch {
                 break;
@@ -207,6 +212,9 @@ impl StoreWorker {
         let record_progress = &|| counters.record_progress();
         self.recover_records(&mut store, record_progress)?;
         for command in commands {
+            if matches!(command, StoreCommand::Write(_)) && self.token_log.needs_replay() {
+                self.replay_token_log(&mut store)?;
+            }
             let mut reply = StoreReply::Done;
             match command {
                 StoreCommand::Image(ImageCommand::Read { offset }) => reply = self.read_image(&mut store, *offset)?,
@@ -234,11 +242,8 @@ impl StoreWorker {
                     self.quarantine.erase_expired_files(Duration::from_millis(*retention_ms), record_progress)?;
                     reply = store.execute_command(command)?;
                 }
-                StoreCommand::LogTokens(runs) => self.token_log.lock_log().append_runs(runs),
                 StoreCommand::BeginEpoch { .. } => {
-                    self.token_log.lock_log().replay_runs(&mut store)?;
-                    self.commit_store(&mut store)?;
-                    self.token_log.lock_log().erase_runs()?;
+                    self.replay_token_log(&mut store)?;
                     reply = store.execute_command(command)?;
                     if let StoreReply::Digests { has_quarantined_file, .. } = &mut reply {
                         *has_quarantined_file = !self.quarantine.is_empty();
@@ -258,7 +263,7 @@ impl StoreWorker {
         }
         for command in commands {
             if let StoreCommand::Write(updates) = command {
-                self.token_log.lock_log().erase_saved_runs(updates)?;
+                self.token_log.erase_saved_runs(updates)?;
             }
         }
         self.store = Some(store);
@@ -278,6 +283,13 @@ impl StoreWorker {
         self.expected_digests = vec![store.compute_digest()];
         self.has_recovered_records = had_recovered_records || store.compute_digest() != previous_digest;
         Ok(())
+    }
+
+    fn replay_token_log(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
+        Arc::clone(&self.token_log).move_runs_to_store(|runs| {
+            replay_runs(runs, store)?;
+            self.commit_store(store)
+        })
     }
 
     fn commit_store(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {

@@ -9,6 +9,7 @@ use caldera_engine::{GenerationEvent, GroupLimits, create_scheduler};
 
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
+use super::token_sync::SimulatedTokenLog;
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
 use crate::leader::EpochIdentity;
 use crate::message::{CallId, Message, Operation, Reply};
@@ -29,7 +30,8 @@ pub struct Machine {
     pub is_in_epoch: bool,
     /// Its store refuses `EraseQuarantinedFiles`.
     pub is_within_read_timeout: bool,
-    /// The index of each token that it was told to log. The simulated disks do not keep them.
+    pub token_log: SimulatedTokenLog,
+    /// The index of each token that it was told to log.
     pub logged_indexes: Vec<u32>,
 }
 
@@ -54,6 +56,8 @@ pub struct Group {
     pub kv_token_capacity: Option<usize>,
     /// Of the next epochs.
     pub may_lack_writes: bool,
+    /// Otherwise a restart loses the node's token log, as damage to it would.
+    pub keeps_token_logs: bool,
     pub now: Duration,
     /// By (source rank, destination rank).
     links: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
@@ -94,6 +98,7 @@ impl Group {
             replies: VecDeque::new(),
             is_in_epoch: false,
             is_within_read_timeout: false,
+            token_log: SimulatedTokenLog::default(),
             logged_indexes: Vec::new(),
         }
     }
@@ -120,8 +125,10 @@ impl Group {
                         machine
                             .logged_indexes
                             .extend(runs.iter().flat_map(|run| (run.first_index..).take(run.tokens.len())));
+                        machine.token_log.queue_runs(runs, job.address);
+                    } else {
+                        machine.jobs.push_back(job);
                     }
-                    machine.jobs.push_back(job);
                 }
             }
         }
@@ -131,7 +138,10 @@ impl Group {
 
     /// The process loses its memory and its unsynced writes. The other nodes stay in the epoch until they are told.
     pub fn restart_node(&mut self, rank: usize, replacement_disk: Option<Disk>) {
+        let mut synced_runs = std::mem::take(&mut self.machines[rank].token_log.synced_runs);
+        synced_runs.retain(|_| self.keeps_token_logs && replacement_disk.is_none());
         self.machines[rank] = self.create_machine(replacement_disk.unwrap_or_else(|| self.get_disk(rank).clone()));
+        self.machines[rank].token_log.synced_runs = synced_runs;
     }
 
     pub fn end_epoch_on(&mut self, rank: usize) {
@@ -198,9 +208,19 @@ impl Group {
     }
 
     pub fn commit_jobs(&mut self, rank: usize, max_job_count: usize) -> bool {
-        let Machine { store, jobs, replies, is_within_read_timeout, .. } = &mut self.machines[rank];
+        self.sync_token_log(rank) | self.commit_store_jobs(rank, max_job_count)
+    }
+
+    pub fn sync_token_log(&mut self, rank: usize) -> bool {
+        let Machine { token_log, replies, .. } = &mut self.machines[rank];
+        token_log.sync_runs().map(|address| replies.push_back((address, StoreReply::TokensSynced))).is_some()
+    }
+
+    pub fn commit_store_jobs(&mut self, rank: usize, max_job_count: usize) -> bool {
+        let Machine { store, jobs, replies, token_log, is_within_read_timeout, .. } = &mut self.machines[rank];
         let job_count = max_job_count.min(jobs.len());
         for job in jobs.drain(..job_count) {
+            token_log.apply_command(&job.command, store);
             let mut reply = store.execute_command(&job.command).unwrap();
             if let StoreReply::QuarantinedFiles { is_erased } = &mut reply {
                 *is_erased = !*is_within_read_timeout;

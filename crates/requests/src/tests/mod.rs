@@ -18,6 +18,7 @@ mod retention;
 mod scenarios;
 mod service;
 mod stalls;
+mod token_sync;
 mod waiting;
 
 use std::sync::Arc;

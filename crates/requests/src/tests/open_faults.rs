@@ -6,22 +6,9 @@ use super::absences::form_without;
 use super::engine::{OWNER, create_request};
 use super::final_counts::{create_counted_request, read_usage_counts};
 use super::group::Group;
-use super::scenarios::{read_stream, restart_all_nodes};
 use crate::api::RequestError;
 use crate::message::Operation;
 use crate::node::RequestNode;
-
-#[test]
-#[should_panic(expected = "delivered tokens are lost")]
-fn known_issue_power_loss_and_model_change_keep_delivered_tokens() {
-    let mut group = Group::start(2);
-    let (id, call) = group.submit_request(0, create_request(1, 100)).unwrap();
-    group.run_steps(15);
-    let delivered_count = read_stream(&mut group, call).0.len();
-    group.fingerprint.engine = [1; 32];
-    restart_all_nodes(&mut group);
-    assert!(group.get_snapshot(id).unwrap().tokens.len() >= delivered_count, "delivered tokens are lost");
-}
 
 #[test]
 #[should_panic(expected = "the usage lacks a request")]

@@ -1,4 +1,4 @@
-//! Tokens leave without waiting for a disk.
+//! Tokens leave without waiting for every disk.
 
 use super::engine::{compute_reference, create_request};
 use super::group::Group;

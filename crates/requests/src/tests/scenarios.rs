@@ -162,6 +162,7 @@ fn regenerated_token_that_differs_ends_the_stream() {
     let (_, call) = group.submit_request(1, create_request(1, 100)).unwrap();
     group.run_steps(5);
     group.restart_node(0, None);
+    group.machines[1].token_log.synced_runs.clear();
     group.form_epoch();
     group.engine.as_mut().unwrap().token_offset = 1;
     group.run_steps(10);
@@ -204,12 +205,12 @@ fn running_tokens_are_written_once_for_each_save_interval() {
 }
 
 #[test]
-fn two_nodes_log_each_token_but_the_last() {
+fn two_nodes_log_each_token() {
     let mut group = Group::start(3);
     group.submit_request(2, create_request(1, 60)).unwrap();
     group.run_steps(70);
     let logged_indexes: Vec<_> = group.machines.iter().map(|machine| machine.logged_indexes.clone()).collect();
-    assert_eq!(logged_indexes, [Vec::from_iter(0..59), Vec::from_iter(0..59), Vec::new()]);
+    assert_eq!(logged_indexes, [Vec::from_iter(0..60), Vec::from_iter(0..60), Vec::new()]);
 }
 
 #[test]

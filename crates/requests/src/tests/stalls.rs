@@ -26,7 +26,7 @@ async fn delivered_tokens_survive_a_blocked_store_thread_a_kill_and_a_model_chan
     // A copy of the files is what a killed process leaves.
     let count_surviving_tokens = async || {
         let copies = create_directories(1);
-        for name in ["requests.tokens", "requests.sqlite3-wal", "requests.sqlite3"] {
+        for name in ["requests.tokens", "requests.tokens-2", "requests.sqlite3-wal", "requests.sqlite3"] {
             std::fs::copy(directories[0].path().join(name), copies[0].path().join(name)).ok()?;
         }
         let settings =

@@ -7,6 +7,7 @@ mod formats;
 mod frames;
 mod images;
 mod page_checksums;
+pub(super) mod power_loss;
 mod quarantine;
 #[cfg(target_os = "linux")]
 mod reserve;

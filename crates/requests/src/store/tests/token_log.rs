@@ -1,5 +1,7 @@
 //! The tokens between two saves.
 
+use std::path::PathBuf;
+
 use super::*;
 use crate::store::token_log::TokenRun;
 use crate::tests::compute_token;
@@ -10,10 +12,8 @@ fn create_running_record(index: u32, token_count: u32) -> Update {
 
 fn log_tokens(worker: &mut StoreWorker, index: u32, indexes: std::ops::Range<u32>) {
     let tokens = indexes.clone().map(|position| compute_token(&create_request(index, 100).prompt, position)).collect();
-    execute_command(
-        worker,
-        StoreCommand::LogTokens(vec![TokenRun { id: create_id(index), first_index: indexes.start, tokens }]),
-    );
+    worker.token_log.queue_runs(&[TokenRun { id: create_id(index), first_index: indexes.start, tokens }], None);
+    worker.token_log.sync_queued_runs();
 }
 
 /// Returns the token count of each of `indexes` in the next epoch.
@@ -27,24 +27,31 @@ fn count_tokens<const COUNT: usize>(worker: &mut StoreWorker, indexes: [u32; COU
 }
 
 /// Request 1 has a save between its runs, 2 a gap, 3 is deleted, and 4 was never saved.
-fn write_log(directory: &Path) -> Vec<u8> {
+/// Returns the path and the content of the active segment.
+fn write_log(directory: &Path) -> (PathBuf, Vec<u8>) {
     let mut worker = open_worker(directory);
     execute_command(&mut worker, StoreCommand::Write((0..4).map(|index| create_running_record(index, 2)).collect()));
     (0..5).for_each(|index| log_tokens(&mut worker, index, 2..4));
     execute_command(&mut worker, StoreCommand::Write(vec![create_running_record(1, 5)]));
     execute_command(&mut worker, create_deletion(&[3]));
     [(0, 4..5), (1, 5..9), (2, 5..6)].into_iter().for_each(|(index, indexes)| log_tokens(&mut worker, index, indexes));
-    fs::read(get_files(directory).get_token_log_path()).unwrap()
+    let [segment] = read_used_segments(directory).try_into().unwrap();
+    segment
+}
+
+fn read_used_segments(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let segments = get_files(directory).get_token_log_paths().map(|path| (path.clone(), fs::read(path).unwrap()));
+    segments.into_iter().filter(|(_, bytes)| bytes.iter().any(|&byte| byte != 0)).collect()
 }
 
 #[test]
 fn logged_tokens_join_their_running_requests_in_the_next_process() {
     let directory = tempdir().unwrap();
     let has_request = |bytes: &[u8], index| bytes.windows(16).any(|window| window == create_id(index).0);
-    let bytes = write_log(directory.path());
+    let (_, bytes) = write_log(directory.path());
     assert!(has_request(&bytes, 2) && !has_request(&bytes, 3));
     assert_eq!(count_tokens(&mut open_worker(directory.path()), [0, 1, 2, 3, 4]), [5, 9, 4, 0, 0]);
-    assert!(fs::read(get_files(directory.path()).get_token_log_path()).unwrap().iter().all(|&byte| byte == 0));
+    assert!(read_used_segments(directory.path()).is_empty());
 }
 
 #[test]
@@ -52,15 +59,50 @@ fn damage_to_the_log_loses_only_logged_tokens() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for case_index in 0..12 {
         let directory = tempdir().unwrap();
-        let mut bytes = write_log(directory.path());
+        let (path, mut bytes) = write_log(directory.path());
         let offset = random.random_range(0..=bytes.iter().rposition(|&byte| byte != 0).unwrap());
         if case_index % 3 == 0 {
             bytes.truncate(offset)
         } else {
             bytes[offset] ^= 1 << random.random_range(0..8)
         }
-        fs::write(get_files(directory.path()).get_token_log_path(), bytes).unwrap();
+        fs::write(path, bytes).unwrap();
         let counts = count_tokens(&mut open_worker(directory.path()), [0, 1]);
         assert!([[2, 5], [4, 5], [5, 5], [5, 9]].contains(&counts), "{counts:?} after damage at {offset}");
+    }
+}
+
+#[test]
+fn deletion_before_the_first_epoch_of_a_process_erases_both_segments_and_keeps_other_tokens() {
+    let directory = tempdir().unwrap();
+    let (_, bytes) = write_log(directory.path());
+    get_files(directory.path()).get_token_log_paths().iter().for_each(|path| fs::write(path, &bytes).unwrap());
+    let mut worker = open_worker(directory.path());
+    execute_command(&mut worker, create_deletion(&[0]));
+    assert!(read_used_segments(directory.path()).is_empty());
+    assert_eq!(count_tokens(&mut worker, [0, 1]), [0, 9]);
+}
+
+#[test]
+fn run_that_the_log_cannot_sync_is_confirmed_only_by_a_later_sync_or_a_save() {
+    for is_saved in [false, true] {
+        let directory = tempdir().unwrap();
+        let (mut worker, [_, path]) =
+            (open_worker(directory.path()), get_files(directory.path()).get_token_log_paths());
+        fs::create_dir(&path).unwrap();
+        let record = create_running_record(1, 3);
+        let address = worker::ReplyAddress { epoch_index: 1, correlation_id: 7 };
+        worker
+            .token_log
+            .queue_runs(&[TokenRun { id: record.id, first_index: 0, tokens: record.tokens.clone() }], Some(address));
+        worker.token_log.sync_queued_runs();
+        assert!(worker.token_log.take_confirmation().is_none());
+        if is_saved {
+            execute_command(&mut worker, StoreCommand::Write(vec![record]));
+        } else {
+            fs::remove_dir(path).unwrap();
+            worker.token_log.sync_queued_runs();
+        }
+        assert!(worker.token_log.take_confirmation().is_some_and(|confirmation| confirmation.0 == address));
     }
 }

@@ -1,0 +1,125 @@
+//! One file of the token log: frames of a length, a payload and a checksum, and then zeros.
+//!
+//! It is overwritten in place and never shrinks, so no free block of the disk keeps a token.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use caldera_system::overwrite_blocks;
+
+use super::TokenRun;
+use crate::record::encode_value;
+use crate::store::files::{DamagedFileReader, StoreFiles, open_private_file};
+
+/// Names the first version with this encoding of `TokenRun`. Frames with another context fail their checksums.
+const CHECKSUM_CONTEXT: &str = "caldera token log 0.5.0";
+const CHECKSUM_BYTE_COUNT: usize = 16;
+
+/// The file grows by this many zeros. The sync of a frame then changes no metadata, so it waits for no journal commit.
+const GROWTH_BYTE_COUNT: u64 = 256 << 10;
+
+fn compute_checksum(payload: &[u8]) -> [u8; CHECKSUM_BYTE_COUNT] {
+    *blake3::derive_key(CHECKSUM_CONTEXT, payload).first_chunk().expect("a BLAKE3 hash has 32 bytes")
+}
+
+/// Returns no bytes if `runs` is empty.
+pub(super) fn encode_frame(runs: &[&TokenRun]) -> Vec<u8> {
+    if runs.is_empty() {
+        return Vec::new();
+    }
+    let payload = encode_value(&runs);
+    [&(payload.len() as u32).to_le_bytes()[..], &payload, &compute_checksum(&payload)].concat()
+}
+
+/// Returns the runs of the first frame of `bytes`, and the bytes after it.
+fn decode_frame(bytes: &[u8]) -> Option<(Vec<TokenRun>, &[u8])> {
+    let (length, bytes) = bytes.split_first_chunk()?;
+    let (payload, bytes) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    let (checksum, remainder) = bytes.split_first_chunk()?;
+    (*checksum == compute_checksum(payload)).then(|| Some((postcard::from_bytes(payload).ok()?, remainder)))?
+}
+
+pub(super) fn sync_file(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    crate::store::tests::power_loss::record_sync(file);
+    file.sync_data()
+}
+
+#[derive(Default)]
+pub(super) struct Segment {
+    path: PathBuf,
+    /// `None` until the first token.
+    file: Option<Arc<File>>,
+    /// The size up to which `reserve_space` has synced the file and its name.
+    reserved_byte_count: u64,
+    /// The end of the synced frames.
+    pub end_offset: u64,
+    /// The end of the bytes that may not be zero.
+    dirty_byte_count: u64,
+}
+
+impl Segment {
+    /// Also returns the runs of the frames before the first damaged one. `erase_frames` must precede `append_frame`.
+    pub fn open(path: PathBuf) -> io::Result<(Self, Vec<TokenRun>)> {
+        let (mut bytes, mut runs, mut file) = (Vec::new(), Vec::new(), None);
+        if path.try_exists()? {
+            let source = File::open(&path)?;
+            DamagedFileReader::new(&source, source.metadata()?.len()).read_to_end(&mut bytes)?;
+            file = Some(Arc::new(open_private_file(&path)?));
+        }
+        let mut remainder = &bytes[..];
+        while let Some((frame_runs, next_bytes)) = decode_frame(remainder) {
+            runs.extend(frame_runs);
+            remainder = next_bytes;
+        }
+        Ok((Self { path, file, dirty_byte_count: bytes.len() as u64, ..Self::default() }, runs))
+    }
+
+    pub fn get_file(&self) -> Option<Arc<File>> {
+        self.file.clone()
+    }
+
+    /// Makes the file at least `byte_count` bytes long.
+    pub fn reserve_space(&mut self, byte_count: u64, store_files: &StoreFiles) -> io::Result<()> {
+        if byte_count <= self.reserved_byte_count {
+            return Ok(());
+        }
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(Arc::new(open_private_file(&self.path)?)),
+        };
+        let offset = file.metadata()?.len();
+        let byte_count = byte_count.next_multiple_of(GROWTH_BYTE_COUNT).max(offset);
+        file.write_all_at(&vec![0; (byte_count - offset) as usize], offset)?;
+        sync_file(file)?;
+        store_files.sync_directory()?;
+        self.reserved_byte_count = byte_count;
+        Ok(())
+    }
+
+    /// Writes and syncs `frame`, for which space must be reserved.
+    pub fn append_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        if frame.is_empty() {
+            return Ok(());
+        }
+        let file = self.file.as_ref().expect("reserve_space has created the file");
+        let end_offset = self.end_offset + frame.len() as u64;
+        self.dirty_byte_count = self.dirty_byte_count.max(end_offset);
+        file.write_all_at(frame, self.end_offset)?;
+        sync_file(file)?;
+        self.end_offset = end_offset;
+        Ok(())
+    }
+
+    /// Overwrites all frames with zeros, without a sync.
+    pub fn erase_frames(&mut self) -> io::Result<()> {
+        if let Some(file) = self.file.as_deref().filter(|_| self.dirty_byte_count > 0) {
+            overwrite_blocks(file, vec![0; self.dirty_byte_count as usize], 0)?;
+        }
+        (self.end_offset, self.dirty_byte_count) = (0, 0);
+        Ok(())
+    }
+}
