@@ -54,7 +54,7 @@ impl RopeParameters {
         frequencies.iter().try_for_each(|&frequency| validate_factor("scaled RoPE frequency", frequency))?;
         let magnitude = if let RopeScaling::Yarn(yarn) = &self.scaling { yarn.magnitude as f32 } else { 1.0 };
         validate_factor("YaRN attention factor", magnitude.into())?;
-        Ok(Rope { layout: self.layout, frequencies, magnitude })
+        Ok(Rope::new(self.layout, frequencies, magnitude))
     }
 
     /// YaRN is often enabled by adding its parameters to a configuration whose context length stays unscaled.

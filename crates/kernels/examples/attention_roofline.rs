@@ -157,7 +157,7 @@ impl Rank<'_> {
             kv_head_count: 1,
             kv_type,
             score_scale: 1.0 / (head_size as f32).sqrt(),
-            rope: Rope { layout: RopeLayout::Halves, frequencies, magnitude: 1.0 },
+            rope: Rope::new(RopeLayout::Halves, frequencies, 1.0),
         });
         let qkv: Vec<f32> =
             (0..512 * (group_size + 2) * head_size).map(|_| rand::rng().random_range(-2.0..2.0)).collect();

@@ -5,6 +5,7 @@
 #[allow(unsafe_code)]
 mod activations;
 mod attention;
+mod checksum;
 mod kernel_set;
 #[allow(unsafe_code)]
 mod matmul;
@@ -20,6 +21,7 @@ mod weight_type;
 
 pub use activations::{ActivationForms, Activations, BLOCK_WIDTH};
 pub use attention::*;
+pub use checksum::{MismatchFlag, UnitLayout, compute_checksum};
 pub use kernel_set::{KernelSetError, Kernels};
 pub use matmul::{GatedProjection, Projection, ReducedProjection};
 pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};

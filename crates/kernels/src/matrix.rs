@@ -22,6 +22,7 @@
 //! A lane of quants holds a *group* of 4 consecutive inputs. Lines alternate between the two vectors, and successive
 //! groups fill a byte from its low bits upwards. A K-quant panel starts with the f16 scales of its super-blocks. A
 //! K-quant matrix starts with one line that holds its *phase*, the index of its first block in the first super-block.
+//! The checksum of each panel follows the last panel.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ use std::sync::Arc;
 use caldera_system::{CACHE_LINE_BYTE_COUNT, HugeBuffer};
 
 use crate::activations::BLOCK_WIDTH;
+use crate::checksum::{MismatchFlag, StoredChecksum, UnitLayout};
+use crate::kernel_set::Kernels;
 use crate::simd::LANE_COUNT;
 use crate::weight_type::{DecodedBlock, SUPER_BLOCK_LENGTH, WeightType, decode_block, with_constant_type};
 
@@ -108,7 +111,16 @@ pub struct MatrixLayout {
 impl MatrixLayout {
     /// Returns the size of the packed matrix, a multiple of 64.
     pub fn get_byte_count(self) -> usize {
-        (self.get_prefix_line_count() + self.get_panel_count() * self.get_panel_line_count()) * CACHE_LINE_BYTE_COUNT
+        self.get_unit_layout().get_byte_count()
+    }
+
+    /// A unit is a panel.
+    pub fn get_unit_layout(self) -> UnitLayout {
+        UnitLayout {
+            prefix_byte_count: self.get_prefix_line_count() * CACHE_LINE_BYTE_COUNT,
+            unit_byte_count: self.get_panel_line_count() * CACHE_LINE_BYTE_COUNT,
+            unit_count: self.get_panel_count(),
+        }
     }
 
     pub(crate) fn get_panel_count(self) -> usize {
@@ -160,12 +172,14 @@ pub fn pack_matrix(layout: MatrixLayout, source: MatrixSource<'_>, target: &mut 
         "first_input {} is not a multiple of 32",
         source.first_input
     );
+    let unit_layout = layout.get_unit_layout();
     with_constant_type!(layout.weight_type, |TYPE_INDEX| pack_panels(
         WeightType::ALL[TYPE_INDEX],
         layout,
         source,
-        target
+        &mut target[..unit_layout.locate_checksums(0..0).start]
     ));
+    unit_layout.write_checksums(target);
 }
 
 #[inline(always)]
@@ -266,6 +280,7 @@ pub struct Matrix {
     buffer: Arc<HugeBuffer>,
     /// The packed bytes in `buffer`.
     bytes: Range<usize>,
+    mismatch_flag: MismatchFlag,
     phase: u8,
     /// Those of `layout`, which a small product cannot afford to compute in each call.
     panel_line_count: u32,
@@ -284,10 +299,21 @@ impl Matrix {
             layout,
             bytes: byte_offset..byte_offset + bytes.len(),
             buffer,
+            mismatch_flag: MismatchFlag::default(),
             phase,
             panel_line_count: layout.get_panel_line_count() as u32,
             header_line_count: layout.get_panel_header_line_count() as u32,
         }
+    }
+
+    /// Replaces the matrix's own flag, so that one flag serves many matrices.
+    pub fn with_mismatch_flag(self, mismatch_flag: &MismatchFlag) -> Self {
+        Self { mismatch_flag: mismatch_flag.clone(), ..self }
+    }
+
+    /// A product sets the flag if a panel that it reads does not match its checksum.
+    pub fn get_mismatch_flag(&self) -> &MismatchFlag {
+        &self.mismatch_flag
     }
 
     /// Packs `source` into a buffer of its own.
@@ -299,7 +325,7 @@ impl Matrix {
 
     /// Returns a BF16 copy of an F32 matrix whose values all fit that type. It gives the same products from half the bytes.
     pub fn narrow_to_bf16(&self) -> Option<Self> {
-        let values = self.get_bytes().as_chunks::<4>().0;
+        let values = self.get_panels().get_bytes().as_chunks::<4>().0;
         if self.layout.weight_type != WeightType::F32 || values.iter().any(|bytes| bytes[..2] != [0; 2]) {
             return None;
         }
@@ -311,7 +337,16 @@ impl Matrix {
                 *lane = [first, second, third, fourth];
             }
         }
-        Some(Self::new(layout, Arc::new(buffer), 0))
+        layout.get_unit_layout().write_checksums(&mut buffer);
+        // The copy has valid checksums even if this matrix is damaged.
+        self.mismatch_flag.record_check(self.is_intact(Kernels::detect()));
+        Some(Self::new(layout, Arc::new(buffer), 0).with_mismatch_flag(&self.mismatch_flag))
+    }
+
+    /// Returns whether all panels match their checksums.
+    pub fn is_intact(&self, kernels: Kernels) -> bool {
+        let unit_layout = self.layout.get_unit_layout();
+        (0..unit_layout.unit_count).all(|panel| unit_layout.is_unit_intact(kernels, self.get_bytes(), panel))
     }
 
     pub fn get_layout(&self) -> MatrixLayout {
@@ -325,8 +360,13 @@ impl Matrix {
 
     #[inline]
     pub(crate) fn get_panels(&self) -> Panels<'_> {
+        let (lines, panel_count) = (self.get_bytes().as_chunks().0, self.layout.get_panel_count());
+        let (lines, checksum_lines) =
+            lines[self.header_line_count.min(1) as usize..].split_at(panel_count * self.panel_line_count as usize);
         Panels {
-            lines: &self.get_bytes().as_chunks().0[self.header_line_count.min(1) as usize..],
+            lines,
+            checksums: &checksum_lines.as_flattened().as_chunks().0[..panel_count],
+            mismatch_flag: &self.mismatch_flag,
             panel_line_count: self.panel_line_count,
             header_line_count: self.header_line_count,
             block_count: self.layout.get_block_count() as u32,
@@ -346,6 +386,9 @@ impl std::fmt::Debug for Matrix {
 #[derive(Clone, Copy)]
 pub(crate) struct Panels<'a> {
     pub(crate) lines: &'a [Line],
+    /// One for each panel.
+    pub(crate) checksums: &'a [StoredChecksum],
+    pub(crate) mismatch_flag: &'a MismatchFlag,
     pub(crate) panel_line_count: u32,
     pub(crate) header_line_count: u32,
     pub(crate) block_count: u32,
@@ -357,7 +400,8 @@ impl<'a> Panels<'a> {
     #[inline(always)]
     pub(crate) fn select(self, panels: Range<usize>) -> Self {
         let line_count = self.panel_line_count as usize;
-        Self { lines: &self.lines[panels.start * line_count..panels.end * line_count], ..self }
+        let lines = &self.lines[panels.start * line_count..panels.end * line_count];
+        Self { lines, checksums: &self.checksums[panels], ..self }
     }
 
     #[inline(always)]

@@ -7,9 +7,12 @@ use std::sync::Arc;
 
 use caldera_system::HugeBuffer;
 
-use super::format::{GroupLayout, KvType, QuantizedHead};
+use super::format::{GroupLayout, KvType, PAGE_GROUP_COUNT, QuantizedHead};
 use super::token_major::{PageLayout, TokenMajorShape};
 use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT};
+use crate::checksum::{MismatchFlag, read_word, replace_word, sum_bytes, update_checksum};
+use crate::kernel_set::{Kernels, dispatch};
+use crate::simd::Simd;
 use crate::simd::portable::Portable;
 
 /// What one layer stores for each token and KV head.
@@ -28,6 +31,27 @@ impl KvLayer {
             Self::Grouped { head_size } => GroupLayout::new(kv_type, head_size).get_page_byte_count(),
             Self::TokenMajor(shape) => PageLayout::new(kv_type, shape).get_byte_count(),
         }
+    }
+
+    /// Calls `visit` with the offset of each checksum in `page`, and the value that the page's contents give it.
+    #[inline(always)]
+    fn compute_checksums<S: Simd>(self, simd: S, kv_type: KvType, page: &[u8], mut visit: impl FnMut(usize, u32)) {
+        match self {
+            Self::Grouped { head_size } => {
+                for group_index in 0..PAGE_GROUP_COUNT {
+                    let [group, checksum] = GroupLayout::new(kv_type, head_size).locate_group(0, group_index);
+                    visit(checksum.start, sum_bytes(simd, &page[group]));
+                }
+            }
+            Self::TokenMajor(shape) => PageLayout::new(kv_type, shape).compute_checksums(simd, page, visit),
+        }
+    }
+
+    fn is_page_intact(self, kernels: Kernels, kv_type: KvType, page: &[u8]) -> bool {
+        let mut is_intact = true;
+        let compare_checksum = |offset: usize, checksum| is_intact &= read_word(&page[offset..]) == checksum;
+        dispatch!(kernels, |simd| self.compute_checksums(simd, kv_type, page, compare_checksum));
+        is_intact
     }
 }
 
@@ -51,11 +75,12 @@ impl KvShape {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("a KV head page has {actual} bytes, expected {expected}")]
-pub struct KvPageSizeError {
-    actual: usize,
-    expected: usize,
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KvImportError {
+    #[error("a KV head page has {actual} bytes, expected {expected}")]
+    WrongSize { actual: usize, expected: usize },
+    #[error("a KV head page does not match its checksums")]
+    ChecksumMismatch,
 }
 
 /// Maps (KV head, page) to the bytes of one layer.
@@ -88,6 +113,9 @@ fn list_ranges(maps: &[PageMap], page: u32) -> impl Iterator<Item = (usize, Rang
 
 /// Keys and values of `page_count` pages. Memory is committed on first access. Unwritten and stale token slots never
 /// affect a result, so a page needs no initialization, and any prefix of a page is valid by itself.
+///
+/// A page contains its checksums, so they follow it to other pages, to other ranks and to disk. Only `poison_page`
+/// computes them from the memory, so no copy or write makes a damaged page valid.
 pub struct KvCache {
     shape: KvShape,
     page_count: usize,
@@ -96,6 +124,9 @@ pub struct KvCache {
     /// Shared with committers, which never access the contents.
     buffer: Arc<HugeBuffer>,
     bytes: NonNull<[u8]>,
+    mismatch_flag: MismatchFlag,
+    /// Computes checksums outside attention.
+    kernels: Kernels,
 }
 
 // SAFETY: `bytes` is an exclusively owned allocation, like that of a `Box<[u8]>`.
@@ -116,7 +147,15 @@ impl KvCache {
             map
         };
         let maps = shape.layers.iter().map(create_map).collect();
-        Ok(Self { shape, page_count, maps, buffer: Arc::new(buffer), bytes })
+        Ok(Self {
+            shape,
+            page_count,
+            maps,
+            buffer: Arc::new(buffer),
+            bytes,
+            mismatch_flag: MismatchFlag::default(),
+            kernels: Kernels::detect(),
+        })
     }
 
     pub fn get_shape(&self) -> &KvShape {
@@ -132,25 +171,53 @@ impl KvCache {
         KvCommitter { maps: Arc::clone(&self.maps), buffer: Arc::clone(&self.buffer) }
     }
 
+    /// Attention, `copy_page` and `export_head_page` set the flag if they read damaged data.
+    pub fn get_mismatch_flag(&self) -> &MismatchFlag {
+        &self.mismatch_flag
+    }
+
+    /// Returns whether `page` matches its checksums in all layers and heads.
+    pub fn is_page_intact(&self, page: u32) -> bool {
+        list_ranges(&self.maps, page).all(|(layer_index, range)| {
+            self.shape.layers[layer_index].is_page_intact(self.kernels, self.shape.kv_type, &self.get_bytes()[range])
+        })
+    }
+
+    fn is_head_page_intact(&self, mut bytes: &[u8]) -> bool {
+        self.shape.layers.iter().all(|layer| {
+            let page = bytes.split_off(..layer.get_page_byte_count(self.shape.kv_type));
+            page.is_some_and(|page| layer.is_page_intact(self.kernels, self.shape.kv_type, page))
+        })
+    }
+
     pub fn copy_page(&mut self, source: u32, target: u32) {
         let maps = Arc::clone(&self.maps);
         for ((_, source_range), (_, target_range)) in list_ranges(&maps, source).zip(list_ranges(&maps, target)) {
             self.get_bytes_mut().copy_within(source_range, target_range.start);
         }
+        self.mismatch_flag.record_check(self.is_page_intact(target));
     }
 
-    /// Appends the `get_head_page_byte_count` bytes of `page` of the local head `kv_head` to `output`.
-    pub fn export_head_page(&self, page: u32, kv_head: usize, output: &mut Vec<u8>) {
+    /// Appends the `get_head_page_byte_count` bytes of `page` of the local head `kv_head` to `output`. Returns whether
+    /// they are intact.
+    pub fn export_head_page(&self, page: u32, kv_head: usize, output: &mut Vec<u8>) -> bool {
+        let start = output.len();
         for layer_index in 0..self.maps.len() {
             output.extend_from_slice(self.get_page(layer_index, kv_head, page));
         }
+        let is_intact = self.is_head_page_intact(&output[start..]);
+        self.mismatch_flag.record_check(is_intact);
+        is_intact
     }
 
     /// Overwrites `page` of the local head `kv_head` with `bytes` from `export_head_page`.
-    pub fn import_head_page(&mut self, page: u32, kv_head: usize, mut bytes: &[u8]) -> Result<(), KvPageSizeError> {
+    pub fn import_head_page(&mut self, page: u32, kv_head: usize, mut bytes: &[u8]) -> Result<(), KvImportError> {
         let expected = self.shape.get_head_page_byte_count();
         if bytes.len() != expected {
-            return Err(KvPageSizeError { actual: bytes.len(), expected });
+            return Err(KvImportError::WrongSize { actual: bytes.len(), expected });
+        }
+        if !self.is_head_page_intact(bytes) {
+            return Err(KvImportError::ChecksumMismatch);
         }
         for layer_index in 0..self.maps.len() {
             let range = self.maps[layer_index].get_range(kv_head, page);
@@ -162,8 +229,19 @@ impl KvCache {
 
     /// Overwrites `page` with bytes whose scales are NaN, so that any use of its previous contents fails its row.
     pub fn poison_page(&mut self, page: u32) {
-        for (_, range) in list_ranges(&Arc::clone(&self.maps), page) {
-            self.get_bytes_mut()[range].fill(0xff);
+        let (kernels, kv_type, mut checksums) = (self.kernels, self.shape.kv_type, Vec::new());
+        let mut previous_layer = None;
+        for (layer_index, range) in list_ranges(&Arc::clone(&self.maps), page) {
+            let (layer, bytes) = (self.shape.layers[layer_index], &mut self.get_bytes_mut()[range]);
+            bytes.fill(0xff);
+            if previous_layer.replace(layer) != Some(layer) {
+                checksums.clear();
+                let add_checksum = |offset, checksum| checksums.push((offset, checksum));
+                dispatch!(kernels, |simd| layer.compute_checksums(simd, kv_type, bytes, add_checksum));
+            }
+            for &(offset, checksum) in &checksums {
+                replace_word(&mut bytes[offset..], checksum);
+            }
         }
     }
 
@@ -176,8 +254,10 @@ impl KvCache {
                 (KvLayer::Grouped { head_size }, bytes) => {
                     let layout = GroupLayout::new(kv_type, head_size);
                     for token in first_token..PAGE_TOKEN_COUNT {
-                        let group = &mut bytes[token / GROUP_TOKEN_COUNT * layout.byte_count..];
-                        layout.store_token(Portable, group, token % GROUP_TOKEN_COUNT, [&zeros; 2], layout.padded_size);
+                        let [group, checksum] = layout.locate_group(0, token / GROUP_TOKEN_COUNT);
+                        let (group, token) = (&mut bytes[group], token % GROUP_TOKEN_COUNT);
+                        let difference = layout.store_token(Portable, group, token, [&zeros; 2], layout.padded_size);
+                        update_checksum(&mut bytes[checksum], difference);
                     }
                 }
             }
@@ -214,9 +294,14 @@ impl KvCache {
         &self.get_bytes()[self.maps[layer_index].get_range(kv_head, page)]
     }
 
-    pub(super) fn get_bytes_mut(&mut self) -> &mut [u8] {
+    /// A change of these bytes does not update the checksums.
+    pub fn get_bytes_mut(&mut self) -> &mut [u8] {
+        self.split_bytes_and_flag().0
+    }
+
+    pub(super) fn split_bytes_and_flag(&mut self) -> (&mut [u8], &MismatchFlag) {
         // SAFETY: `buffer` keeps the mapping alive, and its other owners never dereference it.
-        unsafe { self.bytes.as_mut() }
+        (unsafe { self.bytes.as_mut() }, &self.mismatch_flag)
     }
 }
 

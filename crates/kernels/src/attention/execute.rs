@@ -12,6 +12,7 @@ use super::plan::{AttentionPlan, StepData};
 use super::queue::JobQueues;
 use super::worker::run_worker;
 use crate::activations::{ActivationWriter, Activations};
+use crate::checksum::MismatchFlag;
 use crate::kernel_set::{Kernels, dispatch};
 
 #[derive(Clone, Copy)]
@@ -32,6 +33,7 @@ impl Kernels {
     /// Applies the bias, the Q and K norms and RoPE to the rows of `plan`, stores their keys and values in `cache`, and
     /// attends causally. Writes head `h` at column `h * round_up(head_size, 32)` of `output`, padded with zeros, and
     /// leaves the other heads unchanged. A non-finite key or value makes the later outputs of its sequence NaN.
+    /// Sets the mismatch flag of `cache` if KV that it reads or a RoPE table is damaged.
     ///
     /// Panics if the shapes or the thread count differ from those of `plan`.
     pub fn attend(
@@ -58,13 +60,17 @@ impl Kernels {
         assert!(output.get_width() >= output_width, "output has fewer than {output_width} columns");
 
         *plan.call_count += 1;
+        let page_map = cache.get_page_map(layer_index);
+        let (bytes, mismatch_flag) = cache.split_bytes_and_flag();
+        mismatch_flag.record_check(shape.rope.is_intact());
         let call = AttentionCall {
             step,
             input,
             row_width,
             call_index: *plan.call_count,
-            page_map: cache.get_page_map(layer_index),
-            cache: SharedSlice::new(cache.get_bytes_mut()),
+            page_map,
+            cache: SharedSlice::new(bytes),
+            mismatch_flag,
             queues: &plan.queues,
             merge_positions: &plan.merge_positions,
             shared_states: SharedSlice::new(&mut plan.shared_states),
@@ -94,6 +100,7 @@ pub(super) struct AttentionCall<'a> {
     pub(super) call_index: u64,
     pub(super) page_map: PageMap,
     pub(super) cache: SharedSlice<'a, u8>,
+    pub(super) mismatch_flag: &'a MismatchFlag,
     pub(super) queues: &'a JobQueues,
     pub(super) merge_positions: &'a [CachePadded<AtomicU64>],
     pub(super) shared_states: SharedSlice<'a, Line>,

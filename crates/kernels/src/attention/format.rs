@@ -8,6 +8,8 @@
 //! - K quads, indexed `[token / 16][channel / 8]`. Lane `token % 16` of vector `i` has channels `2i` and `2i + 1`;
 //! - V quads, indexed `[token / 4][channel / 32]`. Lane `channel % 16` of vector `2 * (channel / 16 % 2) + i` has
 //!   tokens `2i` and `2i + 1`.
+//!
+//! A page has two groups, then one line that starts with their checksums. Those also cover the unwritten token slots.
 
 use std::fmt;
 use std::ops::Range;
@@ -17,10 +19,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
+use crate::checksum::{CHECKSUM_BYTE_COUNT, combine_lanes, replace_word, weight_word};
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
 pub(super) const KEY_QUAD_CHANNEL_COUNT: usize = 8;
 pub(super) const VALUE_QUAD_TOKEN_COUNT: usize = 4;
+pub(super) const PAGE_GROUP_COUNT: usize = PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT;
 pub(super) const SCALE_BYTE_COUNT: usize = 4 * GROUP_TOKEN_COUNT;
 
 /// The bit widths of cached keys and values. See `journal/kv-type.md`.
@@ -180,7 +184,15 @@ impl GroupLayout {
 
     #[inline(always)]
     pub(super) fn get_page_byte_count(&self) -> usize {
-        PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT * self.byte_count
+        PAGE_GROUP_COUNT * self.byte_count + VECTOR_BYTE_COUNT
+    }
+
+    /// Returns the bytes of a group and of its checksum, for the page that starts at `page_start`.
+    #[inline(always)]
+    pub(super) fn locate_group(&self, page_start: usize, group_index: usize) -> [Range<usize>; 2] {
+        let start = page_start + group_index * self.byte_count;
+        let checksum_start = page_start + PAGE_GROUP_COUNT * self.byte_count + group_index * CHECKSUM_BYTE_COUNT;
+        [start..start + self.byte_count, checksum_start..checksum_start + CHECKSUM_BYTE_COUNT]
     }
 
     /// Returns the offset of the K quads that contain `token`.
@@ -205,8 +217,9 @@ impl GroupLayout {
     }
 
     /// Writes `token` of `group`. The integers of `key` and `value` include their storage bias.
-    /// `padded_size` equals the field of that name, but can be a constant.
+    /// `padded_size` equals the field of that name, but can be a constant. Returns the change of the group's checksum.
     #[inline(always)]
+    #[must_use]
     pub(super) fn store_token<S: Simd>(
         &self,
         simd: S,
@@ -214,19 +227,19 @@ impl GroupLayout {
         token: usize,
         [key, value]: [&QuantizedHead; 2],
         padded_size: usize,
-    ) {
+    ) -> u32 {
         // A NaN K scale makes the softmax sum NaN, so it also reports a non-finite value head.
         let is_finite = !key.scale.is_nan() && !value.scale.is_nan();
         let scales = if is_finite { key.scale.to_bits() | value.scale.to_bits() >> 16 } else { 0x7fc0_0000 };
-        group[4 * token..][..4].copy_from_slice(&scales.to_le_bytes());
+        let scale_difference = replace_word(&mut group[4 * token..], scales);
 
         let key_quads = &mut group[self.get_key_offset(token)..][..self.key_stride];
         let key_integers = &key.integers[..padded_size];
-        match self.kv_type {
+        let key_difference = match self.kv_type {
             KvType::K8V8 => store_key::<8>(key_quads, token % LANE_COUNT, key_integers),
             KvType::K12V8 => store_key::<12>(key_quads, token % LANE_COUNT, key_integers),
             KvType::K16V16 => store_key::<16>(key_quads, token % LANE_COUNT, key_integers),
-        }
+        };
 
         let (pair_index, half_index) = (token / 2 % 2, token % 2);
         let (vector_count, vector_index, shift, mask) = match self.kv_type.get_value_bits() {
@@ -235,22 +248,31 @@ impl GroupLayout {
         };
         let mask = simd.splat_i32(mask << shift);
         let value_quads = &mut group[self.get_value_offset(token)..][..self.value_stride];
+        let mut value_differences = simd.splat_i32(0);
         for (index, integers) in value.integers[..padded_size].as_chunks().0.iter().enumerate() {
             let target = &mut value_quads[(index * vector_count + vector_index) * VECTOR_BYTE_COUNT..];
             let (old, new) = (simd.load_bytes(target), simd.shift_left_i32(simd.widen_i16(integers), shift as u32));
-            simd.store_bytes(simd.xor_i32(old, simd.and_i32(simd.xor_i32(old, new), mask)), target);
+            let merged = simd.xor_i32(old, simd.and_i32(simd.xor_i32(old, new), mask));
+            simd.store_bytes(merged, target);
+            value_differences = simd.add_i32(value_differences, simd.sub_i32(merged, old));
         }
+        // A token's scales and key are in the same lane.
+        weight_word(scale_difference.wrapping_add(key_difference), token)
+            .wrapping_add(combine_lanes(simd.to_array_i32(value_differences)))
     }
 }
 
+/// Returns the sum of the new words minus that of the old ones.
 #[inline(always)]
-fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, integers: &[i16]) {
+fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, integers: &[i16]) -> u32 {
     let channels = integers.as_chunks::<KEY_QUAD_CHANNEL_COUNT>().0;
     let vectors = quads[..channels.len() * get_quad_byte_count(BITS)].as_chunks_mut::<VECTOR_BYTE_COUNT>().0;
+    let mut difference = 0_u32;
     for (quad_index, &integers) in channels.iter().enumerate() {
         let words = pack_lane::<BITS>(bytemuck::cast(integers));
         for (vector, word) in vectors[quad_index * (BITS / 4)..][..BITS / 4].iter_mut().zip(words) {
-            vector[4 * lane..][..4].copy_from_slice(&word.to_le_bytes());
+            difference = difference.wrapping_add(replace_word(&mut vector[4 * lane..], word));
         }
     }
+    difference
 }

@@ -4,6 +4,8 @@ use caldera_system::prefetch_into_l1;
 
 use super::format::GroupLayout;
 use super::{Line, SPAN_GROUP_COUNT};
+use crate::checksum::LineSum;
+use crate::simd::Simd;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Group<'a>(&'a [Line]);
@@ -15,6 +17,14 @@ impl<'a> Group<'a> {
     pub(super) unsafe fn get_lines<const COUNT: usize>(self, first_line: usize) -> &'a [Line; COUNT] {
         // SAFETY: the caller guarantees the range, and an array has the layout of its elements.
         unsafe { &*self.0.get_unchecked(first_line..first_line + COUNT).as_ptr().cast() }
+    }
+
+    /// # Safety
+    /// The lines must be within the group.
+    #[inline(always)]
+    pub(super) unsafe fn add_lines<S: Simd, const COUNT: usize>(self, simd: S, first_line: usize, sum: &mut LineSum) {
+        // SAFETY: the caller guarantees the range.
+        sum.add_lines(simd, bytemuck::cast_slice(unsafe { self.get_lines::<COUNT>(first_line) }));
     }
 
     /// # Safety

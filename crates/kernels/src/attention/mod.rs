@@ -30,7 +30,7 @@ mod winograd;
 #[allow(unsafe_code)]
 mod worker;
 
-pub use cache::{KvCache, KvCommitter, KvLayer, KvPageSizeError, KvShape};
+pub use cache::{KvCache, KvCommitter, KvImportError, KvLayer, KvShape};
 pub use execute::AttentionInput;
 pub use format::{KvType, KvTypeError};
 pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};

@@ -15,7 +15,8 @@ use super::rope::Rope;
 use super::schedule::{JobBatch, PlannedSequence, Schedule, StoreJob};
 use super::worker::ThreadScratch;
 use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, grow_lines};
-use crate::simd::LANE_COUNT;
+use crate::checksum::{compute_checksum, sum_bytes};
+use crate::simd::{LANE_COUNT, Simd};
 
 /// One page of every span is prefetched before the next page of any. If the prefetch ends early, the remaining memory
 /// reads are then spread over the whole call, and overlap with all of its arithmetic.
@@ -58,12 +59,19 @@ pub(super) struct StepData {
     pub(super) row_count: usize,
     pub(super) schedule: Schedule,
     pub(super) rope_tables: Vec<Line>,
+    /// One for each row. The tables of a prefill chunk stay in memory for many steps.
+    rope_checksums: Vec<u32>,
 }
 
 impl StepData {
     fn get_rope_range(&self, row: usize) -> Range<usize> {
         let line_count = 2 * self.layout.padded_size / LANE_COUNT;
         row * line_count..(row + 1) * line_count
+    }
+
+    #[inline(always)]
+    pub(super) fn is_rope_table_intact<S: Simd>(&self, simd: S, row: usize) -> bool {
+        sum_bytes(simd, bytemuck::cast_slice(&self.rope_tables[self.get_rope_range(row)])) == self.rope_checksums[row]
     }
 }
 
@@ -108,6 +116,7 @@ impl AttentionPlan {
             row_count: 0,
             schedule: Schedule::default(),
             rope_tables: Vec::new(),
+            rope_checksums: Vec::new(),
         };
         Self {
             step,
@@ -141,10 +150,13 @@ impl AttentionPlan {
         step.row_count = self.sequences.last().map_or(0, |sequence| sequence.first_row + sequence.row_count);
         let rope_line_count = step.get_rope_range(step.row_count).start;
         grow_lines(&mut step.rope_tables, rope_line_count);
+        step.rope_checksums.resize(step.row_count, 0);
         for sequence in self.sequences.iter().filter(|_| step.shape.kv_head_count > 0) {
             for row_index in 0..sequence.row_count {
                 let range = step.get_rope_range(sequence.first_row + row_index);
-                step.shape.rope.write_table(sequence.first_position + row_index, &mut step.rope_tables[range]);
+                let table = &mut step.rope_tables[range];
+                step.shape.rope.write_table(sequence.first_position + row_index, table);
+                step.rope_checksums[sequence.first_row + row_index] = compute_checksum(bytemuck::cast_slice(table));
             }
         }
 

@@ -1,6 +1,7 @@
 //! Rotary position embedding.
 
 use super::Line;
+use crate::checksum::compute_checksum;
 use crate::simd::LANE_COUNT;
 
 /// The channels that form rotated pair `i`, out of `n` pairs.
@@ -19,9 +20,24 @@ pub struct Rope {
     pub frequencies: Vec<f64>,
     /// Multiplies the rotated channels.
     pub magnitude: f32,
+    /// Of `frequencies` and `magnitude`, which must not change after `new`.
+    checksum: u32,
 }
 
 impl Rope {
+    pub fn new(layout: RopeLayout, frequencies: Vec<f64>, magnitude: f32) -> Self {
+        let rope = Self { layout, frequencies, magnitude, checksum: 0 };
+        Self { checksum: rope.compute_checksum(), ..rope }
+    }
+
+    fn compute_checksum(&self) -> u32 {
+        compute_checksum(bytemuck::cast_slice(&self.frequencies)) ^ self.magnitude.to_bits()
+    }
+
+    pub(super) fn is_intact(&self) -> bool {
+        self.compute_checksum() == self.checksum
+    }
+
     /// Returns the sine and the cosine, times the magnitude.
     pub(super) fn compute_rotation(&self, position: usize, frequency: f64) -> [f32; 2] {
         let (sine, cosine) = libm::sincos(position as f64 * frequency);

@@ -11,6 +11,7 @@ use super::partial::normalize_partial;
 use super::plan::StepData;
 use super::schedule::{Query, StoreJob};
 use crate::activations::BLOCK_WIDTH;
+use crate::checksum::update_checksum;
 use crate::simd::{LANE_COUNT, Simd};
 
 #[derive(Zeroable)]
@@ -74,13 +75,17 @@ impl AttentionCall<'_> {
             let (page_map, layout) = (self.page_map, *layout);
             for ((job, key), value) in jobs.iter().zip(&scratch.keys).zip(&scratch.values) {
                 let page_start = page_map.get_range(job.kv_head, job.page).start;
-                let start = page_start + job.group_index * layout.byte_count;
+                let [group, checksum] = layout.locate_group(page_start, job.group_index);
                 // SAFETY: `prepare` checked that the page occurs once in the batch, and gave all stores to this group
                 // to one thread. Any other thread that reads the group first waits for this thread.
-                let group = unsafe { self.cache.get_mut(start..start + layout.byte_count) };
-                layout.store_token(simd, group, job.token, [key, value], batch.get_padded_size());
+                let (group, checksum) = unsafe { (self.cache.get_mut(group), self.cache.get_mut(checksum)) };
+                let difference = layout.store_token(simd, group, job.token, [key, value], batch.get_padded_size());
+                update_checksum(checksum, difference);
             }
         });
+        for job in jobs {
+            self.mismatch_flag.record_check(job.kv_head > 0 || self.step.is_rope_table_intact(simd, job.row));
+        }
     }
 
     #[inline(always)]

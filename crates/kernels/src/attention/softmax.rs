@@ -8,6 +8,7 @@ use super::reduce::{INTEGER_SUM, MAX, SUM, reduce_tile};
 use super::winograd::add_self_products;
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
+use crate::checksum::LineSum;
 use crate::simd::{LANE_COUNT, Simd};
 use crate::vector_math::ROUNDING_BIAS;
 
@@ -40,6 +41,8 @@ pub(super) struct TileScratch {
     pub(super) value_products: [Line; MAX_HEAD_SIZE / BLOCK_WIDTH],
     /// The groups of the current span that those cover.
     pub(super) product_group_count: usize,
+    /// The last tile of a span adds all lines of its groups.
+    pub(super) line_sum: LineSum,
 }
 
 /// The value of query `i` of a tile of `SIZE` queries is in the lanes from `i * 16 / SIZE` on.

@@ -12,6 +12,7 @@ use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights}
 use super::winograd::{MIN_TILE_COUNT, add_crossed_product, has_headroom, is_winograd_enabled};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
+use crate::checksum::LineSum;
 use crate::simd::{Simd, VECTOR_BYTE_COUNT};
 
 /// The key columns of a page.
@@ -38,6 +39,8 @@ pub(super) struct Tile<'a> {
     /// The index of this tile among those of the span, which divide the prefetch of `next_groups`.
     pub(super) tile_index: usize,
     pub(super) tile_count: usize,
+    /// The last tile reads every group of the span, and adds its lines to `TileScratch::line_sum`.
+    pub(super) is_last: bool,
 }
 
 /// Returns how many of `query_count` queries the next tile takes: a power of two whose sums fit in registers.
@@ -209,13 +212,19 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             }
             let needs_products = self.needs_self_products(scratch);
             let products = &mut scratch.key_products[first_column / 2];
+            // Columns past the last group repeat the first group.
+            let summed_count = if self.tile.is_last { 2 * self.group_count - first_column } else { 0 };
+            let line_sum = (&mut scratch.line_sum, summed_count);
             let sums = match needs_products {
-                true => self.multiply_keys::<true>(queries, &columns[..column_count], products),
-                false => self.multiply_keys::<false>(queries, &columns[..column_count], products),
+                true => self.multiply_keys::<true>(queries, &columns[..column_count], products, line_sum),
+                false => self.multiply_keys::<false>(queries, &columns[..column_count], products, line_sum),
             };
             for (index, &(group, half)) in columns[..column_count].iter().enumerate() {
                 // SAFETY: a group starts with its scales.
                 let scales = unsafe { &group.get_lines::<SCALE_LINE_COUNT>(0)[half] };
+                if index < summed_count {
+                    scratch.line_sum.add_lines(simd, &[bytemuck::cast(*scales)]);
+                }
                 let key_scales =
                     simd.cast_bits_to_f32(simd.and_i32(simd.load_operand(scales), simd.splat_i32(!0xffff)));
                 let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(simd.load_operand(scales), 16));
@@ -229,13 +238,15 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
         }
     }
 
-    /// Returns the dot products of `queries` and the keys of `columns`.
+    /// Returns the dot products of `queries` and the keys of `columns`. Adds the keys of the first `summed_count`
+    /// columns to `line_sum`.
     #[inline(always)]
     fn multiply_keys<const NEEDS_PRODUCTS: bool>(
         &self,
         queries: &[QuantizedHead],
         columns: &[(Group, usize)],
         self_products: &mut Line,
+        (line_sum, summed_count): (&mut LineSum, usize),
     ) -> [Columns<S>; SIZE] {
         let (simd, quad_count, is_first_tile) =
             (self.simd, self.block_count * BLOCK_QUAD_COUNT, self.tile.tile_index == 0);
@@ -255,6 +266,18 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                         group.prefetch_lines(self.first_value_line + (2 * quad_index + half) * VALUE_QUAD, VALUE_QUAD)
                     };
                 }
+            }
+            if summed_count > 0 {
+                let mut sum = *line_sum;
+                for (index, &(group, half)) in columns.iter().enumerate() {
+                    // `summed_count` is even if there are several columns.
+                    if index / 2 * 2 < summed_count {
+                        let first_line = SCALE_LINE_COUNT + (half * quad_count + quad_index) * KEY_QUAD;
+                        // SAFETY: the group has `2 * quad_count` quads of keys.
+                        unsafe { group.add_lines::<S, KEY_QUAD>(simd, first_line, &mut sum) };
+                    }
+                }
+                *line_sum = sum;
             }
             let pairs = &bytemuck::cast_slice(queries)[4 * quad_index..];
             let mut keys = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; 2];
@@ -353,6 +376,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             _ => (groups, 0),
         };
         let next_quad = (2 * (tile_index * self.block_count + block_index) + first_column) * step_count;
+        let is_summed = self.tile.is_last && first_column + column_count == 2;
 
         let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
         let mut products = simd.splat_i32(0);
@@ -369,13 +393,23 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                     unsafe { next_group.prefetch_lines(first_line, column_count * KEY_QUAD) };
                 }
                 // The four pairs belong to two quads: those of the tokens `4 * step_index..` of each half of the group.
+                let get_first_line = |half: usize| {
+                    let quad_index = (half * BLOCK_QUAD_COUNT + step_index) * self.block_count + block_index;
+                    self.first_value_line + quad_index * VALUE_QUAD
+                };
+                if is_summed {
+                    let mut sum = scratch.line_sum;
+                    for half in 0..2 {
+                        // SAFETY: as below.
+                        unsafe { group.add_lines::<S, VALUE_QUAD>(simd, get_first_line(half), &mut sum) };
+                    }
+                    scratch.line_sum = sum;
+                }
                 let pairs = &bytemuck::cast_slice(weights)[4 * step_index..];
                 let mut values = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; 2];
                 unroll!(PAIR in [0, 1, 2, 3] {
-                    let quad_index = (PAIR / 2 * BLOCK_QUAD_COUNT + step_index) * self.block_count + block_index;
-                    let first_line = self.first_value_line + quad_index * VALUE_QUAD;
                     // SAFETY: the group has `2 * BLOCK_QUAD_COUNT * block_count` quads of values.
-                    let quad = unsafe { group.get_lines::<VALUE_QUAD>(first_line) };
+                    let quad = unsafe { group.get_lines::<VALUE_QUAD>(get_first_line(PAIR / 2)) };
                     for (column, value) in values[PAIR % 2][..column_count].iter_mut().enumerate() {
                         *value = unpack_vector(simd, quad, 2 * (first_column + column) + PAIR % 2);
                     }

@@ -22,6 +22,7 @@ use super::schedule::{Query, Schedule, SpanJob, SpanNode};
 use super::softmax::TileScratch;
 use super::span::{Tile, get_tile_size};
 use super::{Line, MAX_TILE_SIZE, SPAN_TOKEN_COUNT, grow_lines};
+use crate::checksum::read_word;
 use crate::simd::Simd;
 
 /// The bits of a merge position that hold a span index. The others hold the call index.
@@ -143,7 +144,9 @@ impl<'a, S: Simd> Worker<'a, S> {
         let mut groups = self.get_groups(&span_jobs[jobs.start]);
         let remaining_jobs = loop {
             let next_groups = if jobs.len() > 1 { Some(self.get_groups(&span_jobs[jobs.start + 1])) } else { None };
+            self.visit_checksums(&span_jobs[jobs.start], prefetch_into_l1);
             self.compute_span(node, segment.spans.end, &groups, next_groups.as_ref());
+            self.verify_span(&span_jobs[jobs.start]);
             if is_deferred {
                 self.deferred_line_count += node.queries.len() * self.line_count;
             } else {
@@ -196,6 +199,30 @@ impl<'a, S: Simd> Worker<'a, S> {
         )
     }
 
+    /// Visits the stored checksum of each group that `job` reads. Must follow `get_groups`.
+    #[inline(always)]
+    fn visit_checksums(&self, job: &SpanJob, mut visit: impl FnMut(&[u8])) {
+        let (call, layout) = (self.call, &self.call.step.layout);
+        for (page, byte_count) in job.list_pages(&call.step.pages, layout) {
+            let page_start = call.page_map.get_range(job.kv_head, page).start;
+            for group_index in 0..1 + usize::from(byte_count > layout.byte_count) {
+                let [_, checksum] = layout.locate_group(page_start, group_index);
+                // SAFETY: as in `get_groups`.
+                visit(unsafe { call.cache.get(checksum) });
+            }
+        }
+    }
+
+    /// Must follow `compute_span` for `job`.
+    #[inline(always)]
+    fn verify_span(&mut self, job: &SpanJob) {
+        let mut expected = 0_u32;
+        self.visit_checksums(job, |checksum| expected = expected.wrapping_add(read_word(checksum)));
+        self.call
+            .mismatch_flag
+            .record_check(std::mem::take(&mut self.scratch.tile.line_sum).get_checksum() == expected);
+    }
+
     /// Returns how many queries of `node` have no token in the span `span_index`. They precede the others.
     #[inline(always)]
     fn count_skipped_queries(&self, node: &SpanNode, span_index: usize) -> usize {
@@ -235,6 +262,7 @@ impl<'a, S: Simd> Worker<'a, S> {
                 next_groups,
                 tile_index,
                 tile_count,
+                is_last: query_index + tile_size == queries.len(),
                 queries: &heads[query_index..][..tile_size],
                 token_counts: &token_counts,
             };

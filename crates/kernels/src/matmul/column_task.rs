@@ -10,6 +10,7 @@ use super::column_plan::{ColumnJob, ColumnPlan, MAX_TASK_ROW_COUNT, Task, TaskLi
 use super::prefetch::{MAX_STREAMED_ROW_COUNT, PanelPrefetcher, STREAMED_LINE_COUNT, Section, list_section_runs};
 use super::schedule::Piece;
 use super::tile::{PanelProduct, PanelRow, get_tile_height, split_into_tiles};
+use super::verify::PanelVerifier;
 use crate::activations::Activations;
 use crate::matrix::Panels;
 use crate::simd::Simd;
@@ -111,6 +112,7 @@ fn multiply_panel<S: Simd>(
     let height = get_tile_height::<S>(panel);
     let part_offsets = activations.list_part_offsets(panel.weight_type);
     let pass_count = split_into_tiles(rows.len(), height).count() * part_offsets.len();
+    let mut verifier = PanelVerifier::new(panel);
     for sections in list_section_runs(section_count, pass_count) {
         let blocks = split_panel.select_part(panel.block_count as usize, sections.clone());
         let next_section = match sections.end < section_count {
@@ -118,15 +120,28 @@ fn multiply_panel<S: Simd>(
             false => next_section,
         };
         let prefetcher = &mut PanelPrefetcher::new(next_section, || pass_count * blocks.len());
+        let mut remaining_pass_count = pass_count;
         for (first_input_block, outputs) in part_offsets.clone().zip(&mut *products) {
             for tile in split_into_tiles(rows.len(), height) {
                 let (rows, outputs, is_continued) = (&rows[tile.clone()], &mut outputs[tile], sections.start > 0);
-                let blocks = blocks.clone();
-                PanelProduct { panel, blocks, activations, rows, first_input_block, prefetcher, is_continued, outputs }
-                    .compute(simd);
+                remaining_pass_count -= 1;
+                let (blocks, verifier) = (blocks.clone(), (remaining_pass_count == 0).then_some(&mut verifier));
+                PanelProduct {
+                    panel,
+                    blocks,
+                    activations,
+                    rows,
+                    first_input_block,
+                    prefetcher,
+                    verifier,
+                    is_continued,
+                    outputs,
+                }
+                .compute(simd);
             }
         }
     }
+    verifier.verify_panels(simd, panel);
     if part_offsets.len() > 1 {
         let [sums, remainders] = products;
         for (sums, remainders) in sums.iter_mut().zip(&remainders[..rows.len()]) {

@@ -11,6 +11,7 @@ mod reduce;
 mod reduce_tile;
 mod schedule;
 mod tile;
+mod verify;
 
 pub use project::{GatedProjection, Projection};
 pub use reduce::ReducedProjection;

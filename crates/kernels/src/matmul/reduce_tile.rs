@@ -13,6 +13,7 @@ use super::prefetch::{
 use super::tile::{
     MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, run_tile, split_into_tiles,
 };
+use super::verify::PanelVerifier;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
@@ -168,6 +169,7 @@ impl ReducedProduct<'_> {
             ),
             false => (panel_count, 1),
         };
+        let mut verifier = PanelVerifier::new(job.panels);
         for sections in list_section_runs(section_count, pass_count) {
             let get_panel = |section_index: usize| panel_count.min(section_index * section_length);
             let (panels, is_last) = (get_panel(sections.start)..get_panel(sections.end), sections.end == section_count);
@@ -181,6 +183,7 @@ impl ReducedProduct<'_> {
             };
             let mut prefetcher =
                 PanelPrefetcher::new(next_section, || pass_count * panels.len() * job.panels.block_count as usize);
+            let mut remaining_pass_count = pass_count;
             for part_offset in part_offsets.clone() {
                 for tile in split_into_tiles(row_count, height) {
                     match next_job {
@@ -196,12 +199,19 @@ impl ReducedProduct<'_> {
                         first_input_block: job.first_input_block + part_offset,
                         ..job.select_rows(tile.clone()).select_panels(panels.clone())
                     };
-                    let mut kernel =
-                        ReducedTile { product: &self, job, panel_offsets: panels.clone(), prefetcher: &mut prefetcher };
+                    remaining_pass_count -= 1;
+                    let mut kernel = ReducedTile {
+                        product: &self,
+                        job,
+                        panel_offsets: panels.clone(),
+                        prefetcher: &mut prefetcher,
+                        verifier: (remaining_pass_count == 0).then_some(&mut verifier),
+                    };
                     run_tile(simd, job.panels.weight_type, tile.len(), &mut kernel);
                 }
             }
         }
+        verifier.verify_panels(simd, job.panels);
     }
 }
 
@@ -224,6 +234,8 @@ struct ReducedTile<'a, 'p> {
     /// The indexes of the panels of `job` among those of `product`.
     panel_offsets: Range<usize>,
     prefetcher: &'a mut PanelPrefetcher,
+    /// `Some` for the last tile that reads these panels.
+    verifier: Option<&'a mut PanelVerifier<'p>>,
 }
 
 /// Splits `blocks` into parts of `length` blocks. The last part may be shorter.
@@ -294,7 +306,7 @@ impl TileKernel for ReducedTile<'_, '_> {
         let block_count = panels.block_count as usize;
         let inputs = TileInputs::<F, R>::new(self.product.input, self.job.input_rows, first_input_block, block_count);
         assert!(panels.weight_type == F::TYPE);
-        let mut prefetcher = *self.prefetcher;
+        let (mut prefetcher, mut verifier) = (*self.prefetcher, self.verifier.take());
         // The sign of zero does not affect a contribution, and with this one the first FMA becomes a multiplication.
         let zeros = [[simd.splat_f32(-0.0); 2]; R];
         let (mut row_sums, sum_line_count) = ([std::ptr::null_mut(); R], self.product.count_sum_lines());
@@ -316,15 +328,16 @@ impl TileKernel for ReducedTile<'_, '_> {
                 // Slices of one block need no inner loop, and no accumulator between blocks.
                 if const { F::TYPE.is_quantized() } && slice_block_count == 1 {
                     for block_index in blocks.clone() {
+                        let cursors = (&mut prefetcher, verifier.as_deref_mut());
                         // SAFETY: the type is checked above, and the panel and `inputs` have `block_count` blocks.
-                        let dots =
-                            unsafe { inputs.multiply(simd, panels, panel, [block_index], zeros, &mut prefetcher) };
+                        let dots = unsafe { inputs.multiply(simd, panels, panel, [block_index], zeros, cursors) };
                         rounder.add_slice(simd, dots, multipliers);
                     }
                 } else {
                     for slice in split_blocks(blocks.clone(), slice_block_count) {
+                        let cursors = (&mut prefetcher, verifier.as_deref_mut());
                         // SAFETY: as above.
-                        let dots = unsafe { inputs.multiply(simd, panels, panel, slice, zeros, &mut prefetcher) };
+                        let dots = unsafe { inputs.multiply(simd, panels, panel, slice, zeros, cursors) };
                         rounder.add_slice(simd, dots, multipliers);
                     }
                 }
@@ -382,6 +395,7 @@ impl ReducedTile<'_, '_> {
                 rows,
                 first_input_block,
                 prefetcher,
+                verifier: None,
                 is_continued: false,
                 outputs,
             }

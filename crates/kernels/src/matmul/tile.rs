@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::block::{Block, Float, Format, Quantized, Tile};
 use super::prefetch::PanelPrefetcher;
+use super::verify::PanelVerifier;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
@@ -129,7 +130,7 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         panel: &[Line],
         blocks: impl IntoIterator<Item = usize>,
         mut sums: Tile<S::F32, R>,
-        prefetcher: &mut PanelPrefetcher,
+        (prefetcher, mut verifier): (&mut PanelPrefetcher, Option<&mut PanelVerifier<'_>>),
     ) -> Tile<S::F32, R> {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
         for block_index in blocks {
@@ -155,13 +156,16 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
                 (block, inputs)
             };
             F::accumulate_block(simd, block, inputs, &mut sums);
+            if let Some(verifier) = &mut verifier {
+                verifier.advance(simd, block_line_count);
+            }
         }
         sums
     }
 }
 
 /// The product of `blocks` of one panel and one tile of `rows`.
-pub(super) struct PanelProduct<'a> {
+pub(super) struct PanelProduct<'a, 'v> {
     pub(super) panel: Panels<'a>,
     pub(super) blocks: Range<usize>,
     pub(super) activations: &'a Activations,
@@ -169,20 +173,22 @@ pub(super) struct PanelProduct<'a> {
     /// The block of `activations` that block 0 of the panel reads.
     pub(super) first_input_block: usize,
     pub(super) prefetcher: &'a mut PanelPrefetcher,
+    /// `Some` for the last tile that reads these blocks.
+    pub(super) verifier: Option<&'a mut PanelVerifier<'v>>,
     /// Whether `outputs` has the product of the preceding blocks, which this one continues.
     pub(super) is_continued: bool,
     /// One for each row.
     pub(super) outputs: &'a mut [PanelRow],
 }
 
-impl PanelProduct<'_> {
+impl PanelProduct<'_, '_> {
     #[inline(always)]
     pub(super) fn compute<S: Simd>(mut self, simd: S) {
         run_tile(simd, self.panel.weight_type, self.rows.len(), &mut self);
     }
 }
 
-impl TileKernel for PanelProduct<'_> {
+impl TileKernel for PanelProduct<'_, '_> {
     #[inline(always)]
     fn run<S: Simd, F: Format, const R: usize>(&mut self, simd: S) {
         let inputs = TileInputs::<F, R>::new(self.activations, self.rows, self.first_input_block, self.blocks.end);
@@ -195,8 +201,9 @@ impl TileKernel for PanelProduct<'_> {
                 *sums = output.load(simd);
             }
         }
+        let cursors = (&mut prefetcher, self.verifier.as_deref_mut());
         // SAFETY: the lines above check every condition.
-        let sums = unsafe { inputs.multiply(simd, self.panel, lines, self.blocks.clone(), sums, &mut prefetcher) };
+        let sums = unsafe { inputs.multiply(simd, self.panel, lines, self.blocks.clone(), sums, cursors) };
         *self.prefetcher = prefetcher;
         for (output, [low, high]) in outputs.iter_mut().zip(sums) {
             simd.store_f32(low, &mut output.0);

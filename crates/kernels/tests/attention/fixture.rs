@@ -45,7 +45,7 @@ impl Layer {
             kv_head_count: group_sizes.len(),
             kv_type,
             score_scale: 1.5 / (head_size as f32).sqrt(),
-            rope: Rope { layout, frequencies: frequencies.collect(), magnitude: 1.0 },
+            rope: Rope::new(layout, frequencies.collect(), 1.0),
         };
         Self { shape, bias: None, norms: None }
     }
@@ -54,8 +54,8 @@ impl Layer {
     pub fn add_optional_features(mut self) -> Self {
         self.bias = Some(generate_values(1, self.get_row_width()));
         self.norms = Some([2, 3].map(|seed| generate_values(seed, self.shape.head_size)));
-        self.shape.rope.frequencies.truncate(self.shape.head_size / 4);
-        self.shape.rope.magnitude = 1.125;
+        let frequencies = self.shape.rope.frequencies[..self.shape.head_size / 4].to_vec();
+        self.shape.rope = Rope::new(self.shape.rope.layout, frequencies, 1.125);
         self
     }
 

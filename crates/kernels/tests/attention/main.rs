@@ -1,5 +1,6 @@
 //! Attention: accuracy, bit equality across batches, threads and kernel sets, and the KV cache's page operations.
 
+mod bit_flips;
 mod fixture;
 mod token_major;
 
@@ -272,7 +273,7 @@ fn prefix_of_a_copied_or_imported_page_continues_with_other_tokens() {
     driver.cache.copy_page(1, 0);
     for kv_head in 0..2 {
         let mut bytes = Vec::new();
-        driver.cache.export_head_page(1, kv_head, &mut bytes);
+        assert!(driver.cache.export_head_page(1, kv_head, &mut bytes));
         assert!(driver.cache.import_head_page(2, kv_head, &bytes[1..]).is_err());
         driver.cache.import_head_page(2, kv_head, &bytes).unwrap();
     }
@@ -363,7 +364,7 @@ fn writing_a_page_that_another_sequence_reads_is_refused() {
 
 #[test]
 fn kv_types_have_the_documented_names_and_sizes() {
-    for (name, token_byte_count) in [("k12v8", 324), (" K8V8 ", 260), ("k16v16", 516)] {
+    for (name, token_byte_count) in [("k12v8", 325), (" K8V8 ", 261), ("k16v16", 517)] {
         let shape = KvShape {
             kv_type: name.parse().unwrap(),
             kv_head_count: 2,

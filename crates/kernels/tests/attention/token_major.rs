@@ -8,6 +8,8 @@ use caldera_kernels::{
     TokenSequence,
 };
 use caldera_system::{PoolOptions, ThreadPool};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::fixture::{convert_to_bits, generate_values, hash_words};
 
@@ -255,10 +257,42 @@ fn erased_slots_do_not_depend_on_their_tokens() {
         [22, 21, 20].map(|first_token| {
             let mut bytes = Vec::new();
             driver.cache.erase_slots(page, first_token);
-            driver.cache.export_head_page(page, 0, &mut bytes);
+            assert!(driver.cache.export_head_page(page, 0, &mut bytes));
             bytes
         })
     };
     let (first, second) = (export_erased_page(5), export_erased_page(6));
     assert!(first[0] != second[0] && first[1] == second[1] && first[1] != first[2]);
+}
+
+#[test]
+fn flipped_bit_is_reported_if_it_changes_an_output() {
+    let (inputs, mut generator) = (generate_values(7, TOKEN_COUNT * ROW_WIDTH), ChaCha8Rng::seed_from_u64(7));
+    for (kernels, kind) in Kernels::list_available().into_iter().flat_map(|kernels| KINDS.map(|kind| (kernels, kind))) {
+        for kv_type in KvType::ALL {
+            let mut driver = Driver::new(kind, kv_type, kernels, 2);
+            driver.store_tokens(&inputs, 0..TOKEN_COUNT - 1);
+            let attend = |driver: &mut Driver| {
+                let outputs = convert_to_bits(&driver.attend_tokens(&inputs, TOKEN_COUNT - 1..TOKEN_COUNT));
+                (outputs, driver.cache.get_mismatch_flag().take_mismatch())
+            };
+            let (expected, has_mismatch) = attend(&mut driver);
+            assert!(!has_mismatch && list_pages().into_iter().all(|page| driver.cache.is_page_intact(page)));
+            // Every kind reads all of page 1, except for the tokens that an indexer does not select.
+            let page_byte_count = driver.cache.get_shape().get_page_byte_count();
+            let (padding_byte_count, mut mismatch_count) = (if kind == Kind::Sparse { 60 } else { 0 }, 0);
+            for _ in 0..60 {
+                let offset = generator.random_range(page_byte_count..2 * page_byte_count - padding_byte_count);
+                let mask = 1 << generator.random_range(0..8);
+                driver.cache.get_bytes_mut()[offset] ^= mask;
+                let ((outputs, has_mismatch), label) =
+                    (attend(&mut driver), format!("{kernels:?}, {kind:?}, {kv_type}, offset {offset}"));
+                assert!(has_mismatch || kind == Kind::Sparse && outputs == expected, "{label}");
+                assert!(!driver.cache.is_page_intact(1), "{label}");
+                driver.cache.get_bytes_mut()[offset] ^= mask;
+                mismatch_count += usize::from(has_mismatch);
+            }
+            assert!(mismatch_count >= 5, "{kind:?}, {kv_type}: {mismatch_count} of 60 flips are reported");
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Tests of the matrix products, the residual step and the vector functions, on every available kernel set.
 
+mod bit_flips;
 mod golden;
 mod project;
 mod reduce;

@@ -1,6 +1,8 @@
 use caldera_kernels::{ActivationForms, Activations, GatedProjection, Kernels, Matrix, Projection, WeightType};
 
-use crate::support::{Configurations, Random, Tensor, create_activations, create_pool, read_activations, to_bits};
+use crate::support::{
+    Configurations, Random, Tensor, create_activations, create_pool, get_panel_bytes, read_activations, to_bits,
+};
 
 const UNWRITTEN: f32 = -7.0;
 
@@ -212,8 +214,8 @@ fn visited_bytes_of_all_threads_cover_each_weight_once_for_one_row() {
             let job = GatedProjection { gate: &matrices[2], up: &matrices[2], rows: &[0], first_output_row: 0 };
             kernels.visit_gated_bytes(1, |_| job, thread_index, thread_count, |bytes| gated.push(bytes));
         }
-        assert!(plain.concat() == matrices.each_ref().map(Matrix::get_bytes).concat());
-        assert_eq!(gated.concat().len(), 2 * matrices[2].get_bytes().len());
+        assert!(plain.concat() == matrices.each_ref().map(get_panel_bytes).concat());
+        assert_eq!(gated.concat().len(), 2 * get_panel_bytes(&matrices[2]).len());
     }
 }
 

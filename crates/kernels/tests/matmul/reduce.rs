@@ -1,6 +1,6 @@
 use caldera_kernels::{Kernels, Projection, ReducedProjection, WeightType};
 
-use crate::support::{Configurations, Random, Tensor, create_activations, create_pool};
+use crate::support::{Configurations, Random, Tensor, create_activations, create_pool, get_panel_bytes};
 
 /// The specification, applied to the dot products that `project` gives for each slice.
 fn add_expected_contributions(
@@ -218,6 +218,6 @@ fn visited_bytes_of_all_threads_cover_each_weight_once() {
         for thread_index in 0..thread_count {
             Kernels::detect().visit_reduced_bytes(1, |_| job, thread_index, thread_count, |bytes| visited.push(bytes));
         }
-        assert!(visited.concat() == matrix.get_bytes());
+        assert!(visited.concat() == get_panel_bytes(&matrix));
     }
 }

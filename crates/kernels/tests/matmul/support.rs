@@ -135,6 +135,12 @@ pub fn create_activations_with_forms(
     activations
 }
 
+/// Returns the packed bytes without the prefix and the checksums.
+pub fn get_panel_bytes(matrix: &Matrix) -> &[u8] {
+    let layout = matrix.get_layout().get_unit_layout();
+    &matrix.get_bytes()[layout.locate_units(0..layout.unit_count)]
+}
+
 pub fn create_pool(thread_count: usize) -> ThreadPool {
     ThreadPool::new(&PoolOptions::with_parked_threads(thread_count))
 }

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use caldera_checkpoint::{CheckpointError, ReadBuffers, Tensor, run_in_parallel};
-use caldera_kernels::{BLOCK_WIDTH, MatrixLayout, MatrixSource, PANEL_WIDTH, WeightType, dequantize_row, pack_matrix};
-use caldera_system::CACHE_LINE_BYTE_COUNT;
+use caldera_kernels::{
+    BLOCK_WIDTH, MatrixLayout, MatrixSource, PANEL_WIDTH, UnitLayout, WeightType, dequantize_row, pack_matrix,
+};
 
 /// A job reads about this much, so that its bytes are still in the L2 cache when they are packed.
 const JOB_BYTE_COUNT: usize = 256 << 10;
@@ -28,10 +29,10 @@ pub(crate) struct Region {
 }
 
 #[derive(Default)]
-struct JobBuffers {
+pub(super) struct JobBuffers {
     read: ReadBuffers,
     padded: Vec<u8>,
-    packed: Vec<u8>,
+    pub packed: Vec<u8>,
 }
 
 impl Region {
@@ -49,44 +50,58 @@ impl Region {
         MatrixLayout { weight_type, output_count: self.tensor.row_count, input_count }
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.count_leading_bytes(self.tensor.row_count)
-    }
-
-    /// Returns the size of the part that holds the first `row_count` rows.
-    fn count_leading_bytes(&self, row_count: usize) -> usize {
+    /// A unit is a row of `Encoding::Rows`, and otherwise a panel.
+    pub fn get_unit_layout(&self) -> UnitLayout {
         match self.encoding {
-            Encoding::Rows => (row_count * self.tensor.get_row_byte_count()).next_multiple_of(CACHE_LINE_BYTE_COUNT),
-            _ => MatrixLayout { output_count: row_count, ..self.get_layout() }.get_byte_count(),
+            Encoding::Rows => UnitLayout {
+                prefix_byte_count: 0,
+                unit_byte_count: self.tensor.get_row_byte_count(),
+                unit_count: self.tensor.row_count,
+            },
+            _ => self.get_layout().get_unit_layout(),
         }
     }
 
-    /// Yields the rows of each job, in whole panels, and the number of bytes that they fill.
-    fn list_jobs(&self) -> impl Iterator<Item = (Range<usize>, usize)> {
-        // A job of plain rows must end at a cache line for any row size, or padding would follow it.
-        let row_multiple = if self.encoding == Encoding::Rows { CACHE_LINE_BYTE_COUNT } else { PANEL_WIDTH };
-        let job_row_count =
-            JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count()).next_multiple_of(row_multiple);
-        (0..self.tensor.row_count).step_by(job_row_count).map(move |start| {
-            let end = self.tensor.row_count.min(start + job_row_count);
-            (start..end, self.count_leading_bytes(end) - if start == 0 { 0 } else { self.count_leading_bytes(start) })
+    pub fn get_byte_count(&self) -> usize {
+        self.get_unit_layout().get_byte_count()
+    }
+
+    fn get_unit_row_count(&self) -> usize {
+        if self.encoding == Encoding::Rows { 1 } else { PANEL_WIDTH }
+    }
+
+    /// Splits `target`, the region's memory, among the jobs that fill it.
+    fn list_jobs<'a>(&'a self, target: &'a mut [u8]) -> impl Iterator<Item = Job<'a>> {
+        let layout @ UnitLayout { unit_count, .. } = self.get_unit_layout();
+        let (mut data, mut checksums) = target.split_at_mut(layout.locate_checksums(0..0).start);
+        let job_unit_count =
+            JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count() * self.get_unit_row_count());
+        (0..unit_count).step_by(job_unit_count).map(move |start| {
+            let units = start..unit_count.min(start + job_unit_count);
+            let prefix_byte_count = if start == 0 { layout.prefix_byte_count } else { 0 };
+            let data_byte_count = prefix_byte_count + layout.locate_units(units.clone()).len();
+            let checksum_byte_count =
+                if units.end == unit_count { checksums.len() } else { layout.locate_checksums(units.clone()).len() };
+            let [data, checksums] =
+                [data.split_off_mut(..data_byte_count), checksums.split_off_mut(..checksum_byte_count)]
+                    .map(|part| part.expect("target has the size of the region"));
+            Job { region: self, units, data, checksums }
         })
     }
 
-    fn fill_rows(
-        &self,
-        rows: Range<usize>,
-        target: &mut [u8],
-        buffers: &mut JobBuffers,
-    ) -> Result<(), CheckpointError> {
+    /// Writes `units` and their checksums to `buffers.packed`, as if the region had no others. Returns that layout.
+    pub fn pack_units(&self, units: Range<usize>, buffers: &mut JobBuffers) -> Result<UnitLayout, CheckpointError> {
+        let unit_layout = UnitLayout { unit_count: units.len(), ..self.get_unit_layout() };
+        let rows =
+            units.start * self.get_unit_row_count()..self.tensor.row_count.min(units.end * self.get_unit_row_count());
         let layout = MatrixLayout { output_count: rows.len(), ..self.get_layout() };
         let bytes = self.tensor.select_rows(rows).read_rows(self.columns.clone(), &mut buffers.read)?;
+        buffers.packed.resize(unit_layout.get_byte_count(), 0);
         let source = match self.encoding {
             Encoding::Rows => {
-                let (data, padding) = target.split_at_mut(bytes.len());
-                data.copy_from_slice(bytes);
-                padding.fill(0);
-                return Ok(());
+                buffers.packed[..bytes.len()].copy_from_slice(bytes);
+                unit_layout.write_checksums(&mut buffers.packed);
+                return Ok(unit_layout);
             }
             Encoding::Packed => MatrixSource {
                 bytes,
@@ -102,16 +117,8 @@ impl Region {
                 }
             }
         };
-        // A K-quant matrix has a prefix before its panels, which only the first job stores.
-        match layout.get_byte_count() - target.len() {
-            0 => pack_matrix(layout, source, target),
-            prefix_byte_count => {
-                buffers.packed.resize(layout.get_byte_count(), 0);
-                pack_matrix(layout, source, &mut buffers.packed);
-                target.copy_from_slice(&buffers.packed[prefix_byte_count..]);
-            }
-        }
-        Ok(())
+        pack_matrix(layout, source, &mut buffers.packed);
+        Ok(unit_layout)
     }
 
     fn pad_heads(&self, rows: &[u8], head_size: usize, output: &mut Vec<u8>) {
@@ -127,19 +134,31 @@ impl Region {
     }
 }
 
-/// Writes every byte of `arena`, which holds `regions` consecutively.
+/// Some units of a region. The first job's `data` includes the prefix, and the last job's `checksums` the padding.
+struct Job<'a> {
+    region: &'a Region,
+    units: Range<usize>,
+    data: &'a mut [u8],
+    checksums: &'a mut [u8],
+}
+
+/// Writes every byte of `arena`, which holds `regions` consecutively. The checksums are computed before the data
+/// reaches the arena, so they also cover the rest of the load.
 pub(super) fn fill_arena(
     regions: &[Region],
     mut arena: &mut [u8],
     thread_count: usize,
     add_progress: &(dyn Fn(usize) + Sync),
 ) -> Result<(), CheckpointError> {
-    let jobs = regions.iter().flat_map(|region| region.list_jobs().map(move |job| (region, job))).map(
-        |(region, (rows, byte_count))| {
-            (region, rows, arena.split_off_mut(..byte_count).expect("the arena has the size of its regions"))
-        },
-    );
-    run_in_parallel(thread_count, jobs, |buffers, (region, rows, target)| {
-        region.fill_rows(rows, target, buffers).map(|()| add_progress(target.len()))
+    let jobs = regions.iter().flat_map(|region| {
+        region.list_jobs(arena.split_off_mut(..region.get_byte_count()).expect("the arena has the size of its regions"))
+    });
+    run_in_parallel(thread_count, jobs, |buffers: &mut JobBuffers, Job { region, units, data, checksums }| {
+        let checksum_range = region.pack_units(units.clone(), buffers)?.locate_checksums(0..units.len());
+        data.copy_from_slice(&buffers.packed[checksum_range.start - data.len()..checksum_range.start]);
+        checksums.fill(0);
+        checksums[..checksum_range.len()].copy_from_slice(&buffers.packed[checksum_range]);
+        add_progress(data.len() + checksums.len());
+        Ok(())
     })
 }

@@ -24,6 +24,7 @@ use super::span::{
 };
 use super::tokens::{SPAN_LENGTH, Span, TILE_SIZE};
 use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH};
+use crate::checksum::MismatchFlag;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::Simd;
 
@@ -132,6 +133,7 @@ struct Call<'a> {
     layout: PageLayout,
     page_map: PageMap,
     cache: &'a [u8],
+    mismatch_flag: &'a MismatchFlag,
     input: TokenQueries<'a>,
     /// The lines of the state of one query.
     line_count: usize,
@@ -140,7 +142,7 @@ struct Call<'a> {
 
 impl Kernels {
     /// Attends with the query rows and heads of `batch`, and leaves the other heads of `output` unchanged. A non-finite
-    /// key or value makes the outputs that attend to it NaN.
+    /// key or value makes the outputs that attend to it NaN. Sets the mismatch flag of `cache` if it reads damaged KV.
     pub fn attend_tokens(
         self,
         pool: &ThreadPool,
@@ -153,7 +155,16 @@ impl Kernels {
         assert_eq!(input.value_queries.is_some(), layout.shape.is_value_in_key, "wrong value_queries for {layout:?}");
         let line_count = 2 * layout.value.block_count + 1;
         let (page_map, sequences, output) = (cache.get_page_map(layer_index), &batch.sequences, output.get_writer());
-        let call = Call { sequences, layout, page_map, cache: cache.get_bytes(), input, line_count, output };
+        let call = Call {
+            sequences,
+            layout,
+            page_map,
+            cache: cache.get_bytes(),
+            mismatch_flag: cache.get_mismatch_flag(),
+            input,
+            line_count,
+            output,
+        };
 
         let mut blocks = call.list_blocks();
         let total_cost: usize = blocks.iter().map(Block::estimate_cost).sum();
@@ -367,6 +378,7 @@ impl Call<'_> {
                 span_scratch,
                 states,
             );
+            self.mismatch_flag.record_check(span.is_intact(simd));
 
             // Two subtrees merge once no later leaf is closer to the second than the first is. Absent leaves would be
             // identities.

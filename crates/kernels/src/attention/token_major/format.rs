@@ -1,15 +1,18 @@
 //! The bytes of one page of one layer and KV head.
 //!
 //! Each stored head has the two `f32` scales of each token, followed by one record for each token: its key, then its
-//! value. The index keys come last: one `f32` scale for each token, then one line for each 16 tokens and 4 bytes of a
-//! key, with the token in its lane. 8-bit index keys have a bias of 128.
+//! value. Then come the checksums, one for each token's scales and record, since sparse attention reads single tokens.
+//!
+//! The index keys come last: one `f32` scale for each token, then one line for each 16 tokens and 4 bytes of a key, with
+//! the token in its lane, then one line that starts with the checksum of all those. 8-bit index keys have a bias of 128.
 
 use std::ops::Range;
 
 use super::super::{KvType, PAGE_TOKEN_COUNT};
 use super::heads::Integers;
 use crate::activations::BLOCK_WIDTH;
-use crate::simd::{LANE_COUNT, VECTOR_BYTE_COUNT};
+use crate::checksum::{CHECKSUM_BYTE_COUNT, read_word, replace_word, sum_bytes, update_checksum, weight_word};
+use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
 pub(super) const SCALE_PAIR_BYTE_COUNT: usize = 2 * size_of::<f32>();
 pub(super) const INDEX_SCALE_BYTE_COUNT: usize = PAGE_TOKEN_COUNT * size_of::<f32>();
@@ -60,6 +63,12 @@ impl VectorFormat {
     }
 }
 
+/// Returns what the pair of scales at the start of `bytes` adds to its token's checksum.
+#[inline(always)]
+pub(super) fn sum_scales(bytes: &[u8]) -> u32 {
+    weight_word(read_word(bytes), 0).wrapping_add(weight_word(read_word(&bytes[size_of::<f32>()..]), 1))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in super::super) struct PageLayout {
     pub(super) shape: TokenMajorShape,
@@ -87,15 +96,20 @@ impl PageLayout {
 
     #[inline(always)]
     fn get_head_offset(&self, head: usize) -> usize {
-        head * PAGE_TOKEN_COUNT * (SCALE_PAIR_BYTE_COUNT + self.get_record_byte_count())
+        head * PAGE_TOKEN_COUNT * (SCALE_PAIR_BYTE_COUNT + self.get_record_byte_count() + CHECKSUM_BYTE_COUNT)
     }
 
-    /// Returns the offsets of the scales and of the record of `token`.
+    /// Returns the offsets of the scales, the record and the checksum of `token`.
     #[inline(always)]
-    pub(super) fn locate_token(&self, head: usize, token: usize) -> [usize; 2] {
+    pub(super) fn locate_token(&self, head: usize, token: usize) -> [usize; 3] {
         let start = self.get_head_offset(head);
         let first_record = start + PAGE_TOKEN_COUNT * SCALE_PAIR_BYTE_COUNT;
-        [start + token * SCALE_PAIR_BYTE_COUNT, first_record + token * self.get_record_byte_count()]
+        let get_record = |token: usize| first_record + token * self.get_record_byte_count();
+        [
+            start + token * SCALE_PAIR_BYTE_COUNT,
+            get_record(token),
+            get_record(PAGE_TOKEN_COUNT) + token * CHECKSUM_BYTE_COUNT,
+        ]
     }
 
     /// Returns the bytes of the index scales and keys.
@@ -106,28 +120,65 @@ impl PageLayout {
     }
 
     pub(in super::super) fn get_byte_count(&self) -> usize {
-        self.get_index_range().end
+        let index_range = self.get_index_range();
+        index_range.end + if index_range.is_empty() { 0 } else { VECTOR_BYTE_COUNT }
+    }
+
+    /// Calls `visit` with the offset of each checksum in `page`, and the value that the page's contents give it.
+    #[inline(always)]
+    pub(in super::super) fn compute_checksums<S: Simd>(&self, simd: S, page: &[u8], mut visit: impl FnMut(usize, u32)) {
+        for head in 0..self.shape.head_count {
+            for token in 0..PAGE_TOKEN_COUNT {
+                let [scales, record, checksum] = self.locate_token(head, token);
+                let record = &page[record..][..self.get_record_byte_count()];
+                visit(checksum, sum_bytes(simd, record).wrapping_add(sum_scales(&page[scales..])));
+            }
+        }
+        let index_range = self.get_index_range();
+        if !index_range.is_empty() {
+            visit(index_range.end, sum_bytes(simd, &page[index_range]));
+        }
+    }
+
+    /// Writes the scales and the record of `token`, and their checksum.
+    #[inline(always)]
+    pub(super) fn store_token<S: Simd>(
+        &self,
+        simd: S,
+        page: &mut [u8],
+        [head, token]: [usize; 2],
+        scales: [f32; 2],
+        record: &[u8],
+    ) {
+        let ([scale_offset, record_offset, checksum_offset], scales) =
+            (self.locate_token(head, token), scales.map(f32::to_le_bytes));
+        page[scale_offset..][..SCALE_PAIR_BYTE_COUNT].copy_from_slice(scales.as_flattened());
+        page[record_offset..][..self.get_record_byte_count()].copy_from_slice(record);
+        let checksum = sum_bytes(simd, record).wrapping_add(sum_scales(scales.as_flattened()));
+        replace_word(&mut page[checksum_offset..], checksum);
     }
 
     /// Writes the index key of `token`. `bytes` is the output of `VectorFormat::encode_integers`.
     #[inline(always)]
     pub(super) fn store_index_key(&self, page: &mut [u8], token: usize, scale: f32, bytes: &[u8]) {
         let (scales, keys) = page[self.get_index_range()].split_at_mut(INDEX_SCALE_BYTE_COUNT);
-        scales.as_chunks_mut().0[token] = scale.to_le_bytes();
+        let mut difference = replace_word(&mut scales[token * size_of::<f32>()..], scale.to_bits());
         let units = bytes[..self.index_key.get_byte_count()].as_chunks::<UNIT_BYTE_COUNT>().0;
         let lines = &mut keys.as_chunks_mut::<VECTOR_BYTE_COUNT>().0[token / LANE_COUNT * units.len()..];
         let bias = if self.index_key.is_wide { 0 } else { 0x80 };
         for (line, unit) in lines.iter_mut().zip(units) {
-            line.as_chunks_mut().0[token % LANE_COUNT] = unit.map(|byte| byte ^ bias);
+            let word = u32::from_le_bytes(unit.map(|byte| byte ^ bias));
+            difference = difference.wrapping_add(replace_word(&mut line[token % LANE_COUNT * UNIT_BYTE_COUNT..], word));
         }
+        update_checksum(&mut page[self.get_index_range().end..], weight_word(difference, token));
     }
 
     /// Overwrites the tokens of `page` from `first_token` on.
     pub(in super::super) fn erase_tokens(&self, page: &mut [u8], first_token: usize) {
         for head in 0..self.shape.head_count {
             let (starts, ends) = (self.locate_token(head, first_token), self.locate_token(head, PAGE_TOKEN_COUNT));
-            page[starts[0]..ends[0]].fill(0);
-            page[starts[1]..ends[1]].fill(0);
+            // The checksum of zeros is zero.
+            std::iter::zip(starts, ends).for_each(|(start, end)| page[start..end].fill(0));
         }
         let zeros = vec![0; self.index_key.get_byte_count()];
         for token in (first_token..PAGE_TOKEN_COUNT).filter(|_| !zeros.is_empty()) {

@@ -1,6 +1,8 @@
 //! From the output of a projection to the integers of a query, key or value: norm, RoPE, Hadamard transform and
 //! quantization.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use caldera_system::ThreadPool;
 
@@ -9,6 +11,7 @@ use super::super::{Line, Rope, RopeLayout, grow_lines};
 use super::format::VectorFormat;
 use super::run_jobs;
 use crate::activations::{Activations, BLOCK_WIDTH};
+use crate::checksum::compute_checksum;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::{LANE_COUNT, Simd};
 
@@ -39,27 +42,44 @@ pub struct RopeTable {
     rope: Rope,
     /// For each row and rotated pair.
     rotations: Vec<[f32; 2]>,
+    /// One for each row.
+    checksums: Vec<u32>,
 }
 
 impl RopeTable {
     pub fn new(rope: Rope) -> Self {
-        Self { rope, rotations: Vec::new() }
+        Self { rope, rotations: Vec::new(), checksums: Vec::new() }
     }
 
     /// Replaces the table with one row for each of `positions`.
     pub fn set_positions(&mut self, positions: impl Iterator<Item = usize>) {
         self.rotations.clear();
-        for position in positions {
+        self.checksums.clear();
+        for (row, position) in positions.enumerate() {
             let rotations =
                 self.rope.frequencies.iter().map(|&frequency| self.rope.compute_rotation(position, frequency));
             self.rotations.extend(rotations);
+            self.checksums.push(compute_checksum(bytemuck::cast_slice(self.get_rotations(row))));
         }
+    }
+
+    #[inline(always)]
+    fn get_rotations(&self, row: usize) -> &[[f32; 2]] {
+        let pair_count = self.rope.frequencies.len();
+        &self.rotations[row * pair_count..][..pair_count]
+    }
+
+    pub(super) fn are_rows_intact(&self, kernels: Kernels, mut rows: Range<usize>) -> bool {
+        self.rope.is_intact()
+            && rows.all(|row| {
+                kernels.compute_checksum(bytemuck::cast_slice(self.get_rotations(row))) == self.checksums[row]
+            })
     }
 
     #[inline(always)]
     fn rotate_channels(&self, row: usize, layout: RopeLayout, channels: &mut [f32]) {
         let pair_count = self.rope.frequencies.len();
-        let rotations = &self.rotations[row * pair_count..][..pair_count];
+        let rotations = self.get_rotations(row);
         let rotate = |first: f32, second: f32, [sine, cosine]: [f32; 2]| {
             [first * cosine - second * sine, second * cosine + first * sine]
         };

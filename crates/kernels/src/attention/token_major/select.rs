@@ -11,6 +11,7 @@ use super::batch::{TokenBatch, TokenSequence};
 use super::format::{INDEX_SCALE_BYTE_COUNT, PageLayout, UNIT_BYTE_COUNT};
 use super::heads::{HeadSource, Integers};
 use super::run_jobs;
+use crate::checksum::{MismatchFlag, read_word};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
@@ -97,7 +98,8 @@ pub(super) struct SelectBuffers {
 
 impl Kernels {
     /// Writes the `top_k` positions with the greatest `Σ weight * max(query · key, 0)` for each of `input.rows`. Of equal
-    /// scores the earlier position wins. Reads the index keys of KV head 0.
+    /// scores the earlier position wins. Reads the index keys of KV head 0, and sets the mismatch flag of `cache` if
+    /// they are damaged.
     pub fn select_tokens(
         self,
         pool: &ThreadPool,
@@ -113,6 +115,7 @@ impl Kernels {
             layout: cache.get_token_major_layout(layer_index),
             page_map: cache.get_page_map(layer_index),
             cache: cache.get_bytes(),
+            mismatch_flag: cache.get_mismatch_flag(),
             input,
         };
         let (mut rows, mut line_count) = (Vec::new(), 0);
@@ -139,6 +142,7 @@ struct Pass<'a> {
     layout: PageLayout,
     page_map: PageMap,
     cache: &'a [u8],
+    mismatch_flag: &'a MismatchFlag,
     input: IndexQueries<'a>,
 }
 
@@ -172,6 +176,8 @@ impl Pass<'_> {
             let get_keys = |page| &self.cache[self.page_map.get_range(0, page)][self.layout.get_index_range()];
             for (page_index, &page) in pages.iter().enumerate().skip(first_page).take(JOB_PAGE_COUNT) {
                 let mut next_keys = pages.get(page_index + 1).map_or(&[][..], |&page| get_keys(page));
+                let checksum = &self.cache[self.page_map.get_range(0, page)][self.layout.get_index_range().end..];
+                caldera_system::prefetch_into_l1(checksum);
                 for index in indexes.clone().filter(|&index| page_index * PAGE_TOKEN_COUNT < rows[index].token_count) {
                     let first_line = rows[index].first_line + page_index * PAGE_LINE_COUNT;
                     // SAFETY: each row has its own lines, and each of its pages belongs to one job.
@@ -182,6 +188,7 @@ impl Pass<'_> {
                         false => dispatch!(self.kernels, |simd| score_page::<_, false>(simd, queries, keys, target)),
                     }
                 }
+                self.mismatch_flag.record_check(self.kernels.compute_checksum(get_keys(page)) == read_word(checksum));
             }
         });
     }

@@ -5,7 +5,7 @@ use caldera_system::{SharedSlice, ThreadPool};
 
 use super::super::{KvCache, Line};
 use super::batch::{PageWrite, TokenBatch};
-use super::format::{PageLayout, SCALE_PAIR_BYTE_COUNT};
+use super::format::PageLayout;
 use super::heads::{HeadSource, Integers};
 use super::{MAX_TOKEN_MAJOR_SIZE, run_jobs};
 use crate::activations::BLOCK_WIDTH;
@@ -29,6 +29,8 @@ pub(super) struct StoreScratch {
 }
 
 impl Kernels {
+    /// Sets the mismatch flag of `cache` if the RoPE table of the keys is damaged.
+    ///
     /// Panics if layer `layer_index` of `cache` is not token-major, or if its shape differs from that of `input`.
     pub fn store_tokens(
         self,
@@ -41,12 +43,16 @@ impl Kernels {
         let (layout, page_map) = (cache.get_token_major_layout(layer_index), cache.get_page_map(layer_index));
         assert_eq!(input.index_keys.map_or(0, |keys| keys.size), layout.shape.index_key_size, "wrong index key size");
         let (kv_head_count, writes) = (cache.get_shape().kv_head_count, &batch.writes);
-        let bytes = SharedSlice::new(cache.get_bytes_mut());
+        let (bytes, mismatch_flag) = cache.split_bytes_and_flag();
+        let bytes = SharedSlice::new(bytes);
         run_jobs(pool, &mut batch.store_scratches, writes.len() * kv_head_count, |scratch, job_index| {
             let (write, kv_head) = (&writes[job_index / kv_head_count], job_index % kv_head_count);
             // SAFETY: `set_sequences` checked that the pages of the writes are distinct.
             let page = unsafe { bytes.get_mut(page_map.get_range(kv_head, write.page)) };
             dispatch!(self, |simd| scratch.store_rows(simd, &layout, &input, write, kv_head, page));
+            if let (0, Some((table, _))) = (kv_head, input.keys.rope) {
+                mismatch_flag.record_check(table.are_rows_intact(self, write.rows.clone()));
+            }
         });
     }
 }
@@ -64,23 +70,21 @@ impl StoreScratch {
     ) {
         let Self { lines, integers, bytes } = self;
         integers.resize(MAX_TOKEN_MAJOR_SIZE / BLOCK_WIDTH, Integers::zeroed());
-        bytes.resize(layout.index_key.get_byte_count(), 0);
+        bytes.resize(layout.index_key.get_byte_count().max(layout.get_record_byte_count()), 0);
         for (token, row) in (write.first_token..).zip(write.rows.clone()) {
             for head in 0..layout.shape.head_count {
                 let source = [row, kv_head * layout.shape.head_count + head];
-                let [scale_offset, mut offset] = layout.locate_token(head, token);
-                let mut scales = [0.0; 2];
+                let (mut scales, mut offset) = ([0.0; 2], 0);
                 for (scale, (heads, format)) in
                     scales.iter_mut().zip([(&input.keys, layout.key), (&input.values, layout.value)])
                 {
                     *scale = heads.quantize_head(simd, source, format, lines, integers);
-                    format.encode_integers(integers, &mut page[offset..]);
+                    format.encode_integers(integers, &mut bytes[offset..]);
                     offset += format.get_byte_count();
                 }
                 // A NaN key scale makes the softmax sum NaN, so it also reports a non-finite value.
                 let scales = if scales[1].is_nan() { [f32::NAN; 2] } else { scales };
-                page[scale_offset..][..SCALE_PAIR_BYTE_COUNT]
-                    .copy_from_slice(scales.map(f32::to_le_bytes).as_flattened());
+                layout.store_token(simd, page, [head, token], scales, &bytes[..offset]);
             }
             if let Some(keys) = &input.index_keys {
                 let scale = keys.quantize_head(simd, [row, kv_head], layout.index_key, lines, integers);

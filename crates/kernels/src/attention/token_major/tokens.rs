@@ -5,8 +5,9 @@ use std::ops::Range;
 use caldera_system::prefetch_into_l1;
 
 use super::super::PAGE_TOKEN_COUNT;
-use super::format::{PageLayout, SCALE_PAIR_BYTE_COUNT};
-use crate::simd::VECTOR_BYTE_COUNT;
+use super::format::{PageLayout, SCALE_PAIR_BYTE_COUNT, sum_scales};
+use crate::checksum::{CHECKSUM_BYTE_COUNT, LineSum, read_word};
+use crate::simd::{Simd, VECTOR_BYTE_COUNT};
 
 pub(super) const SPAN_LENGTH: usize = PAGE_TOKEN_COUNT;
 /// The queries of a block and the tokens of a span are padded to a multiple of this.
@@ -15,9 +16,10 @@ pub(super) const TILE_SIZE: usize = 4;
 pub(super) struct Span<'a> {
     cache: &'a [u8],
     record_byte_count: usize,
-    /// The offsets of each token's scales and record. All of them are within `cache`.
+    /// The offsets of each token's scales, record and checksum. All of them are within `cache`.
     scale_offsets: [usize; SPAN_LENGTH],
     record_offsets: [usize; SPAN_LENGTH],
+    checksum_offsets: [usize; SPAN_LENGTH],
     /// Both ends are multiples of `TILE_SIZE`.
     tokens: Range<usize>,
     /// Whether the tokens are all those of one page, in order.
@@ -35,36 +37,39 @@ impl<'a> Span<'a> {
             record_byte_count,
             scale_offsets: offsets,
             record_offsets: offsets,
+            checksum_offsets: offsets,
             tokens: 0..0,
             is_whole_page: false,
         }
     }
 
-    /// Selects `tokens`, whose scales and records are at the offsets `locate_token(token)`. Tokens that pad the end of
+    /// Selects `tokens`, whose parts are at the offsets `locate_token(token)`. Tokens that pad the end of
     /// the range repeat its last one.
     #[inline(always)]
-    pub(super) fn set_tokens(&mut self, tokens: Range<usize>, locate_token: impl Fn(usize) -> [usize; 2]) {
+    pub(super) fn set_tokens(&mut self, tokens: Range<usize>, locate_token: impl Fn(usize) -> [usize; 3]) {
         self.tokens = tokens.start / TILE_SIZE * TILE_SIZE..tokens.end.next_multiple_of(TILE_SIZE);
         self.is_whole_page = false;
         for token in self.tokens.clone() {
-            let [scales, record] = locate_token(token.min(tokens.end - 1));
+            let [scales, record, checksum] = locate_token(token.min(tokens.end - 1));
             assert!(
                 scales <= self.cache.len() - SCALE_PAIR_BYTE_COUNT
                     && record <= self.cache.len() - self.record_byte_count
             );
             (self.scale_offsets[token], self.record_offsets[token]) = (scales, record);
+            self.checksum_offsets[token] = checksum;
         }
     }
 
-    /// Selects all tokens of a page, whose first scales and record are at these offsets.
+    /// Selects all tokens of a page, whose first token's parts are at these offsets.
     #[inline(always)]
-    pub(super) fn set_page(&mut self, [scales, records]: [usize; 2]) {
+    pub(super) fn set_page(&mut self, [scales, records, checksums]: [usize; 3]) {
         assert!(self.cache[scales..].len() >= SPAN_LENGTH * SCALE_PAIR_BYTE_COUNT);
         assert!(self.cache[records..].len() >= SPAN_LENGTH * self.record_byte_count);
         (self.tokens, self.is_whole_page) = (0..SPAN_LENGTH, true);
         for token in 0..SPAN_LENGTH {
             self.scale_offsets[token] = scales + token * SCALE_PAIR_BYTE_COUNT;
             self.record_offsets[token] = records + token * self.record_byte_count;
+            self.checksum_offsets[token] = checksums + token * CHECKSUM_BYTE_COUNT;
         }
     }
 
@@ -109,6 +114,25 @@ impl<'a> Span<'a> {
             .for_each(|token| store_pair(token, &self.cache[self.scale_offsets[token]..].as_chunks().0[0]));
     }
 
+    /// Returns whether the scales and records of the tokens match their checksums.
+    #[inline(always)]
+    pub(super) fn is_intact<S: Simd>(&self, simd: S) -> bool {
+        let (mut record_sum, mut expected) = (LineSum::default(), 0_u32);
+        let is_contiguous = self.is_whole_page && self.record_byte_count.is_multiple_of(VECTOR_BYTE_COUNT);
+        let run_length = if is_contiguous { SPAN_LENGTH } else { 1 };
+        for token in self.get_tokens().step_by(run_length) {
+            record_sum
+                .add_bytes(simd, &self.cache[self.record_offsets[token]..][..run_length * self.record_byte_count]);
+            let scales = &self.cache[self.scale_offsets[token]..].as_chunks::<SCALE_PAIR_BYTE_COUNT>().0[..run_length];
+            let checksums =
+                &self.cache[self.checksum_offsets[token]..].as_chunks::<CHECKSUM_BYTE_COUNT>().0[..run_length];
+            for (scales, checksum) in scales.iter().zip(checksums) {
+                expected = expected.wrapping_add(read_word(checksum)).wrapping_sub(sum_scales(scales));
+            }
+        }
+        record_sum.get_checksum() == expected
+    }
+
     /// Returns cursors over the first and the second half of the tokens.
     #[inline(always)]
     pub(super) fn split_prefetch(&self) -> [SpanPrefetcher<'_>; 2] {
@@ -143,13 +167,14 @@ impl SpanPrefetcher<'_> {
 
     #[inline(always)]
     pub(super) fn advance(&mut self) {
-        let Span { cache, record_byte_count, scale_offsets, record_offsets, .. } = self.span;
+        let Span { cache, record_byte_count, scale_offsets, record_offsets, checksum_offsets, .. } = self.span;
         self.credit += self.token_count;
         while self.credit >= self.step_count
             && let Some(token) = self.tokens.next()
         {
             self.credit -= self.step_count;
             prefetch_into_l1(&cache[scale_offsets[token]..][..SCALE_PAIR_BYTE_COUNT]);
+            prefetch_into_l1(&cache[checksum_offsets[token]..][..CHECKSUM_BYTE_COUNT]);
             // A record may start in the middle of a line.
             let record = record_offsets[token];
             prefetch_into_l1(&cache[record / VECTOR_BYTE_COUNT * VECTOR_BYTE_COUNT..record + record_byte_count]);

@@ -1,0 +1,38 @@
+//! Verifies panels against their checksums while a kernel multiplies them.
+
+use super::prefetch::prefetch_line;
+use crate::checksum::LineSum;
+use crate::matrix::{Line, Panels};
+use crate::simd::Simd;
+
+/// A cursor that the last tile of rows advances after each block, so it reads lines that are still in the L1 cache.
+pub(super) struct PanelVerifier<'a> {
+    sum: LineSum,
+    unread_lines: &'a [Line],
+}
+
+impl<'a> PanelVerifier<'a> {
+    #[inline(always)]
+    pub(super) fn new(panels: Panels<'a>) -> Self {
+        prefetch_line(panels.checksums.as_ptr().addr());
+        Self { sum: LineSum::default(), unread_lines: panels.lines }
+    }
+
+    #[inline(always)]
+    pub(super) fn advance<S: Simd>(&mut self, simd: S, line_count: usize) {
+        if let Some(lines) = self.unread_lines.split_off(..line_count) {
+            self.sum.add_lines(simd, lines);
+        }
+    }
+
+    /// Reads the remaining lines, and records a mismatch. `panels` are those of `new`.
+    #[inline(always)]
+    pub(super) fn verify_panels<S: Simd>(&mut self, simd: S, panels: Panels<'_>) {
+        self.sum.add_lines(simd, self.unread_lines);
+        let mut expected = 0_u32;
+        for &checksum in panels.checksums {
+            expected = expected.wrapping_add(u32::from_le_bytes(checksum));
+        }
+        panels.mismatch_flag.record_check(self.sum.get_checksum() == expected);
+    }
+}

@@ -1,0 +1,116 @@
+//! Every product reports a flipped bit in its weights, and reports nothing for intact ones.
+
+use std::sync::Arc;
+
+use caldera_kernels::{
+    ActivationForms, Activations, GatedProjection, Kernels, Matrix, Projection, ReducedProjection, WeightType,
+    compute_checksum,
+};
+use caldera_system::{HugeBuffer, ThreadPool};
+
+use crate::support::*;
+
+const OUTPUT_COUNT: usize = 160;
+const MAX_ROW_COUNT: usize = 70;
+const PRODUCT_NAMES: [&str; 4] = ["plain", "gated", "reduced", "buffered"];
+
+fn copy_with_mask(matrix: &Matrix, offset: usize, mask: u8) -> Matrix {
+    let mut buffer = HugeBuffer::new(matrix.get_bytes().len()).unwrap();
+    buffer.copy_from_slice(matrix.get_bytes());
+    buffer[offset] ^= mask;
+    Matrix::new(matrix.get_layout(), Arc::new(buffer), 0)
+}
+
+/// Returns whether the product has set the mismatch flag of `matrix`.
+fn run_product(
+    name: &str,
+    (kernels, pool): (Kernels, &ThreadPool),
+    matrix: &Matrix,
+    input: &Activations,
+    rows: &[u32],
+) -> bool {
+    match name {
+        "plain" => {
+            let (job, mut output) =
+                (Projection { matrix, rows, output_column: 0 }, vec![0.0; MAX_ROW_COUNT * OUTPUT_COUNT]);
+            kernels.project(pool, input, 1, |_| job, &mut output, OUTPUT_COUNT);
+        }
+        "gated" => {
+            let job = GatedProjection { gate: matrix, up: matrix, rows, first_output_row: 0 };
+            kernels.project_gated(
+                pool,
+                input,
+                1,
+                |_| job,
+                &mut Activations::new(MAX_ROW_COUNT, OUTPUT_COUNT, ActivationForms::ALL),
+            );
+        }
+        _ => {
+            let multipliers = &vec![16.0; rows.len()];
+            let job = ReducedProjection {
+                matrix,
+                slice_width: 32 << (rows.len() % 2),
+                input_rows: rows,
+                input_column: 0,
+                output_rows: rows,
+                multipliers,
+            };
+            let (mut sums, job_count) = (vec![0; MAX_ROW_COUNT * OUTPUT_COUNT], if name == "buffered" { 3 } else { 1 });
+            kernels.project_reduced(pool, input, job_count, |_| job, &mut sums, &mut [0; MAX_ROW_COUNT]);
+        }
+    }
+    matrix.get_mismatch_flag().take_mismatch()
+}
+
+#[test]
+fn products_report_exactly_the_matrices_with_a_flipped_bit() {
+    let (configurations, mut random) = (Configurations::new(), Random::new(41));
+    for weight_type in WeightType::ALL {
+        for (inputs, forms) in [(96..256, REMAINDER_FORMS), (0..2304, ActivationForms::ALL)] {
+            let matrix = Tensor::generate(&mut random, weight_type, OUTPUT_COUNT, inputs.end).pack(inputs.clone());
+            let values = random.draw_values(MAX_ROW_COUNT * inputs.len());
+            let input = create_activations_with_forms(Kernels::detect(), &values, inputs.len(), forms);
+            let layout = matrix.get_layout().get_unit_layout();
+            for row_count in [1, 2, 5, 14, MAX_ROW_COUNT] {
+                let (rows, index) = (Vec::from_iter(0..row_count as u32), random.draw_index(layout.unit_count));
+                let (panel, checksum) =
+                    (layout.locate_units(index..index + 1), layout.locate_checksums(index..index + 1));
+                let regions = [panel.start..panel.start + 64, panel.end - 64..panel.end, panel, checksum];
+                let flips =
+                    regions.map(|bytes| (bytes.start + random.draw_index(bytes.len()), 1 << random.draw_index(8)));
+                for (offset, mask) in flips.into_iter().chain([(0, 0)]) {
+                    let copy = copy_with_mask(&matrix, offset, mask);
+                    assert_eq!(copy.is_intact(Kernels::detect()), mask == 0);
+                    for name in PRODUCT_NAMES {
+                        let label = format!("{name}, {weight_type}, {row_count} rows, offset {offset}, mask {mask}");
+                        let has_mismatch = configurations.compute_everywhere(&label, |kernels, pool| {
+                            run_product(name, (kernels, pool), &copy, &input, &rows)
+                        });
+                        assert_eq!(has_mismatch, mask != 0, "{label}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn narrowing_a_damaged_matrix_reports_it() {
+    let matrix = Tensor::repeat_row(&[1.5; 64]).pack(0..64);
+    for mask in [0, 1] {
+        let narrowed = copy_with_mask(&matrix, 1003, mask).narrow_to_bf16().unwrap();
+        assert_eq!(narrowed.get_mismatch_flag().has_mismatch(), mask != 0);
+    }
+}
+
+#[test]
+fn checksum_detects_opposite_flips_of_one_bit_in_two_words_of_a_line() {
+    for bit in 0..27 {
+        let checksums = (0..16).map(|lane| {
+            let mut words = [0_u32; 16];
+            words[lane] = 1 << bit;
+            compute_checksum(bytemuck::cast_slice(&words))
+        });
+        assert_eq!(std::collections::HashSet::<u32>::from_iter(checksums).len(), 16, "bit {bit}");
+    }
+}
