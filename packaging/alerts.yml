@@ -76,11 +76,24 @@ groups:
           summary: "{{ $labels.node }} has been loading for 30 minutes. Check its progress in `caldera status`."
 
       - alert: CalderaNodeStuck
-        expr: caldera:node_state{state="stopping"}
+        expr: caldera:node_state{state="stopping"} unless on (job, node) caldera_memory_faulty == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "A disk write or a compute thread of {{ $labels.node }} does not return. Check its disk."
+
+      # Both values are the node's own reports, and last until it restarts.
+      - alert: CalderaMemoryErrors
+        expr: max by (job, node) (caldera_memory_errors) > 0 unless on (job, node) caldera_memory_faulty == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has repaired a memory error. Test its memory, then restart it."
+
+      - alert: CalderaMemoryFaulty
+        expr: max by (job, node) (caldera_memory_faulty) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} cannot repair its memory errors, and has left the group. `caldera status` says why."
 
       - alert: CalderaNodeDuplicate
         expr: max by (job, node) (caldera_node_duplicate) == 1

@@ -4,6 +4,7 @@ use caldera_collective::CollectiveError;
 use caldera_system::NodeSet;
 
 use crate::protocol::DecodeError;
+use crate::rank::RepairError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -22,8 +23,15 @@ pub enum LoadError {
 pub enum EpochError {
     #[error(transparent)]
     Collective(#[from] CollectiveError),
-    #[error("the hidden state of rank {rank} differs from that of another rank; cached KV is discarded")]
-    Diverged { rank: usize },
+    /// `ranks` are those outside the majority, or all participants if there is none.
+    #[error("no majority shares the hidden state of ranks {ranks:?}; cached KV is discarded")]
+    Diverged { ranks: NodeSet },
+    #[error("a step found a memory error in the weights or the KV")]
+    DamagedMemory,
+    #[error("a scrub found a memory error in the weights or the KV")]
+    ScrubMismatch,
+    #[error(transparent)]
+    FaultyMemory(#[from] RepairError),
     #[error("rank {rank} sent a malformed or corrupt message")]
     InvalidMessage { rank: usize },
     #[error("rank {rank} has the work shares {actual:?}, expected {expected:?}")]

@@ -93,8 +93,19 @@ pub struct RankStatistics {
     pub step_count: u64,
     pub times: StepTimes,
     pub standby: StandbyStatistics,
+    pub memory: MemoryStatistics,
     /// Only on the leader.
     pub scheduler: Option<SchedulerStatistics>,
+}
+
+/// The memory errors of a rank, over the life of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemoryStatistics {
+    /// All damage that one repair finds counts as one error.
+    pub error_total: u64,
+    pub last_error_location: Option<String>,
+    /// Why the rank computes no more. Only a restart ends that.
+    pub fault: Option<String>,
 }
 
 /// The copies of other ranks' MLP slices and vocabulary rows.

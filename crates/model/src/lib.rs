@@ -19,4 +19,7 @@ pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
 pub use placement::Assignment;
 pub use shard::ModelShard;
-pub use weights::{Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights};
+pub use weights::{
+    Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights, Vector,
+    WeightLocation,
+};

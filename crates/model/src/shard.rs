@@ -28,6 +28,6 @@ impl ModelShard {
     pub fn normalize_hidden_state(&self, hidden_state: &[f32]) -> impl Iterator<Item = f32> {
         let mean_square = hidden_state.iter().map(|value| value * value).sum::<f32>() / hidden_state.len() as f32;
         let factor = 1.0 / (mean_square + self.config.norm_epsilon).sqrt();
-        hidden_state.iter().zip(&self.weights.output_norm).map(move |(value, weight)| value * factor * weight)
+        hidden_state.iter().zip(&*self.weights.output_norm).map(move |(value, weight)| value * factor * weight)
     }
 }

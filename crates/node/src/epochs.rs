@@ -68,7 +68,7 @@ impl EpochRunner {
                 loop {
                     tokio::select! {
                         biased;
-                        () = self.membership.wait_for_divergence_notice() => rank_thread.discard_cached_kv(),
+                        ranks = self.membership.wait_for_divergence_notice() => rank_thread.handle_divergence(ranks),
                         session = sessions.recv() => return session,
                     }
                 }
@@ -82,6 +82,13 @@ impl EpochRunner {
                 sleep(STORE_FAILURE_DELAY).await;
             }
             self.wait_for_store().await?;
+            let repair = async {
+                // A node with faulty memory stays out of the epochs. It keeps running, so that the status names it.
+                if matches!(rank_thread.repair_memory().await, Ok(Err(_))) {
+                    std::future::pending::<()>().await;
+                }
+            };
+            stopped.run_until_cancelled(self.copy_store_until(repair)).await;
             retry_delay = match start.elapsed() < SHORT_EPOCH_DURATION {
                 true => (retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY),
                 false => Duration::ZERO,
@@ -159,8 +166,8 @@ impl EpochRunner {
         };
         let supervise_rank = async {
             let mut rank_ended = std::pin::pin!(rank_ended.inspect(|error| {
-                if is_leader && matches!(error, Ok(EpochError::Diverged { .. })) {
-                    self.membership.send_divergence_notice(members);
+                if is_leader && let Ok(EpochError::Diverged { ranks }) = *error {
+                    self.membership.send_divergence_notice(members, ranks);
                 }
             }));
             if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {

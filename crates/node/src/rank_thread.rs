@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use caldera_collective::Communicator;
-use caldera_engine::{EpochControl, EpochError, KvDisk, LoadError, Rank, StandbyLoader};
+use caldera_engine::{EpochControl, EpochError, KvDisk, LoadError, Rank, RepairError, StandbyLoader};
 use caldera_requests::LeaderScheduler;
+use caldera_system::NodeSet;
 use caldera_system::panic_guard::PanicGuard;
 use tokio::sync::oneshot;
 
@@ -18,7 +19,8 @@ const THREADS_PER_STANDBY_THREAD: usize = 16;
 
 enum Job {
     RunEpoch(Box<EpochJob>),
-    DiscardCachedKv,
+    HandleDivergence(NodeSet),
+    RepairMemory(oneshot::Sender<Result<(), RepairError>>),
 }
 
 struct EpochJob {
@@ -65,7 +67,8 @@ impl RankThread {
                     job_receiver.into_iter().for_each(|job| {
                         match job {
                             Job::RunEpoch(job) => run_job(&mut rank, *job),
-                            Job::DiscardCachedKv => rank.discard_cached_kv(),
+                            Job::HandleDivergence(ranks) => rank.handle_divergence(ranks),
+                            Job::RepairMemory(result) => drop(result.send(rank.repair_memory(&plan.checkpoint))),
                         }
                         // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
                         caldera_system::release_free_memory();
@@ -97,8 +100,17 @@ impl RankThread {
     }
 
     /// Takes effect before any epoch that starts later.
-    pub fn discard_cached_kv(&self) {
-        let _ = self.jobs.send(Job::DiscardCachedKv);
+    pub fn handle_divergence(&self, diverged_ranks: NodeSet) {
+        let _ = self.jobs.send(Job::HandleDivergence(diverged_ranks));
+        // If the repair fails, the rank refuses the next epoch, and the repair after that one fails too.
+        drop(self.repair_memory());
+    }
+
+    /// Returns the receiver of the result of `Rank::repair_memory`.
+    pub fn repair_memory(&self) -> oneshot::Receiver<Result<(), RepairError>> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.jobs.send(Job::RepairMemory(sender));
+        receiver
     }
 }
 

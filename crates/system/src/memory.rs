@@ -11,7 +11,7 @@ const HUGE_PAGE_BYTE_COUNT: usize = 2 << 20;
 
 /// Zeroed anonymous memory, aligned to 2 MiB, that is committed on first access and backed by huge pages on Linux.
 pub struct HugeBuffer {
-    mapping: MmapMut,
+    mapping: MmapRaw,
     offset: usize,
     byte_count: usize,
 }
@@ -23,7 +23,22 @@ impl HugeBuffer {
         #[cfg(target_os = "linux")]
         let _ = mapping.advise(memmap2::Advice::HugePage);
         let offset = mapping.as_ptr().align_offset(HUGE_PAGE_BYTE_COUNT);
-        Ok(Self { mapping, offset, byte_count })
+        Ok(Self { mapping: mapping.into(), offset, byte_count })
+    }
+
+    #[inline]
+    fn get_pointer(&self) -> *mut u8 {
+        self.mapping.as_mut_ptr().wrapping_add(self.offset)
+    }
+
+    /// Overwrites a part of a shared buffer. Panics if it is out of bounds.
+    ///
+    /// # Safety
+    /// No other thread may access the contents, and no reference to them may be live.
+    pub unsafe fn write_bytes(&self, offset: usize, bytes: &[u8]) {
+        assert!(self[offset..].len() >= bytes.len(), "{} bytes at offset {offset} exceed the buffer", bytes.len());
+        // SAFETY: the range is within the mapping, and the caller guarantees exclusive access.
+        unsafe { self.get_pointer().add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
     }
 
     /// Commits the memory of `range` without accessing its contents. Needs Linux 5.14 or later.
@@ -41,14 +56,16 @@ impl Deref for HugeBuffer {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.mapping[self.offset..self.offset + self.byte_count]
+        // SAFETY: the mapping has these bytes, and every write excludes other references.
+        unsafe { std::slice::from_raw_parts(self.get_pointer(), self.byte_count) }
     }
 }
 
 impl DerefMut for HugeBuffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.mapping[self.offset..self.offset + self.byte_count]
+        // SAFETY: the mapping has these bytes, and `&mut self` excludes other references.
+        unsafe { std::slice::from_raw_parts_mut(self.get_pointer(), self.byte_count) }
     }
 }
 
@@ -74,7 +91,7 @@ pub(crate) struct AtomicWords {
 impl AtomicWords {
     pub(crate) fn new(word_count: usize) -> io::Result<Self> {
         let HugeBuffer { mapping, offset, .. } = HugeBuffer::new(word_count * size_of::<usize>())?;
-        Ok(Self { mapping: mapping.into(), offset, word_count })
+        Ok(Self { mapping, offset, word_count })
     }
 }
 

@@ -90,7 +90,7 @@ fn a_step_reads_only_the_selected_experts() {
 fn both_replicas_store_each_session_and_one_reads_it() {
     let hardware = create_memory_bound_hardware();
     let prediction = Case { hardware, ..Case::new(16, 64_000) }.predict(&create_checkpoint("narrow-96"));
-    let kv_byte_count = 16 * 64_000 * 96 * 84;
+    let kv_byte_count = 16 * 64_000 * 96 * 85;
     assert!(prediction.memory.iter().all(|rank| rank.kv_byte_count == kv_byte_count));
     assert_near(prediction.decode.step.attention_ms, kv_byte_count as f64 / 2.0 / 1e6, 0.01);
 }
@@ -112,7 +112,7 @@ fn kv_memory_and_the_model_also_limit_the_context() {
     let prediction = Case { hardware, ..Case::new(16, 64) }.predict(&create_checkpoint("tiny"));
     let (alone, batched) = (&prediction.capacity[0], &prediction.capacity[15]);
     assert_eq!((alone.limit, alone.max_context_length), (Limit::ModelContext, 65_536));
-    let page_count = prediction.memory[0].kv_capacity_byte_count as usize / (2 * 84 * PAGE_TOKEN_COUNT);
+    let page_count = prediction.memory[0].kv_capacity_byte_count as usize / (2 * 85 * PAGE_TOKEN_COUNT);
     assert_eq!((batched.limit, batched.max_context_length), (Limit::KvMemory, page_count / 16 * PAGE_TOKEN_COUNT));
 }
 
@@ -121,7 +121,7 @@ fn a_rank_without_a_replica_reads_every_context_from_disk() {
     let checkpoint = create_checkpoint("narrow-96");
     let replicated = Case::new(16, 16_000).predict(&checkpoint).recovery;
     assert!(replicated.has_kv_replicas && 10.0 * replicated.all_ranks_s < replicated.recompute_s);
-    assert_near(replicated.all_ranks_s - replicated.one_rank_s, 16.0 * 16_000.0 * 96.0 * 84.0 / 1e9, 1e-6);
+    assert_near(replicated.all_ranks_s - replicated.one_rank_s, 16.0 * 16_000.0 * 96.0 * 85.0 / 1e9, 1e-6);
     let unreplicated = Case { rank_count: 4, ..Case::new(16, 16_000) }.predict(&checkpoint).recovery;
     assert!(!unreplicated.has_kv_replicas && unreplicated.one_rank_s == unreplicated.all_ranks_s);
 }

@@ -1,16 +1,14 @@
 //! The notice of a divergence needs neither a cable nor a leader that survives.
 
-use std::io::BufReader;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use caldera_checkpoint::gguf::parse_header;
 use caldera_cluster::network::{Credentials, LocalNode, LocalProgress, Membership, NodeReport};
 use caldera_system::NodeSet;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+use crate::memory_errors::NodeMemory;
 use crate::site::*;
 
 /// A node without a rank, which applies its function to each report.
@@ -35,7 +33,7 @@ pub fn start_membership_as_first_node(site: &Site, edit_report: fn(&mut NodeRepo
 fn send_notice_as_leader(site: &Site) {
     let (runtime, membership) = start_membership_as_first_node(site, |_| {});
     wait_until(TIMEOUT, "ws1 is connected", || membership.get_status().nodes[1].pid.is_some());
-    membership.send_divergence_notice(NodeSet::from_count(2));
+    membership.send_divergence_notice(NodeSet::from_count(2), NodeSet::from_node(0));
     membership.set_disk_nearly_full(true);
     wait_until(TIMEOUT, "ws1 has read a later message", || site.get_status(1).nodes[0].is_disk_nearly_full);
     runtime.block_on(membership.shutdown());
@@ -69,36 +67,14 @@ fn follower_discards_cached_kv_if_the_leader_dies_after_a_divergence() {
     }
 }
 
-/// Flips a bit of the embedding of `token_id` in the memory of ws0.
-fn damage_embedding(site: &Site, token_id: usize) -> std::io::Result<()> {
-    let model = std::fs::read(site.get_path("model.gguf"))?;
-    let header = parse_header(BufReader::new(&model[..]), model.len() as u64).unwrap();
-    let entry = header.tensors.iter().find(|entry| entry.name == "token_embd.weight").unwrap();
-    let row_offset = entry.offset as usize + token_id * (entry.get_byte_count().unwrap() as usize / entry.shape[0]);
-    // A block starts with a scale of 2 bytes.
-    let weights = &model[row_offset + 2..][..16];
-    let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{}/mem", site.get_pid(0)))?;
-    let mappings = std::fs::read_to_string(format!("/proc/{}/maps", site.get_pid(0)))?;
-    for (start, end) in mappings.lines().filter_map(|line| line.split_once(" rw-p ")?.0.split_once('-')) {
-        let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
-        let mut bytes = vec![0; (end - start) as usize];
-        // The mapping may have been removed since.
-        let _ = memory.read_exact_at(&mut bytes, start);
-        for (address, _) in (start..).zip(bytes.windows(weights.len())).filter(|(_, window)| *window == weights) {
-            memory.write_all_at(&[weights[0] ^ 4], address)?;
-        }
-    }
-    Ok(())
-}
-
 #[test]
 fn notice_of_a_real_divergence_passes_a_slow_cable() {
     const TOKEN_ID: usize = 1900;
     let mut site = start_site_with_cached_prompt("link_latency_us = 50000");
-    match damage_embedding(&site, TOKEN_ID) {
-        Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => return println!("skipped: {error}"),
-        result => result.unwrap(),
-    }
+    let Some(memory) = NodeMemory::open(&site, 0) else { return };
+    // The top bits of two words cancel in the row's checksum, so only the comparison of the ranks shows them.
+    let address = memory.find_embedding(&site, TOKEN_ID);
+    [3, 7].into_iter().for_each(|offset| memory.flip_bits(address + offset, 0x80));
     let _response = site.send_completion(1, &json!({"prompt": [TOKEN_ID], "max_tokens": 1, "stream": true}));
     wait_until(TIMEOUT, "ws1 has left the epoch", || site.get_status(1).ended_epoch_count > 0);
     site.stop_node(0, Signal::KILL);

@@ -12,6 +12,7 @@ mod faults;
 mod hung_disks;
 mod keys;
 mod memory;
+mod memory_errors;
 mod model_text;
 mod site;
 mod start;

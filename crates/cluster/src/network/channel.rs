@@ -186,7 +186,10 @@ async fn read_frames(
                 state.channels[&id].send_urgent(encode_frame(&ChannelMessage::Acknowledgement(byte_count)));
             }
             ChannelMessage::Acknowledgement(byte_count) => _ = acknowledgements.send_replace(byte_count),
-            ChannelMessage::Diverged => membership.divergence_notice.notify_one(),
+            ChannelMessage::Diverged(ranks) => {
+                state.diverged_ranks = ranks;
+                membership.divergence_notice.notify_one();
+            }
             ChannelMessage::StepControl { epoch_id, message } => {
                 let epoch = state.epoch.as_ref().filter(|epoch| epoch.id == epoch_id);
                 let control = epoch.and_then(|epoch| epoch.step_control.clone());

@@ -98,6 +98,8 @@ pub(super) struct State {
     pub refusals: Vec<Option<(String, u64)>>,
     pub dial_errors: BTreeMap<ChannelId, String>,
     pub ended_epoch_count: u64,
+    /// Of the last notice of a divergence.
+    pub diverged_ranks: NodeSet,
     /// The latest epoch in which this node was a member, or of which it knew when its drain command arrived.
     pub drain_epoch_counter: u64,
     /// This node has been in no epoch since its drain command arrived.
@@ -170,6 +172,7 @@ impl Membership {
             refusals: vec![None; rank_count],
             dial_errors: BTreeMap::new(),
             ended_epoch_count: 0,
+            diverged_ranks: NodeSet::EMPTY,
             drain_epoch_counter: 0,
             is_drain_pending: false,
             first_epoch_counter: None,

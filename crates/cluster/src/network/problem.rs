@@ -81,6 +81,7 @@ impl Membership {
         };
         let refusal = nodes.iter().find(|node| node.state == NodeState::Refused).and_then(|node| node.problem.clone());
         refusal
+            .or_else(|| describe_faulty_memory(nodes))
             .or_else(|| {
                 [NodeState::Missing, NodeState::Loading, NodeState::Stopping].into_iter().find_map(describe_nodes)
             })
@@ -136,6 +137,22 @@ impl Membership {
 fn describe_copy(state: &State, excluded_node: NodeId) -> String {
     let problem = state.reports[excluded_node].as_ref().and_then(|report| report.store_copy_problem.clone());
     problem.unwrap_or_else(|| "it copies the saved requests, and then rejoins".to_owned())
+}
+
+fn describe_faulty_memory(nodes: &[NodeStatus]) -> Option<String> {
+    nodes.iter().find_map(|NodeStatus { name, statistics, .. }| {
+        Some(format!("faulty memory on {name}: {}", statistics.as_ref()?.memory.fault.as_ref()?))
+    })
+}
+
+/// Names each node that has had a memory error since it started.
+pub fn describe_memory_errors(nodes: &[NodeStatus]) -> Option<String> {
+    let describe_errors = |NodeStatus { name, statistics, .. }: &NodeStatus| {
+        let memory = &statistics.as_ref()?.memory;
+        Some(format!("{} on {name}, the last in {}", memory.error_total, memory.last_error_location.as_ref()?))
+    };
+    let descriptions: Vec<_> = nodes.iter().filter_map(describe_errors).collect();
+    (!descriptions.is_empty()).then(|| format!("memory errors: {}", descriptions.join("; ")))
 }
 
 /// Names the node instead of its cables if it is at one end of several slow cables, and of all of them.

@@ -4,7 +4,7 @@ use caldera_system::get_monotonic_ns;
 
 use super::link_quality::LinkQuality;
 use super::membership::{Membership, State};
-use super::problem::{describe_end, describe_slow_links};
+use super::problem::{describe_end, describe_memory_errors, describe_slow_links};
 use super::wire::{LinkReport, NodeReport, encode_frame};
 use crate::config::CableConfig;
 use crate::formation::{ChannelId, Obstacle, Stage};
@@ -57,7 +57,8 @@ impl Membership {
                     let name = &nodes.get(scheduler.as_ref()?.excluded_node?)?.name;
                     Some(format!("{name} stalls, so the steps do without it for now; it still saves requests"))
                 })
-                .or_else(|| describe_slow_links(&links)),
+                .or_else(|| describe_slow_links(&links))
+                .or_else(|| describe_memory_errors(&nodes)),
             reporting_node: self.credentials.name.clone(),
             model: self.model_name.clone(),
             weight_type: self.local.get_weight_type().to_owned(),

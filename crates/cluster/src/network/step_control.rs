@@ -15,16 +15,17 @@ use crate::panic_guard::exit_on_panic;
 
 impl Membership {
     /// Tells `members` to discard their cached KV. Unlike the notice on the cables, this one outlasts the epoch's end.
-    pub fn send_divergence_notice(&self, members: NodeSet) {
+    pub fn send_divergence_notice(&self, members: NodeSet, diverged_ranks: NodeSet) {
         let state = self.lock_state();
         for channel in members.iter().filter_map(|node| state.channels.get(&ChannelId::for_control(node))) {
-            channel.send_urgent(encode_frame(&ChannelMessage::Diverged));
+            channel.send_urgent(encode_frame(&ChannelMessage::Diverged(diverged_ranks)));
         }
     }
 
-    /// Also returns for a notice that arrived before this call.
-    pub async fn wait_for_divergence_notice(&self) {
+    /// Returns the diverged ranks, also of a notice that arrived before this call.
+    pub async fn wait_for_divergence_notice(&self) -> NodeSet {
         self.divergence_notice.notified().await;
+        self.lock_state().diverged_ranks
     }
 
     /// Returns the control of the epoch `epoch_id`, and on its leader the task that watches the steps.

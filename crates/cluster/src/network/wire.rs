@@ -76,7 +76,8 @@ pub enum ChannelMessage {
     /// Answered with `Acknowledgement` of the same count, which is that of all bulk bytes before this message.
     AcknowledgementRequest(u64),
     Acknowledgement(u64),
-    Diverged,
+    /// The ranks whose hidden state no majority shared.
+    Diverged(NodeSet),
     StepControl {
         epoch_id: u64,
         message: ControlMessage,

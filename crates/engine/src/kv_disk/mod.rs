@@ -231,6 +231,7 @@ impl KvDisk {
 
     /// The caller checks `is_congested` first.
     /// Lets `export_page` fill an empty buffer and queues the write, if the page is known and lacks this file. Returns the byte count.
+    /// Nothing is written if the buffer stays empty.
     pub(crate) fn save_page(&self, hash: PageHash, kv_head: KvHead, export_page: impl FnOnce(&mut Vec<u8>)) -> usize {
         let (locator, mut state) = (PageLocator::from_hash(&hash), self.shared.lock_state());
         let is_needed = state.index.contains_page(locator) && state.index.find_file(locator, kv_head).is_none();
@@ -241,7 +242,7 @@ impl KvDisk {
         drop(state);
         bytes.clear();
         export_page(&mut bytes);
-        let byte_count = bytes.len();
+        let byte_count @ 1.. = bytes.len() else { return 0 };
         self.update_state(|state| {
             state.queued_byte_count += byte_count;
             state.writes.push_back(PageWrite { hash, locator, kv_head, bytes });

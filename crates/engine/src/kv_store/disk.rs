@@ -46,8 +46,7 @@ impl LocalLoads {
         let Some((page, missing_count @ 1..)) = load.and_then(|load| load.pages.get_mut(id.page_index)) else { return };
         context.monitor.record_progress();
         memory.prefault_page(&context.pool, *page);
-        memory.import_head_page(*page, id.kv_head, bytes);
-        *missing_count -= 1;
+        *missing_count -= usize::from(memory.import_head_page(*page, id.kv_head, bytes));
     }
 }
 
@@ -245,6 +244,7 @@ impl DiskTier {
                 memory.export_head_page(backup.page, backup.kv_head, message);
             }
         }
+        memory.check_integrity()?;
         let (byte_count, mut backups) = (memory.get_head_page_byte_count(), Vec::new());
         for (rank, message) in self.exchange.exchange_messages(communicator, &context.pool)?.iter().enumerate() {
             let mut remainder = &message[..];

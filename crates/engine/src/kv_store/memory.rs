@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use caldera_kernels::KvCache;
+use caldera_kernels::{KvCache, KvImportError};
 use caldera_model::ModelShard;
-use caldera_system::{ThreadPool, get_monotonic_ns};
+use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
 
 use super::page_table::PageTable;
 use super::prefaulter::KvPrefaulter;
 use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
-use crate::error::LoadError;
+use crate::error::{EpochError, LoadError};
 use crate::protocol::{KvHead, PageId, PageOperation, RecoveredPage, StepPlan};
 
 pub struct KvMemory {
@@ -17,6 +17,9 @@ pub struct KvMemory {
     prefaulter: KvPrefaulter,
     table: PageTable,
     kv_heads: Range<KvHead>,
+    next_scrubbed_page: usize,
+    /// A page arrived damaged, so a disk of the group may hold it in that state.
+    has_damaged_import: bool,
 }
 
 impl KvMemory {
@@ -40,6 +43,8 @@ impl KvMemory {
             table: PageTable::new(shard.share.rank, cache.get_page_count()),
             cache,
             kv_heads: kv_heads.start as KvHead..kv_heads.end as KvHead,
+            next_scrubbed_page: 0,
+            has_damaged_import: false,
         })
     }
 
@@ -63,16 +68,58 @@ impl KvMemory {
         self.table.restore_pages(recovered_pages, get_monotonic_ns());
     }
 
-    /// Appends a head page to `output`. `kv_head` must be one of `get_kv_heads`.
+    /// Appends a head page to `output`, unless it is damaged, which fails `check_integrity`.
+    /// `kv_head` must be one of `get_kv_heads`.
     pub fn export_head_page(&self, page: PageId, kv_head: KvHead, output: &mut Vec<u8>) {
         self.cache.export_head_page(page, (kv_head - self.kv_heads.start).into(), output);
     }
 
     /// `bytes` must be a whole head page. The page counts as missing until `record_transfer`, or until it is sealed.
-    pub fn import_head_page(&mut self, page: PageId, kv_head: KvHead, bytes: &[u8]) {
+    /// Returns false for damaged `bytes`, which fail `check_integrity`.
+    pub fn import_head_page(&mut self, page: PageId, kv_head: KvHead, bytes: &[u8]) -> bool {
         self.table.begin_write(page);
         let result = self.cache.import_head_page(page, (kv_head - self.kv_heads.start).into(), bytes);
-        result.expect("reads and messages have whole head pages");
+        assert!(!matches!(result, Err(KvImportError::WrongSize { .. })), "reads and messages have whole head pages");
+        self.cache.get_mismatch_flag().record_check(result.is_ok());
+        self.has_damaged_import |= result.is_err();
+        result.is_ok()
+    }
+
+    pub fn get_cache(&self) -> &KvCache {
+        &self.cache
+    }
+
+    /// Fails if damaged KV was read since the last `remove_damaged_pages`.
+    pub fn check_integrity(&self) -> Result<(), EpochError> {
+        if self.cache.get_mismatch_flag().has_mismatch() { Err(EpochError::DamagedMemory) } else { Ok(()) }
+    }
+
+    /// Verifies the next pages. `get_byte_count` maps the size of all used pages to the size of those.
+    pub fn scrub_pages(&mut self, get_byte_count: impl FnOnce(usize) -> usize) {
+        let (page_count, page_byte_count) =
+            (self.table.find_unused_start(), self.cache.get_shape().get_page_byte_count());
+        for _ in 0..get_byte_count(page_count * page_byte_count).div_ceil(page_byte_count.max(1)) {
+            let page = self.next_scrubbed_page % page_count;
+            self.cache.get_mismatch_flag().record_check(self.cache.is_page_intact(page as PageId));
+            self.next_scrubbed_page = page + 1;
+        }
+    }
+
+    /// Verifies all used pages, and makes the damaged ones missing. Returns those, and whether an import was damaged.
+    pub fn remove_damaged_pages(&mut self, pool: &ThreadPool) -> (Vec<PageId>, bool) {
+        let (page_count, thread_count, cache) = (self.table.find_unused_start(), pool.get_thread_count(), &self.cache);
+        let mut pages_by_thread = vec![Vec::new(); thread_count];
+        pool.run_with(&mut pages_by_thread, |thread_index, damaged_pages| {
+            let pages = split_evenly(page_count, thread_count, thread_index).map(|page| page as PageId);
+            damaged_pages.extend(pages.filter(|&page| !cache.is_page_intact(page)));
+        });
+        let damaged_pages = pages_by_thread.concat();
+        for &page in &damaged_pages {
+            self.table.begin_write(page);
+            self.cache.poison_page(page);
+        }
+        self.cache.get_mismatch_flag().take_mismatch();
+        (damaged_pages, std::mem::take(&mut self.has_damaged_import))
     }
 
     /// Records that every local KV head of `page` has arrived.

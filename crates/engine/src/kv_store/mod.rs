@@ -23,7 +23,7 @@ use crate::context::RankContext;
 use crate::error::{EpochError, LoadError};
 use crate::kv_disk::KvDisk;
 use crate::monitor::RankMonitor;
-use crate::protocol::{DiskReport, EpochStart, KvInventory, PageTransfer, StepPlan};
+use crate::protocol::{DiskReport, EpochStart, KvInventory, PageId, PageTransfer, StepPlan};
 
 pub struct KvStore {
     memory: KvMemory,
@@ -63,6 +63,24 @@ impl KvStore {
     pub fn discard_all_pages(&mut self) {
         self.has_diverged = true;
         self.disk.clear_pages();
+    }
+
+    pub fn get_cache(&self) -> &KvCache {
+        self.memory.get_cache()
+    }
+
+    /// Verifies the next pages in memory. `get_byte_count` maps the size of all used pages to the size of those.
+    pub fn scrub_pages(&mut self, get_byte_count: impl FnOnce(usize) -> usize) {
+        self.memory.scrub_pages(get_byte_count);
+    }
+
+    /// Call it between epochs. Returns the damaged pages, which the next inventory lists as missing.
+    pub fn remove_damaged_pages(&mut self, pool: &ThreadPool) -> Vec<PageId> {
+        let (damaged_pages, has_damaged_import) = self.memory.remove_damaged_pages(pool);
+        if has_damaged_import {
+            self.discard_all_pages();
+        }
+        damaged_pages
     }
 
     /// Ends all loads, and lists what the next epoch can recover. `begin_epoch` follows.

@@ -90,6 +90,7 @@ impl PageCopier {
         for copy in copies.iter().filter(|copy| copy.source_rank == own_rank) {
             memory.export_head_page(copy.page, copy.kv_head, self.exchange.get_message_mut(copy.target_rank));
         }
+        memory.check_integrity()?;
         for (source_rank, message) in self.exchange.exchange_messages(communicator, &context.pool)?.iter().enumerate() {
             let is_received = |copy: &&HeadCopy| (copy.source_rank, copy.target_rank) == (source_rank, own_rank);
             let received_copies: Vec<_> = copies.iter().filter(is_received).collect();
@@ -100,6 +101,6 @@ impl PageCopier {
                 memory.import_head_page(copy.page, copy.kv_head, head_page);
             }
         }
-        Ok(())
+        memory.check_integrity()
     }
 }

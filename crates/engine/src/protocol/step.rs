@@ -5,7 +5,7 @@ use std::ops::Range;
 use caldera_model::{Assignment, AttentionSplit};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
-use caldera_system::NodeId;
+use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -27,7 +27,13 @@ pub enum LeaderMessage {
     /// The operations of an abandoned plan, for the ranks to which the silent one did not forward it.
     Abandoned(Box<StepPlan>),
     /// The ranks' hidden states differed: the epoch ends and all cached KV is discarded.
-    Diverged,
+    Diverged {
+        ranks: NodeSet,
+    },
+    /// Each rank verifies the next part of its weights and KV. It needs no answer, and a paused rank may miss it.
+    Scrub {
+        is_idle: bool,
+    },
 }
 
 /// Executed in the order of its fields.

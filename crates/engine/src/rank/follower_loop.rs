@@ -27,7 +27,8 @@ pub fn follow_leader(executor: &mut StepExecutor, communicator: &mut Communicato
                 last_step_id = plan.step_id;
                 executor.apply_operations(&plan);
             }
-            LeaderMessage::Diverged => return Err(EpochError::Diverged { rank: leader }),
+            LeaderMessage::Diverged { ranks } => return Err(EpochError::Diverged { ranks }),
+            LeaderMessage::Scrub { is_idle } => executor.scrub_memory(is_idle)?,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use caldera_collective::Communicator;
 use caldera_system::get_monotonic_ns;
 
+use super::integrity::SCRUB_INTERVAL_NS;
 use super::step_executor::StepExecutor;
 use crate::api::SchedulerPort;
 use crate::error::EpochError;
@@ -68,9 +69,16 @@ impl LeaderLoop {
         let mut scheduler = Scheduler::new(options, group, cost_models, waiting_set, totals, get_monotonic_ns());
         let (link_monitor, control) = (communicator.get_monitor(), executor.get_control().cloned());
         let (mut layer_ns, mut last_active_ns) = (0, get_monotonic_ns());
+        let mut last_scrub_ns = last_active_ns;
         loop {
             // Planning counts as part of a step, so that a hang in it is detected too.
             monitor.set_in_step(true);
+            let now_ns = get_monotonic_ns();
+            if now_ns - last_scrub_ns >= SCRUB_INTERVAL_NS {
+                let is_idle = last_active_ns <= std::mem::replace(&mut last_scrub_ns, now_ns);
+                executor.broadcast_message(communicator, &LeaderMessage::Scrub { is_idle })?;
+                executor.scrub_memory(is_idle)?;
+            }
             port.commands.try_iter().for_each(|command| scheduler.handle_command(command));
             let start_ns = get_monotonic_ns();
             if let Some((node, status)) = control.as_ref().and_then(|control| control.get_status()) {

@@ -6,6 +6,7 @@
 mod benchmark;
 mod epoch;
 mod follower_loop;
+mod integrity;
 mod leader_loop;
 mod model_runner;
 mod outcome;
@@ -17,16 +18,19 @@ mod thread_probe;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{Communicator, LinkModel};
-use caldera_kernels::Kernels;
-use caldera_model::{LoadOptions, Numerics, Partition, StandbyWeights};
-use caldera_system::{NodeSet, PoolOptions, ThreadPool};
+use caldera_kernels::{Kernels, KvCache};
+use caldera_model::{LoadOptions, Numerics, Partition, RankWeights, StandbyWeights};
+use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns};
 
 pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
 use self::epoch::{EpochPlanner, Reports, compute_limits};
 use self::follower_loop::follow_leader;
+use self::integrity::ErrorHistory;
+pub use self::integrity::{ErrorLocation, RepairError};
 use self::leader_loop::LeaderLoop;
 use self::model_runner::ModelRunner;
 pub use self::standby::StandbyLoader;
@@ -73,6 +77,10 @@ pub struct Rank {
     calibration: Option<(NodeSet, LinkModel)>,
     /// What `join_epoch` hands to `run_epoch` on the leader.
     group_shape: Option<GroupShape>,
+    error_history: ErrorHistory,
+    fault: Option<RepairError>,
+    /// `Some` from the first notice of a divergence until the next epoch: whether this rank still needs a repair for it.
+    is_divergence_unrepaired: Option<bool>,
 }
 
 fn load_draft_model(options: &RankOptions, vocabulary_size: usize) -> Result<Option<DraftModel>, LoadError> {
@@ -131,6 +139,9 @@ impl Rank {
             work_shares: options.work_shares,
             calibration: None,
             group_shape: None,
+            error_history: ErrorHistory::default(),
+            fault: None,
+            is_divergence_unrepaired: None,
         })
     }
 
@@ -150,9 +161,46 @@ impl Rank {
         self.executor.get_kv_store_mut().set_disk(disk);
     }
 
-    /// Erases this rank's KV on disk, and makes all members of its next epoch discard theirs.
-    pub fn discard_cached_kv(&mut self) {
+    /// Erases this rank's KV on disk, and makes all members of its next epoch discard theirs. If this rank is one of
+    /// `diverged_ranks`, `repair_memory` reloads its replicated weights.
+    pub fn handle_divergence(&mut self, diverged_ranks: NodeSet) {
         self.executor.get_kv_store_mut().discard_all_pages();
+        self.is_divergence_unrepaired.get_or_insert(diverged_ranks.contains(self.executor.get_context().group.rank));
+    }
+
+    pub fn get_weights(&self) -> &RankWeights {
+        &self.executor.get_runner().get_shard().weights
+    }
+
+    pub fn get_kv_cache(&self) -> &KvCache {
+        self.executor.get_kv_store().get_cache()
+    }
+
+    /// Call it before each `join_epoch`, with the checkpoint of `load`. It does nothing unless there was a memory error.
+    /// After a failure, the rank joins no further epoch.
+    pub fn repair_memory(&mut self, checkpoint: &Checkpoint) -> Result<(), RepairError> {
+        self.fault.clone().map_or(Ok(()), Err)?;
+        let has_diverged = self.is_divergence_unrepaired.as_mut().is_some_and(std::mem::take);
+        if !has_diverged && self.executor.check_integrity().is_ok() {
+            return Ok(());
+        }
+        let (monitor, start) = (self.get_monitor(), Duration::from_nanos(get_monotonic_ns()));
+        let repair = self.executor.repair_memory(checkpoint, self.leader_loop.get_options(), has_diverged);
+        let found_locations = repair.as_deref().ok().filter(|locations| !locations.is_empty());
+        let locations = found_locations.unwrap_or(&[ErrorLocation::Unknown]).to_vec();
+        self.fault =
+            repair.map_err(RepairError::from).and_then(|_| self.error_history.record_repair(&locations, start)).err();
+        let (location, repair_ms) =
+            (locations[0].to_string(), (Duration::from_nanos(get_monotonic_ns()) - start).as_millis());
+        match &self.fault {
+            None => tracing::warn!(location, location_count = locations.len(), repair_ms, "repaired a memory error"),
+            Some(fault) => tracing::error!("this node computes no more until it restarts: {fault}"),
+        }
+        let statistics = &mut monitor.lock_statistics().memory;
+        statistics.error_total += 1;
+        (statistics.last_error_location, statistics.fault) =
+            (Some(location), self.fault.as_ref().map(RepairError::to_string));
+        self.fault.clone().map_or(Ok(()), Err)
     }
 
     /// Lets the next epoch do without a node that stalls or goes silent. All members call it before `join_epoch`, or none.
@@ -163,6 +211,7 @@ impl Rank {
     /// Measures the links and tells the leader which KV pages survive. All members of the communicator's topology call
     /// it at the start of an epoch. They are all ranks or all but one, and the first of them leads.
     pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
+        self.fault.clone().map_or(Ok(()), Err)?;
         let (members, leader) = (communicator.get_topology().get_members(), communicator.get_topology().get_leader());
         // If the same members meet again, a link may have ended the last epoch, and may now have another speed.
         let link_model = self.calibration.as_mut().and_then(|(previous_members, link_model)| {
@@ -200,6 +249,7 @@ impl Rank {
             max_step_row_count: start.max_step_row_count,
         });
         self.executor.get_kv_store_mut().begin_epoch(&start);
+        self.is_divergence_unrepaired = None;
         Ok(limits)
     }
 
@@ -236,11 +286,14 @@ impl Rank {
             None => follow_leader(&mut self.executor, communicator),
         };
         self.executor.end_epoch();
-        if matches!(error, EpochError::Diverged { .. }) {
-            self.discard_cached_kv();
+        if matches!(error, EpochError::DamagedMemory) {
+            self.error_history.record_failed_step(self.get_monitor().lock_statistics().step_count);
+        }
+        if let EpochError::Diverged { ranks } = error {
+            self.handle_divergence(ranks);
             if port.is_some() {
                 // If this fails, the leader's own report discards the KV at the next formation.
-                let _ = self.executor.broadcast_message(communicator, &LeaderMessage::Diverged);
+                let _ = self.executor.broadcast_message(communicator, &LeaderMessage::Diverged { ranks });
             }
         }
         error

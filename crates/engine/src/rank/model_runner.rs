@@ -1,9 +1,11 @@
 //! Runs the forward pass of a plan on a rank's weights, and the draft model after it.
 
+use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator};
 use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, ModelShard, Segment, StepTimer, count_stages,
+    AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, ModelError, ModelShard, Segment, StepTimer,
+    WeightLocation, count_stages,
 };
 use caldera_sampling::SampledToken;
 use caldera_system::ThreadPool;
@@ -39,6 +41,25 @@ impl ModelRunner {
 
     pub fn get_shard(&self) -> &ModelShard {
         &self.shard
+    }
+
+    /// Verifies the next weights. `get_byte_count` maps the size of all weights to the size of those.
+    pub fn scrub_weights(&mut self, get_byte_count: impl FnOnce(usize) -> usize) {
+        self.shard.weights.scrub_arenas(self.shard.kernels, get_byte_count);
+    }
+
+    /// Calls `RankWeights::repair_damage`, and replaces what holds RoPE frequencies and tables.
+    pub fn repair_model(
+        &mut self,
+        checkpoint: &Checkpoint,
+        pool: &ThreadPool,
+        has_diverged: bool,
+    ) -> Result<Vec<WeightLocation>, ModelError> {
+        let ModelShard { config, share, weights, kernels, .. } = &mut self.shard;
+        let locations = weights.repair_damage(checkpoint, share, (*kernels, pool), has_diverged)?;
+        *config = checkpoint.get_config().clone();
+        (self.batch, self.chunk) = Default::default();
+        Ok(locations)
     }
 
     /// Begins a batch and the largest chunk, which computes no layer and touches no KV. Otherwise streams wait for the
@@ -114,6 +135,8 @@ impl ModelRunner {
             }
             executor.run_batches(&mut [(&mut self.chunk, stages.clone())])?;
         }
+        self.shard.weights.verify_vectors(self.shard.kernels, &context.pool);
+        timer.record_part(|times| &mut times.norm_ns);
         if stages.end < stage_count {
             return Ok(ForwardResult::default());
         }

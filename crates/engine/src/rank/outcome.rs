@@ -3,10 +3,21 @@
 use std::collections::BTreeSet;
 
 use caldera_sampling::MaskError;
+use caldera_system::{NodeId, NodeSet};
 
 use crate::context::EpochGroup;
 use crate::error::EpochError;
 use crate::protocol::{NodeLoad, SegmentOutcome, StepOutcome, StepPlan, StepReport, decode_message};
+
+/// Returns the ranks whose checksum is not that of more than half of all.
+fn find_diverged_ranks(checksums: &[(NodeId, u64)]) -> NodeSet {
+    let count_ranks = |checksum: u64| checksums.iter().filter(|&&(_, other)| other == checksum).count();
+    checksums
+        .iter()
+        .filter(|&&(_, checksum)| 2 * count_ranks(checksum) <= checksums.len())
+        .map(|&(rank, _)| rank)
+        .collect()
+}
 
 /// No token leaves unless every participant reports the same hidden state. `messages` has the report of each rank.
 /// `sampling_ranks` and `mask_errors` have an entry for each output row.
@@ -21,21 +32,23 @@ pub fn merge_step_reports(
     let (mut tokens_by_rank, mut proposals_by_rank) =
         (vec![Vec::new().into_iter(); rank_count], vec![Vec::new().into_iter(); rank_count]);
     let mut outcome = StepOutcome { loads: vec![NodeLoad::default(); rank_count], ..StepOutcome::default() };
-    let (mut failed_rows, mut checksum) = (BTreeSet::new(), None);
+    let (mut failed_rows, mut checksums) = (BTreeSet::new(), Vec::new());
     for rank in group.get_participants(plan) {
         let report: StepReport = decode_message(&messages[rank], rank)?;
         if report.step_id != plan.step_id {
             return Err(EpochError::InvalidMessage { rank });
         }
-        if report.hidden_state_checksum != *checksum.get_or_insert(report.hidden_state_checksum) {
-            return Err(EpochError::Diverged { rank });
-        }
+        checksums.push((rank, report.hidden_state_checksum));
         outcome.disk_reports.push((rank, report.disk));
         outcome.loads[rank] = report.load;
         failed_rows.extend(report.failed_rows);
         tokens_by_rank[rank] = report.tokens.into_iter();
         proposals_by_rank[rank] = report.draft_proposals.into_iter();
         outcome.draft_times.push(report.draft_times);
+    }
+    let ranks = find_diverged_ranks(&checksums);
+    if !ranks.is_empty() {
+        return Err(EpochError::Diverged { ranks });
     }
     let mut row_failures = (0..).map(|row| failed_rows.contains(&row));
     let mut sampling_ranks = sampling_ranks.iter().copied();
@@ -61,4 +74,22 @@ pub fn merge_step_reports(
         outcome.segments.push(SegmentOutcome { has_failed: failure_count > 0, tokens, mask_error, draft_proposal });
     }
     Ok(outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn ranks_outside_the_majority_have_diverged() {
+        let cases: [(&[u64], &[usize]); 5] = [
+            (&[7], &[]),
+            (&[7, 7], &[]),
+            (&[1, 7, 7], &[0]),
+            (&[7, 1, 7, 2, 7], &[1, 3]),
+            (&[1, 1, 7, 7], &[0, 1, 2, 3]),
+        ];
+        for (checksums, expected_ranks) in cases {
+            let ranks = super::find_diverged_ranks(&Vec::from_iter(checksums.iter().copied().enumerate()));
+            assert_eq!(Vec::from_iter(ranks), expected_ranks, "{checksums:?}");
+        }
+    }
 }

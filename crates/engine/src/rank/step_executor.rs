@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator};
-use caldera_model::{StepTimer, StepTimes};
+use caldera_model::{ModelError, StepTimer, StepTimes};
 
+use super::integrity::{ErrorLocation, get_scrub_byte_count};
 use super::model_runner::{ForwardResult, ModelRunner};
 use super::outcome::merge_step_reports;
 use super::row_sampler::RowSampler;
@@ -18,6 +20,7 @@ use crate::kv_store::KvStore;
 use crate::protocol::{
     ExcludedStatus, LeaderMessage, NodeLoad, StepOutcome, StepPlan, StepReport, decode_message, encode_message,
 };
+use crate::scheduler::SchedulerOptions;
 
 pub struct StepExecutor {
     context: RankContext,
@@ -57,6 +60,10 @@ impl StepExecutor {
         &self.runner
     }
 
+    pub fn get_kv_store(&self) -> &KvStore {
+        &self.kv_store
+    }
+
     pub fn get_kv_store_mut(&mut self) -> &mut KvStore {
         &mut self.kv_store
     }
@@ -78,6 +85,35 @@ impl StepExecutor {
         self.context.monitor.set_in_step(false);
         (self.control, self.thread_probe) = (None, None);
         self.runner.release_all_draft_contexts();
+    }
+
+    /// Fails if damaged weights or KV were read since the last `repair_memory`.
+    pub fn check_integrity(&self) -> Result<(), EpochError> {
+        let has_mismatch = self.runner.get_shard().weights.has_mismatch()
+            || self.kv_store.get_cache().get_mismatch_flag().has_mismatch();
+        if has_mismatch { Err(EpochError::DamagedMemory) } else { Ok(()) }
+    }
+
+    /// Verifies the next part of the weights and of the KV, which finds damage in data that no step reads.
+    pub fn scrub_memory(&mut self, is_idle: bool) -> Result<(), EpochError> {
+        let get_byte_count = |total_byte_count| get_scrub_byte_count(total_byte_count, is_idle);
+        self.runner.scrub_weights(get_byte_count);
+        self.kv_store.scrub_pages(get_byte_count);
+        self.check_integrity().map_err(|_| EpochError::ScrubMismatch)
+    }
+
+    /// Call it between epochs. Verifies all weights and KV, and returns the locations that were damaged.
+    pub fn repair_memory(
+        &mut self,
+        checkpoint: &Checkpoint,
+        options: &SchedulerOptions,
+        has_diverged: bool,
+    ) -> Result<Vec<ErrorLocation>, ModelError> {
+        let pool = &self.context.pool;
+        let pages = self.kv_store.remove_damaged_pages(pool).into_iter().map(ErrorLocation::KvPage);
+        let weights = self.runner.repair_model(checkpoint, pool, has_diverged)?;
+        self.runner.allocate_buffers(pool, self.kv_store.begin_segments(pool, &StepPlan::default()), options);
+        Ok(weights.into_iter().map(ErrorLocation::Weights).chain(pages).collect())
     }
 
     /// Sends `message` from the leader to the followers.
@@ -136,10 +172,11 @@ impl StepExecutor {
             if !self.context.group.is_leader() {
                 self.kv_store.save_pages(plan);
                 self.context.monitor.set_in_step(false);
-                return Ok(StepOutcome::default());
+                return self.check_integrity().map(|()| StepOutcome::default());
             }
         }
         self.kv_store.move_pages(&self.context, communicator, plan)?;
+        self.check_integrity()?;
         let outcome = if plan.segments.is_empty() {
             self.gather_disk_reports(communicator, plan)?
         } else {
@@ -182,6 +219,8 @@ impl StepExecutor {
         let mut report = Vec::new();
         if self.context.group.is_participant(plan) {
             report = encode_message(&self.compute_segments(communicator, plan, &sampling_ranks)?);
+            // Without this report, the leader releases no token of the step and seals none of its KV.
+            self.check_integrity()?;
         } else {
             // An excluded leader still sends the token masks.
             let Self { context, sampler, timer, .. } = self;

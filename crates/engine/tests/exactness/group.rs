@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{
     DiskStatistics, DraftModelOptions, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank,
@@ -145,7 +146,9 @@ pub struct Group {
     pub link_gbps: Option<f64>,
     pub fingerprint: [u8; 32],
     pub draft_model: Option<DraftModelOptions>,
-    ranks: Vec<Rank>,
+    pub ranks: Vec<Rank>,
+    /// After each epoch, the ranks repair memory errors from it.
+    checkpoint: Arc<Checkpoint>,
     /// By rank. The disk of a rank that has left the group stays.
     directories: Vec<TempDir>,
     /// Why the last epoch ended, on each member.
@@ -184,6 +187,7 @@ impl Group {
             fingerprint: [0; 32],
             draft_model: None,
             ranks,
+            checkpoint: model.checkpoint.clone(),
             directories: Vec::new(),
             epoch_errors,
         };
@@ -283,13 +287,13 @@ impl Group {
     pub fn run_epoch<T>(&mut self, run_client: impl FnOnce(&mut Client) -> T) -> T {
         let mut communicators = self.connect_members();
         let network = ControlNetwork::connect(&communicators);
-        std::thread::scope(|scope| {
+        let result = std::thread::scope(|scope| {
             let guard = EpochGuard(communicators.iter().map(|communicator| communicator.get_monitor()).collect());
             let ((scheduler_sender, schedulers), (batch_sender, batches)) = (mpsc::channel(), mpsc::channel());
             let mut leader_senders = Some((scheduler_sender, batch_sender));
             let mut threads = Vec::new();
             for (rank, communicator) in list_members(&mut self.ranks, self.absent_rank).zip(&mut communicators) {
-                let leader_senders = leader_senders.take();
+                let (leader_senders, link_monitors) = (leader_senders.take(), guard.0.clone());
                 rank.set_control(network.get_control(communicator.get_rank()));
                 threads.push(scope.spawn(move || {
                     // A short epoch may end before a follower has joined it.
@@ -305,6 +309,9 @@ impl Group {
                     let error = rank.run_epoch(communicator, port);
                     if !matches!(error, EpochError::Ended | EpochError::Collective(CollectiveError::Aborted)) {
                         println!("rank {}: {error}", communicator.get_rank());
+                    }
+                    if matches!(error, EpochError::DamagedMemory | EpochError::ScrubMismatch) {
+                        drop(EpochGuard(link_monitors));
                     }
                     error
                 }));
@@ -322,7 +329,10 @@ impl Group {
             let _guard = client.has_epoch_ended.then_some(guard);
             self.epoch_errors = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
             result
-        })
+        });
+        // A rank whose repair fails refuses the next epoch.
+        self.ranks.iter_mut().for_each(|rank| drop(rank.repair_memory(&self.checkpoint)));
+        result
     }
 
     /// Returns the leader's result. Every rank closes its links when it has one.

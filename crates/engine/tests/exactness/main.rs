@@ -1,5 +1,7 @@
 //! A request's logits and tokens depend only on the model and the request.
 
+#[cfg(target_os = "linux")]
+mod bit_flips;
 mod constraints;
 mod control;
 mod differential;

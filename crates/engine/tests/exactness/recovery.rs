@@ -119,10 +119,19 @@ fn a_diverged_rank_ends_the_epoch_before_any_token_and_cached_kv_is_discarded() 
         });
         assert_expected_tokens(&streams[0], &model.list_expected_tokens(&cached));
         assert!(streams[1][0].tokens.is_empty() && streams[1][0].failure.is_none());
-        assert!(matches!(group.epoch_errors[0], EpochError::Diverged { rank } if rank == changed_rank.max(1)));
+        assert!(
+            matches!(group.epoch_errors[0], EpochError::Diverged { ranks } if ranks == NodeSet::from_node(changed_rank))
+        );
         assert!(!keeps_links || group.epoch_errors.iter().all(|error| matches!(error, EpochError::Diverged { .. })));
 
-        group.replace_rank(&model, changed_rank);
+        // A rank that receives the notice reloads its weights. Without the links, a node's control channel delivers it.
+        if !keeps_links {
+            group.ranks[changed_rank].handle_divergence(NodeSet::from_node(changed_rank));
+            group.ranks[changed_rank].repair_memory(&model.checkpoint).unwrap();
+        }
+        for (index, rank) in group.ranks.iter().enumerate() {
+            assert_eq!(rank.get_monitor().get_statistics().memory.error_total, u64::from(index == changed_rank));
+        }
         let generations = [cached.clone(), diverging.clone()].concat();
         let streams = group.run_generations(&generations);
         assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));

@@ -198,8 +198,8 @@ impl KvCache {
         self.mismatch_flag.record_check(self.is_page_intact(target));
     }
 
-    /// Appends the `get_head_page_byte_count` bytes of `page` of the local head `kv_head` to `output`. Returns whether
-    /// they are intact.
+    /// Appends the `get_head_page_byte_count` bytes of `page` of the local head `kv_head` to `output`. If they are damaged,
+    /// appends nothing and returns false.
     pub fn export_head_page(&self, page: u32, kv_head: usize, output: &mut Vec<u8>) -> bool {
         let start = output.len();
         for layer_index in 0..self.maps.len() {
@@ -207,6 +207,9 @@ impl KvCache {
         }
         let is_intact = self.is_head_page_intact(&output[start..]);
         self.mismatch_flag.record_check(is_intact);
+        if !is_intact {
+            output.truncate(start);
+        }
         is_intact
     }
 

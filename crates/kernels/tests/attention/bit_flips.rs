@@ -63,6 +63,9 @@ fn page_operations_keep_a_damaged_page_invalid() {
         assert_eq!(cache.is_page_intact(1), mask == 0);
         assert_eq!(cache.export_head_page(1, 0, &mut bytes), mask == 0);
         assert_eq!(cache.get_mismatch_flag().take_mismatch(), mask != 0);
+        assert_eq!(bytes.is_empty(), mask != 0);
+        let page_byte_count = cache.get_shape().get_page_byte_count() / 2;
+        let bytes = Vec::from_iter(cache.get_bytes().chunks(page_byte_count).step_by(3)).concat();
         assert_eq!(cache.import_head_page(2, 0, &bytes).err(), (mask != 0).then_some(KvImportError::ChecksumMismatch));
         cache.poison_page(1);
         assert!(cache.is_page_intact(1) && cache.is_page_intact(2));

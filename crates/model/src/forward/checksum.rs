@@ -4,10 +4,6 @@
 //! With them, only the final residual is replicated. The checksum then also takes the embeddings of all rows, the norm
 //! weights, and each router's logits for a probe row.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use caldera_system::split_evenly;
-
 use super::Stage;
 use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput};
@@ -40,17 +36,9 @@ impl Checksum {
     }
 
     pub fn add_embeddings(&mut self, context: &LayerContext, token_ids: &[u32]) {
-        let (shard, thread_count, total) = (context.shard, context.pool.get_thread_count(), AtomicU64::new(0));
-        context.pool.run(|thread_index| {
-            let mut sum = 0_u64;
-            for row in split_evenly(token_ids.len(), thread_count, thread_index) {
-                let mut checksum = Self(row as u64);
-                checksum.add_bytes(shard.weights.embedding.get_encoded_row(token_ids[row], shard.config.hidden_size));
-                sum = sum.wrapping_add(checksum.0);
-            }
-            total.fetch_add(sum, Ordering::Relaxed);
-        });
-        self.add_word(total.into_inner());
+        let weights = &context.shard.weights;
+        self.add_word(weights.replicated_checksum);
+        token_ids.iter().for_each(|&token_id| self.add_word(weights.embedding.get_row_checksum(token_id).into()));
     }
 
     /// Takes the vectors that prepare the input of `stage`, and returns the probe row. For an MLP stage, that row of

@@ -7,15 +7,15 @@ use super::head_groups::{HeadGroups, HeadSplit, get_head_channels};
 use super::qkv::{QkvBuffer, QkvMatrices, list_key_heads, split_qkv};
 use super::{LayerState, MixerWeights, PrefetchJobs, TokenMixer};
 use crate::layers::{LayerContext, PoolThread, StageInput, StageOutput};
-use crate::weights::WeightSink;
+use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
 
 pub struct GroupedWeights<M = Matrix> {
     pub matrices: QkvMatrices<M>,
     /// The biases of the stored query heads, then of the K heads, then of the V heads.
-    pub qkv_bias: Option<Vec<f32>>,
-    pub query_norm: Option<Vec<f32>>,
-    pub key_norm: Option<Vec<f32>>,
+    pub qkv_bias: Option<Vector>,
+    pub query_norm: Option<Vector>,
+    pub key_norm: Option<Vector>,
 }
 
 pub fn split_tensors<S: WeightSink>(
@@ -28,8 +28,9 @@ pub fn split_tensors<S: WeightSink>(
     for (tensor, heads) in
         tensors.qkv_bias.iter().flatten().zip([&share.stored_heads, &share.kv_heads, &share.kv_heads])
     {
-        qkv_bias.get_or_insert_default().extend(sink.add_vector(tensor, get_head_channels(heads, config.head_size))?);
+        qkv_bias.get_or_insert_default().extend(sink.read_values(tensor, get_head_channels(heads, config.head_size))?);
     }
+    let qkv_bias = qkv_bias.map(|values| sink.store_vector(values));
     let mut add_norm =
         |index: usize| tensors.query_key_norm.as_ref().map(|norms| sink.add_whole_vector(&norms[index])).transpose();
     let (query_norm, key_norm) = (add_norm(0)?, add_norm(1)?);

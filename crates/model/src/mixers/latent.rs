@@ -10,15 +10,15 @@ use caldera_kernels::{
 use super::head_groups::{HeadGroups, HeadSplit, get_padded_size, list_positions};
 use super::{LayerState, MixerWeights, PrefetchJobs, TokenMixer};
 use crate::layers::{LayerContext, StageInput, StageOutput};
-use crate::weights::WeightSink;
+use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
 
 /// All heads share the first three fields, so every rank stores them.
 pub struct LatentWeights<M = Matrix> {
     /// The matrix and the norm of its output.
-    pub query_down: Option<(M, Vec<f32>)>,
+    pub query_down: Option<(M, Vector)>,
     pub kv_down: M,
-    pub latent_norm: Vec<f32>,
+    pub latent_norm: Vector,
     /// This field and `outputs` have a matrix for each of `RankShare::head_groups`.
     pub queries: Vec<M>,
     /// `LatentTensors::head_projections` of each stored head.

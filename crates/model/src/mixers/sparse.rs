@@ -13,7 +13,7 @@ use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 use super::latent::{self, LatentAttention, LatentWeights};
 use super::{HeadSplit, LayerState, MixerWeights, PrefetchJobs, TokenMixer};
 use crate::layers::{LayerContext, StageInput, StageOutput};
-use crate::weights::WeightSink;
+use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
 
 /// Two positions share one value of the all-reduce. No context is longer than 2^24 tokens.
@@ -32,8 +32,8 @@ pub struct SparseWeights<M = Matrix> {
 pub struct IndexerWeights<M = Matrix> {
     pub query: M,
     pub key: M,
-    pub key_norm: Vec<f32>,
-    pub key_bias: Vec<f32>,
+    pub key_norm: Vector,
+    pub key_bias: Vector,
     pub head_weights: M,
 }
 

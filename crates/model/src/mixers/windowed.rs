@@ -10,13 +10,13 @@ use super::head_groups::{HeadGroups, HeadSplit, list_positions};
 use super::qkv::{QkvBuffer, QkvMatrices, list_key_heads, split_qkv};
 use super::{LayerState, MixerWeights, PrefetchJobs, TokenMixer};
 use crate::layers::{LayerContext, StageInput, StageOutput};
-use crate::weights::WeightSink;
+use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
 
 pub struct WindowedWeights<M = Matrix> {
     pub matrices: QkvMatrices<M>,
     /// Of the stored query heads.
-    pub sinks: Option<Vec<f32>>,
+    pub sinks: Option<Vector>,
 }
 
 pub fn split_tensors<S: WeightSink>(

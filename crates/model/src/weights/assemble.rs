@@ -4,14 +4,14 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
 
 use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, Tensor};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
-use caldera_system::HugeBuffer;
 
+use super::arena::Arena;
+use super::integrity::CheckedVector;
 use super::region::{Encoding, Region};
-use super::{Embedding, LayerWeights, Mlp, PredictionWeights, Router};
+use super::{LayerWeights, Mlp, PredictionWeights, Router, Vector};
 use crate::mixers::{HeadSplit, MixerWeights};
 use crate::partition::{RankShare, get_slice_width};
 
@@ -20,9 +20,20 @@ pub(crate) trait WeightSink {
     type Error;
 
     fn add_matrix(&mut self, region: Region) -> Self::Matrix;
-    fn add_vector(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Self::Error>;
+    fn read_values(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Self::Error>;
+    /// `values` derive from those of `read_values`.
+    fn store_vector(&mut self, values: Vec<f32>) -> Vector;
 
-    fn add_whole_vector(&mut self, tensor: &Tensor) -> Result<Vec<f32>, Self::Error> {
+    /// Adds a region that every rank stores and reads.
+    fn add_replicated_region(&mut self, region: Region) -> Self::Matrix {
+        self.add_matrix(region)
+    }
+
+    fn add_vector(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vector, Self::Error> {
+        self.read_values(tensor, elements).map(|values| self.store_vector(values))
+    }
+
+    fn add_whole_vector(&mut self, tensor: &Tensor) -> Result<Vector, Self::Error> {
         self.add_vector(tensor, 0..tensor.column_count)
     }
 
@@ -71,18 +82,21 @@ fn split_layer<S: WeightSink>(
 ) -> Result<LayerWeights<S::Matrix>, S::Error> {
     let mixer =
         MixerWeights::split_tensors(sink, &tensors.mixer, &HeadSplit { config, share, output: &tensors.output })?;
-    let mut add_optional_vector =
-        |tensor: Option<&Tensor>| tensor.map(|tensor| sink.add_whole_vector(tensor)).transpose();
-    let selection_bias = add_optional_vector(tensors.selection_bias.as_ref())?;
-    let mut output_bias = add_optional_vector(tensors.output_bias.as_ref())?;
-    output_bias.iter_mut().flatten().for_each(|value| *value *= config.residual_multiplier);
+    let selection_bias = tensors.selection_bias.as_ref().map(|tensor| sink.add_whole_vector(tensor)).transpose()?;
+    let output_bias =
+        tensors.output_bias.as_ref().map(|tensor| sink.read_values(tensor, 0..tensor.column_count)).transpose()?;
+    let output_bias = output_bias
+        .map(|values| sink.store_vector(values.iter().map(|value| value * config.residual_multiplier).collect()));
 
     Ok(LayerWeights {
         attention_norm: sink.add_whole_vector(&tensors.attention_norm)?,
         mixer,
         output_bias,
         ffn_norm: sink.add_whole_vector(&tensors.ffn_norm)?,
-        router: tensors.router.as_ref().map(|router| Router { matrix: sink.add_whole_matrix(router), selection_bias }),
+        router: tensors.router.as_ref().map(|router| Router {
+            matrix: sink.add_replicated_region(Region::new(router.clone(), choose_encoding(router.column_count))),
+            selection_bias,
+        }),
         dense: tensors.dense.as_ref().and_then(|mlp| split_mlp(sink, mlp, share)),
         experts: tensors.experts.iter().filter_map(|mlp| split_mlp(sink, mlp, share)).collect(),
     })
@@ -91,7 +105,7 @@ fn split_layer<S: WeightSink>(
 pub(super) struct SplitModel<M> {
     pub prediction: Option<PredictionWeights<M>>,
     pub layers: Vec<LayerWeights<M>>,
-    pub output_norm: Vec<f32>,
+    pub output_norm: Vector,
     pub output: M,
 }
 
@@ -118,15 +132,12 @@ fn split_model<S: WeightSink>(
     })
 }
 
-/// The embedding is the first region of the arena.
-fn get_embedding_region(checkpoint: &Checkpoint) -> Region {
-    Region::new(checkpoint.get_tensors().embedding.clone(), Encoding::Rows)
-}
-
 /// The consecutive regions of the arena.
 #[derive(Default)]
 pub(super) struct ArenaPlan {
     pub regions: Vec<Region>,
+    /// Indexes into `regions`.
+    pub replicated_regions: Vec<usize>,
     pub arena_byte_count: usize,
     vector_byte_count: usize,
 }
@@ -134,7 +145,7 @@ pub(super) struct ArenaPlan {
 impl ArenaPlan {
     pub fn new(checkpoint: &Checkpoint, share: &RankShare) -> Self {
         let mut plan = Self::default();
-        plan.add_matrix(get_embedding_region(checkpoint));
+        plan.add_replicated_region(Region::new(checkpoint.get_tensors().embedding.clone(), Encoding::Rows));
         let Ok(_) = split_model(&mut plan, checkpoint, share);
         plan
     }
@@ -162,15 +173,31 @@ impl WeightSink for ArenaPlan {
         self.regions.push(region);
     }
 
-    fn add_vector(&mut self, _: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Infallible> {
+    fn add_replicated_region(&mut self, region: Region) {
+        self.replicated_regions.push(self.regions.len());
+        self.add_matrix(region);
+    }
+
+    fn read_values(&mut self, _: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Infallible> {
         self.vector_byte_count += elements.len() * size_of::<f32>();
         Ok(Vec::new())
+    }
+
+    fn store_vector(&mut self, _: Vec<f32>) -> Vector {
+        Vector::default()
     }
 }
 
 pub(super) struct ArenaViews<'a> {
-    pub arena: &'a Arc<HugeBuffer>,
-    pub next_offset: usize,
+    arena: &'a Arena,
+    next_region_index: usize,
+    vectors: Vec<CheckedVector>,
+}
+
+impl<'a> ArenaViews<'a> {
+    pub fn new(arena: &'a Arena, first_region_index: usize) -> Self {
+        Self { arena, next_region_index: first_region_index, vectors: Vec::new() }
+    }
 }
 
 impl WeightSink for ArenaViews<'_> {
@@ -178,29 +205,56 @@ impl WeightSink for ArenaViews<'_> {
     type Error = CheckpointError;
 
     fn add_matrix(&mut self, region: Region) -> Matrix {
-        let offset = self.next_offset;
-        self.next_offset += region.get_byte_count();
-        Matrix::new(region.get_layout(), self.arena.clone(), offset)
+        self.next_region_index += 1;
+        self.arena.create_matrix(self.next_region_index - 1, region.get_layout())
     }
 
-    fn add_vector(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, CheckpointError> {
+    fn read_values(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, CheckpointError> {
         Ok(tensor.read_values()?[elements].to_vec())
+    }
+
+    fn store_vector(&mut self, values: Vec<f32>) -> Vector {
+        let vector = CheckedVector::new(values);
+        let values = vector.values.clone();
+        self.vectors.push(vector);
+        values
     }
 }
 
 /// The copy of a smaller router would leave most of its huge page empty.
 const MIN_NARROWED_ROUTER_BYTE_COUNT: usize = 2 << 20;
 
-/// Returns the embedding and the other weights of a filled `arena`.
+pub(super) struct AssembledModel {
+    pub model: SplitModel<Matrix>,
+    pub vectors: Vec<CheckedVector>,
+    pub replicated_checksum: u64,
+}
+
+fn compute_replicated_checksum(model: &SplitModel<Matrix>) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for LayerWeights { attention_norm, output_bias, ffn_norm, router, .. } in &model.layers {
+        let selection_bias = router.as_ref().and_then(|router| router.selection_bias.as_ref());
+        for vector in [attention_norm, ffn_norm].into_iter().chain(output_bias).chain(selection_bias) {
+            hasher.update(bytemuck::cast_slice(vector));
+        }
+        if let Some(Router { matrix, .. }) = router {
+            let layout = matrix.get_layout().get_unit_layout();
+            hasher.update(&matrix.get_bytes()[layout.locate_checksums(0..layout.unit_count)]);
+        }
+    }
+    hasher.update(bytemuck::cast_slice(&model.output_norm));
+    u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+}
+
+/// Returns the weights that follow the embedding in a filled `arena`.
 pub(super) fn assemble_weights(
     checkpoint: &Checkpoint,
     share: &RankShare,
-    arena: &Arc<HugeBuffer>,
-) -> Result<(Embedding, SplitModel<Matrix>), CheckpointError> {
-    let region = get_embedding_region(checkpoint);
-    let embedding =
-        Embedding { arena: arena.clone(), bytes: 0..region.get_byte_count(), weight_type: region.tensor.weight_type };
-    let mut model = split_model(&mut ArenaViews { arena, next_offset: embedding.bytes.end }, checkpoint, share)?;
+    arena: &Arena,
+) -> Result<AssembledModel, CheckpointError> {
+    let mut views = ArenaViews::new(arena, 1);
+    let mut model = split_model(&mut views, checkpoint, share)?;
+    let replicated_checksum = compute_replicated_checksum(&model);
     // Every rank reads the whole router. GGUF files store it as F32, but most models were trained in BF16.
     for Router { matrix, .. } in model.layers.iter_mut().filter_map(|layer| layer.router.as_mut()) {
         if matrix.get_bytes().len() >= MIN_NARROWED_ROUTER_BYTE_COUNT
@@ -209,5 +263,5 @@ pub(super) fn assemble_weights(
             *matrix = narrowed;
         }
     }
-    Ok((embedding, model))
+    Ok(AssembledModel { model, vectors: views.vectors, replicated_checksum })
 }

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
 use caldera_checkpoint::{Checkpoint, CheckpointError, run_in_parallel};
-use caldera_kernels::{MatrixLayout, MatrixSource, WeightType, pack_matrix};
-use caldera_system::HugeBuffer;
+use caldera_kernels::{Kernels, MatrixLayout, MatrixSource, WeightType, pack_matrix};
 
+use super::arena::Arena;
 use super::assemble::ArenaPlan;
 
 /// Change the version whenever equal model files and regions give another arena for a reason other than `pack_matrix`.
@@ -71,37 +71,40 @@ impl ShardCache {
         outcome.inspect_err(|error| tracing::warn!("rebuilding the weight cache {}: {error}", path.display())).is_ok()
     }
 
-    pub fn start_writer(self, arena: Arc<HugeBuffer>) -> CacheWriter {
+    pub fn start_writer(self, arena: Arena) -> CacheWriter {
         let is_cancelled = Arc::new(AtomicBool::new(false));
         let thread_is_cancelled = is_cancelled.clone();
         let thread = thread::spawn(move || {
             caldera_system::lower_thread_priority();
-            if let Err(error) = self.write_arena(&arena, &thread_is_cancelled) {
+            let result = self.write_arena(&arena, &thread_is_cancelled);
+            if let Err(error) = &result {
                 let path = self.directory.join(FILE_NAME);
                 tracing::warn!("cannot write the weight cache {}: {error}", path.display());
                 // Frees the space of a partial file, if there is one.
                 let _ = fs::remove_file(path);
             }
+            matches!(result, Ok(false)).then_some(self)
         });
         CacheWriter { thread: Some(thread), is_cancelled }
     }
 
-    fn write_arena(&self, arena: &[u8], is_cancelled: &AtomicBool) -> io::Result<()> {
+    /// Returns false, and leaves the file incomplete, if the write is cancelled or `arena` is damaged.
+    fn write_arena(&self, arena: &Arena, is_cancelled: &AtomicBool) -> io::Result<bool> {
         fs::create_dir_all(&self.directory)?;
         let mut file = File::create(self.directory.join(FILE_NAME))?;
         let file_system = rustix::fs::fstatvfs(&file)?;
         let free_byte_count = file_system.f_bavail * file_system.f_frsize;
         let reserved_byte_count = MIN_FREE_BYTE_COUNT.min(file_system.f_blocks * file_system.f_frsize / 100);
-        let required_byte_count = arena.len() as u64 + reserved_byte_count;
+        let required_byte_count = arena.get_bytes().len() as u64 + reserved_byte_count;
         if free_byte_count < required_byte_count {
             return Err(io::Error::other(format!(
                 "{required_byte_count} bytes must be free, but {free_byte_count} are"
             )));
         }
         let mut trailer = Vec::new();
-        for (chunk_index, chunk) in arena.chunks(CHUNK_BYTE_COUNT).enumerate() {
+        for (chunk_index, chunk) in arena.get_bytes().chunks(CHUNK_BYTE_COUNT).enumerate() {
             if is_cancelled.load(Ordering::Relaxed) {
-                return Ok(());
+                return Ok(false);
             }
             trailer.extend(self.compute_checksum(chunk_index, chunk));
             file.write_all(chunk)?;
@@ -109,8 +112,18 @@ impl ShardCache {
                 file.sync_data()?;
             }
         }
+        // Damage lasts until a repair, which cancels this write, so an arena that is intact now was intact before.
+        let kernels = Kernels::detect();
+        for start in (0..arena.get_bytes().len()).step_by(CHUNK_BYTE_COUNT) {
+            arena
+                .mismatch_flag
+                .record_check(arena.list_damaged_units(kernels, start..start + CHUNK_BYTE_COUNT).is_empty());
+            if arena.mismatch_flag.has_mismatch() || is_cancelled.load(Ordering::Relaxed) {
+                return Ok(false);
+            }
+        }
         trailer.extend(self.key);
-        file.write_all(&trailer)
+        file.write_all(&trailer).map(|()| true)
     }
 }
 
@@ -127,16 +140,21 @@ fn pack_sample_matrix(weight_type: WeightType) -> Vec<u8> {
 
 /// Cancels the write when dropped.
 pub(super) struct CacheWriter {
-    thread: Option<JoinHandle<()>>,
+    /// Returns the cache if it should be written again.
+    thread: Option<JoinHandle<Option<ShardCache>>>,
     is_cancelled: Arc<AtomicBool>,
 }
 
 impl CacheWriter {
-    pub fn join_thread(&mut self) {
-        if let Some(thread) = self.thread.take() {
-            // A panic has been printed already, and the cache is optional.
-            let _ = thread.join();
-        }
+    pub fn join_thread(&mut self) -> Option<ShardCache> {
+        // A panic has been printed already, and the cache is optional.
+        self.thread.take()?.join().ok()?
+    }
+
+    /// Returns the cache if its write was interrupted.
+    pub fn cancel_write(mut self) -> Option<ShardCache> {
+        self.is_cancelled.store(true, Ordering::Relaxed);
+        self.join_thread()
     }
 }
 

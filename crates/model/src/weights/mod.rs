@@ -1,27 +1,34 @@
 //! One rank's weights. All matrices are packed into one arena, in the order in which the forward pass reads them.
 
+mod arena;
 mod assemble;
 mod cache;
 mod input_forms;
+mod integrity;
 mod region;
 mod standby;
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use caldera_checkpoint::Checkpoint;
-use caldera_kernels::{ActivationForms, Matrix, WeightType, dequantize_row};
+use caldera_kernels::{ActivationForms, Matrix, WeightType, compute_checksum, dequantize_row};
 use caldera_system::HugeBuffer;
 
 use crate::error::ModelError;
 use crate::mixers::MixerWeights;
 use crate::partition::RankShare;
+use arena::Arena;
 pub(crate) use assemble::WeightSink;
-use assemble::{ArenaPlan, SplitModel, assemble_weights};
+use assemble::{ArenaPlan, AssembledModel, SplitModel, assemble_weights};
 use cache::{CacheWriter, ShardCache};
 pub use input_forms::InputForms;
+use integrity::CheckedVector;
+pub use integrity::WeightLocation;
 pub use standby::StandbyWeights;
+
+/// A norm or a bias. Only `WeightSink::store_vector` creates one, so that each has a checksum.
+pub type Vector = Arc<[f32]>;
 
 pub struct LoadOptions<'a> {
     /// Holds the model's hash and this rank's packed weights. Each rank needs its own directory.
@@ -33,20 +40,23 @@ pub struct LoadOptions<'a> {
 
 /// The embedding matrix in its GGUF encoding. Every rank stores all of it, which saves one all-reduce in each step.
 pub struct Embedding {
-    arena: Arc<HugeBuffer>,
-    bytes: Range<usize>,
+    /// The embedding is its first region.
+    arena: Arena,
     weight_type: WeightType,
 }
 
 impl Embedding {
     /// Decodes the embedding of `token_id`, without the embedding multiplier. `output` has `hidden_size` elements.
     pub fn read_row(&self, token_id: u32, output: &mut [f32]) {
-        dequantize_row(self.weight_type, self.get_encoded_row(token_id, output.len()), output);
+        let ((layout, bytes), row_index) = (self.arena.get_region(0), token_id as usize);
+        let row = &bytes[layout.locate_units(row_index..row_index + 1)];
+        dequantize_row(self.weight_type, row, output);
+        self.arena.mismatch_flag.record_check(compute_checksum(row) == self.get_row_checksum(token_id));
     }
 
-    pub fn get_encoded_row(&self, token_id: u32, hidden_size: usize) -> &[u8] {
-        let row_byte_count = self.weight_type.get_row_byte_count(hidden_size);
-        &self.arena[self.bytes.clone()][token_id as usize * row_byte_count..][..row_byte_count]
+    pub(crate) fn get_row_checksum(&self, token_id: u32) -> u32 {
+        let (layout, bytes) = self.arena.get_region(0);
+        layout.read_checksum(bytes, token_id as usize)
     }
 }
 
@@ -60,22 +70,22 @@ pub struct Mlp<M = Matrix> {
 
 pub struct Router<M = Matrix> {
     pub matrix: M,
-    pub selection_bias: Option<Vec<f32>>,
+    pub selection_bias: Option<Vector>,
 }
 
 /// See `PredictionTensors`.
 pub struct PredictionWeights<M = Matrix> {
-    pub embedding_norm: Vec<f32>,
-    pub hidden_norm: Vec<f32>,
+    pub embedding_norm: Vector,
+    pub hidden_norm: Vector,
     pub projection: M,
 }
 
 pub struct LayerWeights<M = Matrix> {
-    pub attention_norm: Vec<f32>,
+    pub attention_norm: Vector,
     pub mixer: MixerWeights<M>,
     /// Added once after the reduction, so every rank stores it. Includes the residual multiplier.
-    pub output_bias: Option<Vec<f32>>,
-    pub ffn_norm: Vec<f32>,
+    pub output_bias: Option<Vector>,
+    pub ffn_norm: Vector,
     /// The dense MLP or the shared expert. `None` if the layer has neither or the rank owns no slice of it.
     pub dense: Option<Mlp<M>>,
     pub router: Option<Router<M>>,
@@ -87,12 +97,17 @@ pub struct RankWeights {
     pub embedding: Embedding,
     pub prediction: Option<PredictionWeights>,
     pub layers: Vec<LayerWeights>,
-    pub output_norm: Vec<f32>,
+    pub output_norm: Vector,
     /// The rows of the rank's vocabulary share.
     pub output: Matrix,
     /// Set by another thread, while the rank serves.
     pub standby: Arc<OnceLock<StandbyWeights>>,
     pub input_forms: InputForms,
+    /// Of the norms, biases and routers that every rank stores, as they were loaded.
+    pub(crate) replicated_checksum: u64,
+    vectors: Vec<CheckedVector>,
+    /// Counts the bytes of both arenas.
+    scrub_offset: usize,
     activation_forms: ActivationForms,
     byte_count: usize,
     is_from_cache: bool,
@@ -102,7 +117,7 @@ pub struct RankWeights {
 impl RankWeights {
     /// Returns the memory that holds all matrices.
     pub fn get_arena(&self) -> &[u8] {
-        &self.embedding.arena
+        self.embedding.arena.get_bytes()
     }
 
     /// Panics if they are not loaded. A step that needs them must fail, since no checksum would show a missing slice.
@@ -140,12 +155,15 @@ impl RankWeights {
         if !is_from_cache {
             region::fill_arena(&plan.regions, &mut arena, options.thread_count, &start_progress())?;
         }
-        let arena = Arc::new(arena);
-        let (embedding, SplitModel { prediction, layers, output_norm, output }) =
-            assemble_weights(checkpoint, share, &arena)?;
+        let arena = Arena::new(arena, &plan.regions);
+        let AssembledModel {
+            model: SplitModel { prediction, layers, output_norm, output },
+            vectors,
+            replicated_checksum,
+        } = assemble_weights(checkpoint, share, &arena)?;
         checkpoint.verify_unchanged()?;
         Ok(Self {
-            embedding,
+            embedding: Embedding { arena: arena.clone(), weight_type: plan.regions[0].tensor.weight_type },
             prediction,
             layers,
             output_norm,
@@ -154,6 +172,9 @@ impl RankWeights {
             activation_forms: plan.get_activation_forms(&standby::plan_standby_arena(checkpoint, share)),
             input_forms: InputForms::new(checkpoint),
             byte_count: plan.get_total_byte_count(),
+            replicated_checksum,
+            vectors,
+            scrub_offset: 0,
             is_from_cache,
             cache_writer: cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena)),
         })

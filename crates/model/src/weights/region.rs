@@ -70,12 +70,15 @@ impl Region {
         if self.encoding == Encoding::Rows { 1 } else { PANEL_WIDTH }
     }
 
+    pub fn get_job_unit_count(&self) -> usize {
+        JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count() * self.get_unit_row_count())
+    }
+
     /// Splits `target`, the region's memory, among the jobs that fill it.
     fn list_jobs<'a>(&'a self, target: &'a mut [u8]) -> impl Iterator<Item = Job<'a>> {
         let layout @ UnitLayout { unit_count, .. } = self.get_unit_layout();
         let (mut data, mut checksums) = target.split_at_mut(layout.locate_checksums(0..0).start);
-        let job_unit_count =
-            JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count() * self.get_unit_row_count());
+        let job_unit_count = self.get_job_unit_count();
         (0..unit_count).step_by(job_unit_count).map(move |start| {
             let units = start..unit_count.min(start + job_unit_count);
             let prefix_byte_count = if start == 0 { layout.prefix_byte_count } else { 0 };
@@ -90,7 +93,11 @@ impl Region {
     }
 
     /// Writes `units` and their checksums to `buffers.packed`, as if the region had no others. Returns that layout.
-    pub fn pack_units(&self, units: Range<usize>, buffers: &mut JobBuffers) -> Result<UnitLayout, CheckpointError> {
+    pub(super) fn pack_units(
+        &self,
+        units: Range<usize>,
+        buffers: &mut JobBuffers,
+    ) -> Result<UnitLayout, CheckpointError> {
         let unit_layout = UnitLayout { unit_count: units.len(), ..self.get_unit_layout() };
         let rows =
             units.start * self.get_unit_row_count()..self.tensor.row_count.min(units.end * self.get_unit_row_count());

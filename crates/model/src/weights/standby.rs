@@ -1,12 +1,11 @@
 //! Standby copies of other ranks' MLP slices and vocabulary rows. They have their own arena, so they can load while the
 //! rank serves, and they are not read unless a step's `Assignment` says so.
 
-use std::sync::Arc;
-
 use caldera_checkpoint::Checkpoint;
 use caldera_kernels::Matrix;
 use caldera_system::HugeBuffer;
 
+use super::arena::Arena;
 use super::assemble::{ArenaPlan, ArenaViews, WeightSink, add_mlp_channels};
 use super::{Mlp, region};
 use crate::error::ModelError;
@@ -24,6 +23,8 @@ pub struct StandbyWeights<M = Matrix> {
     pub(crate) layers: Vec<StandbyLayer<M>>,
     /// For each owner, the rows of `RankShare::get_standby_vocabulary`.
     pub(crate) outputs: Vec<Option<M>>,
+    /// `None` in a plan.
+    pub(super) arena: Option<Arena>,
 }
 
 fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &RankShare) -> StandbyWeights<S::Matrix> {
@@ -44,7 +45,7 @@ fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &R
         let rows = share.get_standby_vocabulary(owner);
         (!rows.is_empty()).then(|| sink.add_outputs(&tensors.output, rows))
     };
-    StandbyWeights { layers, outputs: (0..share.rank_count).map(add_output).collect() }
+    StandbyWeights { layers, outputs: (0..share.rank_count).map(add_output).collect(), arena: None }
 }
 
 /// The plan is empty unless `share.has_standby_copies`.
@@ -78,6 +79,8 @@ impl StandbyWeights {
         let mut arena = HugeBuffer::new(byte_count).map_err(|cause| ModelError::Allocation { byte_count, cause })?;
         region::fill_arena(&plan.regions, &mut arena, thread_count, add_progress)?;
         checkpoint.verify_unchanged()?;
-        Ok(split_standby(&mut ArenaViews { arena: &Arc::new(arena), next_offset: 0 }, checkpoint, share))
+        let arena = Arena::new(arena, &plan.regions);
+        let weights = split_standby(&mut ArenaViews::new(&arena, 0), checkpoint, share);
+        Ok(Self { arena: Some(arena), ..weights })
     }
 }

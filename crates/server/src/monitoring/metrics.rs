@@ -222,6 +222,12 @@ impl SnapshotRegistry {
         add("kv_disk_damaged_files", "KV files found damaged or missing since the node started", &|node| {
             get_size(node, |rank| rank.disk.damaged_page_total as usize)
         });
+        add("memory_errors", "Memory errors found since the node started", &|node| {
+            get_size(node, |rank| rank.memory.error_total as usize)
+        });
+        add("memory_faulty", "1 if the node has stopped computing because of memory errors", &|node| {
+            get_size(node, |rank| rank.memory.fault.is_some().into())
+        });
     }
 
     fn add_links(&mut self, links: &[LinkStatus]) {

@@ -1,0 +1,125 @@
+//! Bits flip in the memory of running nodes. That needs CAP_SYS_PTRACE, because a node is not dumpable.
+
+use std::fs::File;
+use std::io::{BufReader, ErrorKind};
+use std::os::unix::fs::FileExt;
+
+use caldera_checkpoint::gguf::parse_header;
+
+use crate::site::*;
+
+pub struct NodeMemory {
+    file: File,
+    pid: u32,
+}
+
+impl NodeMemory {
+    /// Returns `None` without the permission.
+    pub fn open(site: &Site, index: usize) -> Option<Self> {
+        let pid = site.get_pid(index);
+        match File::options().read(true).write(true).open(format!("/proc/{pid}/mem")) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                println!("skipped: {error}");
+                None
+            }
+            result => Some(Self { file: result.unwrap(), pid }),
+        }
+    }
+
+    /// Returns the address of the weight arena, which has `pattern` at `offset` and starts at a huge page.
+    pub fn find_arena(&self, offset: usize, pattern: &[u8]) -> u64 {
+        const HUGE_PAGE_BYTE_COUNT: u64 = 2 << 20;
+        let mappings = std::fs::read_to_string(format!("/proc/{}/maps", self.pid)).unwrap();
+        let ranges = mappings.lines().filter_map(|line| line.split_once(" rw-p ")?.0.split_once('-'));
+        let mut addresses = ranges.flat_map(|(start, end)| {
+            let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
+            (start.next_multiple_of(HUGE_PAGE_BYTE_COUNT)..end).step_by(HUGE_PAGE_BYTE_COUNT as usize)
+        });
+        let mut bytes = vec![0; pattern.len()];
+        addresses
+            .find(|address| self.file.read_exact_at(&mut bytes, address + offset as u64).is_ok() && bytes == pattern)
+            .unwrap()
+    }
+
+    /// Returns the address of the embedding of `token_id`.
+    pub fn find_embedding(&self, site: &Site, token_id: usize) -> u64 {
+        let model = std::fs::read(site.get_path("model.gguf")).unwrap();
+        let header = parse_header(BufReader::new(&model[..]), model.len() as u64).unwrap();
+        let entry = header.tensors.iter().find(|entry| entry.name == "token_embd.weight").unwrap();
+        let offset = token_id * (entry.get_byte_count().unwrap() as usize / entry.shape[0]);
+        self.find_arena(offset, &model[entry.offset as usize + offset..][..32]) + offset as u64
+    }
+
+    fn read_byte(&self, address: u64) -> u8 {
+        let mut bytes = [0];
+        self.file.read_exact_at(&mut bytes, address).unwrap();
+        bytes[0]
+    }
+
+    pub fn flip_bits(&self, address: u64, mask: u8) {
+        self.file.write_all_at(&[self.read_byte(address) ^ mask], address).unwrap();
+    }
+}
+
+/// Returns the address of a byte of the output head of machine `index`, which ends the arena.
+fn find_output_weight(site: &Site, memory: &NodeMemory, index: usize) -> u64 {
+    let statistics = site.get_status(index).nodes[index].statistics.clone().unwrap();
+    memory.find_embedding(site, 0) + statistics.weight_byte_count as u64 - 20_000
+}
+
+fn start_covered_site() -> Site {
+    let site = Site::start(3, "mesh", "max_missing_nodes = 1\nlink_latency_us = 500");
+    wait_until(TIMEOUT, "all nodes are covered", || site.get_status(0).covered_ranks.len() == 3);
+    site
+}
+
+fn wait_for_report(site: &Site, expected_warning: &str, expected_metric: &str) {
+    wait_until(TIMEOUT, expected_warning, || {
+        site.get_status(2).warning.is_some_and(|warning| warning.contains(expected_warning))
+    });
+    let metrics = site.send_get(2, "/metrics").unwrap().text().unwrap();
+    assert!(metrics.contains(expected_metric), "{metrics}");
+}
+
+#[test]
+fn stream_continues_with_the_reference_tokens_after_flips_in_a_follower_and_in_the_leader() {
+    let mut site = start_covered_site();
+    let mut stream = site.open_stream(2, 100, 600);
+    for index in [1, 0] {
+        let Some(memory) = NodeMemory::open(&site, index) else { return };
+        stream.read_tokens(stream.token_ids.len() + 20).unwrap();
+        memory.flip_bits(find_output_weight(&site, &memory, index), 0x40);
+        let metric = format!("caldera_memory_errors{{node=\"ws{index}\",rank=\"{index}\"}} 1");
+        wait_for_report(&site, &format!("1 on ws{index}, the last in the weights"), &metric);
+    }
+    site.finish_stream(stream);
+    site.verify_outputs();
+}
+
+#[test]
+fn node_with_a_stuck_bit_leaves_and_the_request_continues() {
+    let mut site = start_covered_site();
+    let Some(memory) = NodeMemory::open(&site, 1) else { return };
+    // The prompt starts with token 300, so the request makes no progress while ws1 computes.
+    let address = memory.find_embedding(&site, 300) + 1;
+    let stuck_byte = memory.read_byte(address) ^ 0x80;
+    let stream = std::thread::scope(|scope| {
+        let client = scope.spawn(|| {
+            let mut stream = site.open_stream(2, 1, 50);
+            stream.read_tokens(50).map(|()| stream)
+        });
+        while !client.is_finished() {
+            memory.file.write_all_at(&[stuck_byte], address).unwrap();
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+        client.join().unwrap().unwrap()
+    });
+    site.finish_stream(stream);
+    site.verify_outputs();
+    wait_for_report(
+        &site,
+        "serving without ws1: faulty memory on ws1",
+        "caldera_memory_faulty{node=\"ws1\",rank=\"1\"} 1",
+    );
+    assert!(site.stop_node(1, rustix::process::Signal::TERM));
+}

@@ -1,0 +1,100 @@
+//! The memory of consecutive regions, each of which ends with the checksums of its units.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use caldera_checkpoint::CheckpointError;
+use caldera_kernels::{Kernels, Matrix, MatrixLayout, MismatchFlag, UnitLayout};
+use caldera_system::{HugeBuffer, ThreadPool, split_evenly};
+
+use super::region::{JobBuffers, Region};
+
+/// The index of a region, and that of one of its units.
+pub(super) type UnitIndex = (usize, usize);
+
+/// Clones share the memory and the flag.
+#[derive(Clone)]
+pub(super) struct Arena {
+    buffer: Arc<HugeBuffer>,
+    /// The offset and the layout of each region.
+    regions: Arc<[(usize, UnitLayout)]>,
+    pub mismatch_flag: MismatchFlag,
+}
+
+impl Arena {
+    /// `buffer` is filled with `regions`.
+    pub fn new(buffer: HugeBuffer, regions: &[Region]) -> Self {
+        let regions = regions.iter().scan(0, |end, region| {
+            let offset = std::mem::replace(end, *end + region.get_byte_count());
+            Some((offset, region.get_unit_layout()))
+        });
+        Self { buffer: Arc::new(buffer), regions: regions.collect(), mismatch_flag: MismatchFlag::default() }
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.buffer
+    }
+
+    /// Returns the layout of a region, and the bytes from its start on.
+    pub fn get_region(&self, region_index: usize) -> (UnitLayout, &[u8]) {
+        let (offset, layout) = self.regions[region_index];
+        (layout, &self.buffer[offset..])
+    }
+
+    pub fn create_matrix(&self, region_index: usize, layout: MatrixLayout) -> Matrix {
+        Matrix::new(layout, self.buffer.clone(), self.regions[region_index].0).with_mismatch_flag(&self.mismatch_flag)
+    }
+
+    pub fn get_unit_offset(&self, (region_index, unit): UnitIndex) -> usize {
+        let (offset, layout) = self.regions[region_index];
+        offset + layout.locate_units(unit..unit).start
+    }
+
+    /// Verifies the units that start in `bytes`.
+    pub fn list_damaged_units(&self, kernels: Kernels, bytes: Range<usize>) -> Vec<UnitIndex> {
+        let count_regions_before = |end: usize| self.regions.partition_point(|&(offset, _)| offset < end);
+        let mut damaged_units = Vec::new();
+        for region_index in count_regions_before(bytes.start).saturating_sub(1)..count_regions_before(bytes.end) {
+            let ((layout, region), start) = (self.get_region(region_index), self.get_unit_offset((region_index, 0)));
+            let count_units_before =
+                |end: usize| end.saturating_sub(start).div_ceil(layout.unit_byte_count.max(1)).min(layout.unit_count);
+            let units = count_units_before(bytes.start)..count_units_before(bytes.end);
+            damaged_units.extend(
+                units.filter(|&unit| !layout.is_unit_intact(kernels, region, unit)).map(|unit| (region_index, unit)),
+            );
+        }
+        damaged_units
+    }
+
+    /// Verifies all units.
+    pub fn find_damaged_units(&self, kernels: Kernels, pool: &ThreadPool) -> Vec<UnitIndex> {
+        let thread_count = pool.get_thread_count();
+        let mut units_by_thread = vec![Vec::new(); thread_count];
+        pool.run_with(&mut units_by_thread, |thread_index, units| {
+            *units = self.list_damaged_units(kernels, split_evenly(self.buffer.len(), thread_count, thread_index));
+        });
+        units_by_thread.concat()
+    }
+
+    /// Reads `units`, which ascend, from the model again. `regions` are those of `new`.
+    ///
+    /// # Safety
+    /// No other thread may access the arena, and no reference to its bytes may be live.
+    #[allow(unsafe_code)]
+    pub unsafe fn reload_units(&self, regions: &[Region], units: &[UnitIndex]) -> Result<(), CheckpointError> {
+        let mut buffers = JobBuffers::default();
+        for run in units.chunk_by(|&(region_index, unit), &next| next == (region_index, unit + 1)) {
+            let (region, (offset, layout)) = (&regions[run[0].0], self.regions[run[0].0]);
+            for job in run.chunks(region.get_job_unit_count()) {
+                let units = job[0].1..job[0].1 + job.len();
+                let packed_layout = region.pack_units(units.clone(), &mut buffers)?;
+                for locate_bytes in [UnitLayout::locate_units, UnitLayout::locate_checksums] {
+                    let bytes = &buffers.packed[locate_bytes(packed_layout, 0..job.len())];
+                    // SAFETY: the caller's guarantee.
+                    unsafe { self.buffer.write_bytes(offset + locate_bytes(layout, units.clone()).start, bytes) };
+                }
+            }
+        }
+        Ok(())
+    }
+}
