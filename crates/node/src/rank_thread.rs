@@ -139,7 +139,8 @@ fn run_job(rank: &mut Rank, EpochJob { mut communicator, control, is_leader, joi
     rank.set_control(control);
     let error = match rank.join_epoch(&mut communicator) {
         Ok(limits) => {
-            let (scheduler, port) = is_leader.then(|| LeaderScheduler::create(limits)).unzip();
+            let (scheduler, mut port) = is_leader.then(|| LeaderScheduler::create(limits)).unzip();
+            port.iter_mut().for_each(|port| rank.report_recovered_cache(port));
             let _ = joined.send(scheduler);
             rank.run_epoch(&mut communicator, port)
         }

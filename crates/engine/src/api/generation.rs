@@ -152,7 +152,10 @@ pub enum GenerationEvent {
     /// The counts cover the prompt only.
     Progress {
         id: GenerationId,
+        /// What other requests have cached.
         cached_token_count: u32,
+        /// What the cache supplied, but an earlier start of the same request may have computed.
+        restored_token_count: u32,
         processed_token_count: u32,
     },
     /// Sent about once a second while the generation waits for others.

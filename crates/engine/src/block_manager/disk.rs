@@ -61,7 +61,7 @@ pub struct DiskCatalog {
     /// By KV head, the nodes that have a file.
     files: HashMap<PageLocator, Vec<NodeSet>>,
     /// The requests that retained a page at the start of the epoch.
-    pub recovered_tags: Vec<RequestTag>,
+    pub recovered_tags: HashSet<RequestTag>,
     loads: BTreeMap<GenerationId, Load>,
     /// Sequences whose next page is part of another's load.
     followers: BTreeSet<GenerationId>,

@@ -55,6 +55,15 @@ pub struct GroupMemory {
     pub disks: GroupDisks,
 }
 
+impl GroupMemory {
+    /// Returns the requests that retain a page in memory or on a disk.
+    pub fn list_request_tags(&self) -> Vec<RequestTag> {
+        let memory_tags = self.recovered_pages.iter().flat_map(|page| &page.request_tags);
+        let disk_tags = self.disks.inventories.iter().flat_map(|(_, inventory)| &inventory.request_tags);
+        BTreeSet::from_iter(memory_tags.chain(disk_tags).copied()).into_iter().collect()
+    }
+}
+
 pub struct BlockManager {
     pool: PagePool,
     disks: DiskCatalog,
@@ -95,6 +104,17 @@ impl BlockManager {
         let table = BlockTable::new(generation, token_ids);
         self.disks.retain_pages(generation.request_tag, table.list_matchable_hashes());
         self.tables.insert(generation.id, table);
+    }
+
+    /// Returns the position from which only the request of the added `generation` has kept its KV cached, or `None` if
+    /// that request has no such KV. The leader does not know who retains a page on disk, so those all count as its own
+    /// if it retained any when the epoch began.
+    pub fn find_exclusive_start(&self, &Generation { id, request_tag, .. }: &Generation) -> Option<usize> {
+        let exclusive_pages = self.pool.list_exclusive_pages(request_tag);
+        let count_shared_pages =
+            || self.tables[&id].count_cached_pages(&self.pool, |page| !exclusive_pages.contains(&page));
+        (!exclusive_pages.is_empty() || self.disks.recovered_tags.contains(&request_tag))
+            .then(|| PAGE_TOKEN_COUNT * count_shared_pages())
     }
 
     /// Its request retains the cached pages that it contains.
@@ -238,12 +258,6 @@ impl BlockManager {
     pub fn take_operations(&mut self, chunk_id: Option<GenerationId>) -> Vec<PageOperation> {
         self.plan_erasures(chunk_id);
         std::mem::take(&mut self.pool.operations)
-    }
-
-    /// Returns the requests that retain a page in memory, or did on a disk when the epoch began.
-    pub fn list_request_tags(&self) -> Vec<RequestTag> {
-        let request_tags = self.pool.list_request_tags().into_iter().chain(self.disks.recovered_tags.iter().copied());
-        BTreeSet::from_iter(request_tags).into_iter().collect()
     }
 
     #[cfg(test)]

@@ -4,7 +4,7 @@
 //! sequence references a whole path from a root. So the cached pages of any token list are a prefix of it, and so are the
 //! referenced ones. Every cached page is retained by a saved request, has a child, or is referenced.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
@@ -281,14 +281,28 @@ impl PagePool {
         }
     }
 
+    /// Returns the cached pages that no other request retains, directly or through a descendant.
+    pub fn list_exclusive_pages(&self, request_tag: RequestTag) -> HashSet<PageId> {
+        let (mut pages, mut exclusive_child_counts) = (HashSet::new(), HashMap::<PageId, u32>::new());
+        let mut candidates = self.retention.list_pages(request_tag);
+        while let Some(page) = candidates.pop() {
+            let CacheEntry { parent, child_count, .. } = *self.get_entry(page);
+            if exclusive_child_counts.get(&page).copied().unwrap_or(0) == child_count
+                && self.retention.list_requests(page).all(|other_tag| other_tag == request_tag)
+                && pages.insert(page)
+                && let Some(parent) = parent
+            {
+                *exclusive_child_counts.entry(parent).or_default() += 1;
+                candidates.push(parent);
+            }
+        }
+        pages
+    }
+
     fn is_unneeded(&self, page: PageId) -> bool {
         self.find_entry(page).is_some_and(|entry| entry.child_count == 0)
             && !self.is_referenced(page)
             && self.retention.list_requests(page).next().is_none()
-    }
-
-    pub fn list_request_tags(&self) -> Vec<RequestTag> {
-        self.retention.list_all_requests()
     }
 
     /// Frees an idle leaf, and returns its parent.

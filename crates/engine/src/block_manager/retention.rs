@@ -22,10 +22,14 @@ impl RetentionIndex {
         self.requests_by_page.insert((page, request_tag));
     }
 
+    /// Returns the pages in which the request ends.
+    pub fn list_pages(&self, request_tag: RequestTag) -> Vec<PageId> {
+        self.pages_by_request.range((request_tag, 0)..=(request_tag, PageId::MAX)).map(|&(_, page)| page).collect()
+    }
+
     /// Returns the pages that the request had.
     pub fn remove_request(&mut self, request_tag: RequestTag) -> Vec<PageId> {
-        let entries = self.pages_by_request.range((request_tag, 0)..=(request_tag, PageId::MAX));
-        let pages: Vec<_> = entries.map(|&(_, page)| page).collect();
+        let pages = self.list_pages(request_tag);
         pages.iter().for_each(|&page| self.remove_entry(request_tag, page));
         pages
     }
@@ -52,11 +56,5 @@ impl RetentionIndex {
     /// Returns the requests that end in `page`.
     pub fn list_requests(&self, page: PageId) -> impl Iterator<Item = RequestTag> {
         self.requests_by_page.range((page, [0; 16])..=(page, [u8::MAX; 16])).map(|&(_, request_tag)| request_tag)
-    }
-
-    pub fn list_all_requests(&self) -> Vec<RequestTag> {
-        let mut request_tags: Vec<_> = self.pages_by_request.iter().map(|&(request_tag, _)| request_tag).collect();
-        request_tags.dedup();
-        request_tags
     }
 }

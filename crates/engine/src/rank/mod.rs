@@ -36,7 +36,7 @@ use self::model_runner::ModelRunner;
 pub use self::standby::StandbyLoader;
 use self::standby::is_standby_loaded;
 use self::step_executor::StepExecutor;
-use crate::api::{GroupLimits, SchedulerPort};
+use crate::api::{GenerationEvent, GroupLimits, SchedulerPort};
 use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::draft::{DraftModel, DraftModelOptions};
@@ -273,6 +273,13 @@ impl Rank {
             standby_nodes,
         );
         partition.expect("the rank was loaded with these work shares")
+    }
+
+    /// Sends `GenerationEvent::CacheRecovered`. The leader calls it after `join_epoch`, and before the coordinator gets
+    /// its `SchedulerHandle`. A later event could let a new request share the pages of a deleted one before their purge.
+    pub fn report_recovered_cache(&self, port: &mut SchedulerPort) {
+        let group = self.group_shape.as_ref().expect("join_epoch precedes report_recovered_cache");
+        (port.on_events)(vec![GenerationEvent::CacheRecovered { request_tags: group.memory.list_request_tags() }]);
     }
 
     /// Executes steps until the epoch ends, and returns the cause. `port` is `Some` on the leader only.

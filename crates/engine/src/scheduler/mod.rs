@@ -134,7 +134,7 @@ impl<'a> Scheduler<'a> {
                 options,
                 limits: group.limits,
                 sequences: Vec::new(),
-                events: vec![GenerationEvent::CacheRecovered { request_tags: blocks.list_request_tags() }],
+                events: Vec::new(),
                 blocks,
                 statistics: SchedulerStatistics { excluded_node: None, ..statistics },
             },

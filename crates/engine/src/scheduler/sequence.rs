@@ -36,6 +36,8 @@ pub struct Sequence {
     pub is_resuming: bool,
     /// Prompt tokens that the prefix cache supplied.
     cached_token_count: usize,
+    /// Those beyond this count are no cache hit, since an earlier start of its own request may have computed them.
+    pub max_hit_count: usize,
     has_started: bool,
     /// No step is planned while such a sequence is running.
     pub needs_permit: bool,
@@ -73,6 +75,7 @@ impl Sequence {
             has_had_chunk: false,
             is_resuming: false,
             cached_token_count: 0,
+            max_hit_count: usize::MAX,
             has_started: false,
             needs_permit,
             logits_processor: LogitsProcessor::default(),
@@ -142,6 +145,7 @@ impl Sequence {
     }
 
     pub fn record_preemption(&mut self) {
+        self.max_hit_count = self.max_hit_count.min(self.cached_token_count);
         (self.start, self.has_slot, self.has_had_chunk) = (None, false, false);
         (self.computed_count, self.last_token_ns, self.lookahead) = (0, None, Lookahead::default());
     }
@@ -172,7 +176,8 @@ impl Sequence {
             self.last_progress = Some((now_ns, self.cached_token_count));
             GenerationEvent::Progress {
                 id: self.generation.id,
-                cached_token_count: self.cached_token_count as u32,
+                cached_token_count: self.cached_token_count.min(self.max_hit_count) as u32,
+                restored_token_count: self.cached_token_count.saturating_sub(self.max_hit_count) as u32,
                 processed_token_count: self.computed_count.min(self.generation.prompt.len()) as u32,
             }
         })

@@ -32,8 +32,9 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn add_sequence(&mut self, sequence: Sequence) {
+    pub fn add_sequence(&mut self, mut sequence: Sequence) {
         self.blocks.add_sequence(&sequence.generation, &sequence.token_ids);
+        sequence.max_hit_count = self.blocks.find_exclusive_start(&sequence.generation).unwrap_or(usize::MAX);
         self.sequences.push(sequence);
     }
 

@@ -64,8 +64,8 @@ impl Client {
         let mut streams = vec![Stream::default(); generations.len()];
         while !streams.iter().all(|stream| stream.is_finished || stream.failure.is_some() || is_complete(stream)) {
             match self.receive_event() {
-                Some(GenerationEvent::Progress { id, cached_token_count, .. }) => {
-                    streams[find_index(id)].cached_token_count = cached_token_count;
+                Some(GenerationEvent::Progress { id, cached_token_count, restored_token_count, .. }) => {
+                    streams[find_index(id)].cached_token_count = cached_token_count + restored_token_count;
                 }
                 Some(GenerationEvent::Token { id, index, token_id, logprobs, finish }) => {
                     let (generation, stream) = (&generations[find_index(id)], &mut streams[find_index(id)]);
@@ -302,7 +302,9 @@ impl Group {
                         Err(error) => return error,
                     };
                     let port = leader_senders.map(|(scheduler_sender, batch_sender)| {
-                        let (scheduler, port) = create_scheduler(limits, move |batch| drop(batch_sender.send(batch)));
+                        let (scheduler, mut port) =
+                            create_scheduler(limits, move |batch| drop(batch_sender.send(batch)));
+                        rank.report_recovered_cache(&mut port);
                         scheduler_sender.send(scheduler).unwrap();
                         port
                     });

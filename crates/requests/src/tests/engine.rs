@@ -208,7 +208,12 @@ impl ScriptedEngine {
             if *step_count % 40 == 1 || loaded_count > disk.count_loaded_tokens(previous_step_count - 1) {
                 let processed_token_count = disk.count_processed_tokens(previous_step_count).min(prompt_length);
                 let cached_token_count = index + loaded_count;
-                events.push(GenerationEvent::Progress { id, cached_token_count, processed_token_count });
+                events.push(GenerationEvent::Progress {
+                    id,
+                    cached_token_count,
+                    restored_token_count: 0,
+                    processed_token_count,
+                });
             }
             if disk.count_processed_tokens(*step_count) < prompt_length {
                 return true;

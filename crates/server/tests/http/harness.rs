@@ -270,8 +270,12 @@ fn run_script(script: &Mutex<Script>, mut port: SchedulerPort) {
 /// Reports all but one prompt token as cached.
 fn generate_events(script: &Script, mut generation: Generation) -> Vec<GenerationEvent> {
     let (id, cached_token_count) = (generation.id, generation.prompt.len() as u32 - 1);
-    let mut events =
-        vec![GenerationEvent::Progress { id, cached_token_count, processed_token_count: cached_token_count }];
+    let mut events = vec![GenerationEvent::Progress {
+        id,
+        cached_token_count,
+        restored_token_count: 0,
+        processed_token_count: cached_token_count,
+    }];
     for index in generation.generated.len()..script.stall_index.unwrap_or(usize::MAX) {
         let mut token_ids = generation.sampling.forced_token_ids.iter().chain(&script.token_ids);
         let token_id = token_ids.nth(index).copied().unwrap_or(PLAIN_END_OF_TURN_ID);
