@@ -75,10 +75,13 @@ pub struct DiskCatalog {
     suspension_end_ns: u64,
     /// Sealed pages that may need a backup.
     backup_queue: VecDeque<PageHash>,
+    /// The pages of the backups in the step in progress.
+    planned_hashes: Vec<PageHash>,
     max_backup_count: usize,
     next_backup_ns: u64,
     next_poll_ns: u64,
     is_writing: bool,
+    /// A write queue is full, or may be.
     is_congested: bool,
     has_load_backlog: bool,
     operations: Vec<DiskOperation>,
@@ -102,13 +105,22 @@ impl DiskCatalog {
             catalog.is_writing = !catalog.disk_nodes.is_empty();
             catalog.queue_backup(hash);
         }
+        catalog.await_reports();
         catalog
+    }
+
+    /// Delays the backups until the next reports. A write queue may have filled in an earlier epoch or while its node was
+    /// excluded, and would drop them. Those of a step without reports are repeated.
+    fn await_reports(&mut self) {
+        self.backup_queue.extend(self.planned_hashes.drain(..));
+        self.is_congested = true;
     }
 
     /// The loads in progress have reads for other participants.
     pub fn set_excluded_nodes(&mut self, excluded_nodes: NodeSet) {
         self.excluded_nodes = excluded_nodes;
         self.restart_loads();
+        self.await_reports();
     }
 
     /// Makes the next `match_prefix` end each load, and start a new one.
@@ -274,6 +286,7 @@ impl BlockManager {
     /// `reports` must have one entry for each participant, or no load advances.
     pub fn apply_disk_reports(&mut self, reports: &[(NodeId, DiskReport)]) {
         let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
+        disks.planned_hashes.clear();
         disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
         disks.is_congested = reports.iter().any(|(_, report)| report.is_congested);
         disks.has_load_backlog = reports.iter().any(|(_, report)| report.has_load_backlog);
@@ -333,10 +346,14 @@ impl BlockManager {
                 disks.queue_backup(identity.hash);
             }
         }
+        // With a disk that hangs, most of the queued pages have left the memory.
+        if disks.backup_queue.len() > 2 * self.pool.get_page_count() {
+            let mut kept_hashes = HashSet::new();
+            disks.backup_queue.retain(|hash| self.pool.find_page(hash).is_some() && kept_hashes.insert(*hash));
+        }
         let mut backups = Vec::new();
         if now_ns >= disks.next_backup_ns && !disks.is_congested {
-            let mut page_count = 0;
-            while page_count < disks.max_backup_count
+            while disks.planned_hashes.len() < disks.max_backup_count
                 && let Some(hash) = disks.backup_queue.pop_front()
             {
                 let Some(page) = self.pool.find_page(&hash) else { continue };
@@ -352,7 +369,7 @@ impl BlockManager {
                     source,
                     target,
                 }));
-                page_count += usize::from(backups.len() > backup_count);
+                disks.planned_hashes.extend((backups.len() > backup_count).then_some(hash));
             }
             if !backups.is_empty() {
                 let interval_ns = if disks.backup_queue.is_empty() { BACKUP_INTERVAL_NS } else { BACKLOG_INTERVAL_NS };
@@ -364,7 +381,8 @@ impl BlockManager {
             reads.into_iter().any(|read| read.targets != NodeSet::from_node(read.source))
         };
         let has_exchange = !backups.is_empty() || disks.loads.values().any(has_remote_read);
-        let is_poll_due = disks.is_writing && now_ns >= disks.next_poll_ns;
+        let awaits_report = disks.is_writing || disks.is_congested && !disks.backup_queue.is_empty();
+        let is_poll_due = awaits_report && now_ns >= disks.next_poll_ns;
         if is_poll_due {
             disks.next_poll_ns = now_ns + POLL_INTERVAL_NS;
         }

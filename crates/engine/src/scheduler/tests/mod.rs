@@ -1,5 +1,6 @@
 //! Runs the scheduler against simulated nodes with real page tables, on a virtual clock.
 
+mod backups;
 mod cache_hits;
 mod disks;
 mod drafts;

@@ -1,0 +1,52 @@
+//! A node drops the backups that reach a full write queue, so the leader plans them only after a report of room.
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeSet;
+
+use super::disks::Disks;
+use super::simulation::*;
+use crate::block_manager::BlockManager;
+use crate::protocol::DiskReport;
+
+/// Begins an epoch in which node 0 has the only copy of one KV head of one page.
+fn begin_epoch_with_pending_backup() -> Simulation {
+    let mut simulation = Simulation::new(40, disable_speculation());
+    simulation.run_request(0, 0, &create_prompt(0, PAGE_TOKEN_COUNT + 1));
+    (simulation.disks, simulation.members) = (Some(Disks::new(0)), NodeSet::from_iter([0, 2, 3]));
+    simulation.restart_epoch(&[], 40);
+    simulation
+}
+
+/// Returns the backup count of the plan at `time_s`, and whether an idle group executes that plan.
+fn plan_backups(blocks: &mut BlockManager, time_s: u64) -> (usize, bool) {
+    blocks.set_time(time_s * SECOND_NS);
+    let plan = blocks.take_disk_plan(&[]);
+    (plan.backups.len(), plan.is_active)
+}
+
+fn report_congestion(blocks: &mut BlockManager, is_congested: bool) {
+    blocks.apply_disk_reports(&[(2, DiskReport { is_congested, is_writing: is_congested, ..DiskReport::default() })]);
+}
+
+#[test]
+fn backups_of_a_new_epoch_wait_for_a_report_of_room() {
+    let blocks = &mut begin_epoch_with_pending_backup().scheduler.workload.blocks;
+    assert_eq!(plan_backups(blocks, 10), (0, true));
+    report_congestion(blocks, true);
+    assert_eq!(plan_backups(blocks, 11), (0, true));
+    report_congestion(blocks, false);
+    assert_eq!(plan_backups(blocks, 12), (1, true));
+    report_congestion(blocks, false);
+    assert_eq!(plan_backups(blocks, 13), (0, false));
+}
+
+#[test]
+fn backups_of_an_abandoned_step_are_planned_again() {
+    let blocks = &mut begin_epoch_with_pending_backup().scheduler.workload.blocks;
+    report_congestion(blocks, false);
+    assert_eq!(plan_backups(blocks, 10), (1, true));
+    blocks.set_participants(NodeSet::from_iter([0, 2]));
+    assert_eq!(plan_backups(blocks, 11), (0, true));
+    report_congestion(blocks, false);
+    assert_eq!(plan_backups(blocks, 12), (1, true));
+}
