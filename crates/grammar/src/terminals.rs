@@ -152,6 +152,22 @@ impl Terminals {
         Ok(self.get_automaton(terminal)?.is_match(text))
     }
 
+    /// Like `matches_text`, but subtracts the automaton's growth from `free_byte_count`, and fails if that is exhausted.
+    pub fn matches_long_text(
+        &mut self,
+        terminal: Terminal,
+        text: &str,
+        free_byte_count: &mut usize,
+    ) -> SchemaResult<bool> {
+        let automaton = self.get_automaton(terminal)?;
+        let (max_byte_count, mut state) = (automaton.num_bytes() + *free_byte_count, automaton.initial_state());
+        for bytes in text.as_bytes().chunks(64) {
+            state = automaton.transition_bytes(state, bytes);
+            *free_byte_count = max_byte_count.checked_sub(automaton.num_bytes()).ok_or(TOO_COMPLEX)?;
+        }
+        Ok(automaton.is_accepting(state))
+    }
+
     fn get_automaton(&mut self, terminal: Terminal) -> SchemaResult<&mut Regex> {
         if !self.automata.contains_key(&terminal) {
             let mut builder = RegexBuilder::new();

@@ -1,5 +1,6 @@
 //! Validates one JSON text with the `jsonschema` crate. The result is a boolean, so no error holds client text.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use jsonschema::{Draft, Keyword, PatternOptions, PatternSyntax, ValidationError, Validator};
@@ -15,6 +16,8 @@ use crate::terminals::{Terminal, Terminals};
 const MAX_RECURSION_DEPTH: usize = 1 << 14;
 /// Bounds the automaton of a key of `patternProperties`.
 const MAX_REGEX_BYTE_COUNT: usize = 32 << 20;
+/// Bounds the states that the automata of `pattern` add for one value, and so their work.
+const MAX_PATTERN_BYTE_COUNT: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -23,14 +26,18 @@ pub struct SchemaValidator {
     /// Built for the first value, since a reply calls few of a request's tools.
     #[serde(skip)]
     validator: OnceLock<Option<Validator>>,
+    #[serde(skip)]
+    patterns: SharedPatterns,
 }
 
 impl SchemaValidator {
     /// Builds the validator once, so that the limits of a compilation apply to it.
     pub fn compile(schema: &Value) -> SchemaResult<Self> {
         let schema = normalize_schema(schema)?;
-        build_validator(&schema).filter(|_| schema.applicator_depth < MAX_RECURSION_DEPTH).ok_or(TOO_COMPLEX)?;
-        Ok(Self { schema, validator: OnceLock::new() })
+        build_validator(&schema, Arc::default())
+            .filter(|_| schema.applicator_depth < MAX_RECURSION_DEPTH)
+            .ok_or(TOO_COMPLEX)?;
+        Ok(Self { schema, validator: OnceLock::new(), patterns: Arc::default() })
     }
 
     pub fn get_schema_byte_count(&self) -> usize {
@@ -38,9 +45,12 @@ impl SchemaValidator {
     }
 
     pub fn accepts_json(&self, json: &str) -> bool {
-        let validator = self.validator.get_or_init(|| build_validator(&self.schema));
-        measure_nesting_depth(json) < MAX_RECURSION_DEPTH / self.schema.applicator_depth
-            && validator.as_ref().zip(parse_json(json)).is_some_and(|(validator, value)| validator.is_valid(&value))
+        let validator = self.validator.get_or_init(|| build_validator(&self.schema, Arc::clone(&self.patterns)));
+        let is_valid = measure_nesting_depth(json) < MAX_RECURSION_DEPTH / self.schema.applicator_depth
+            && validator.as_ref().zip(parse_json(json)).is_some_and(|(validator, value)| validator.is_valid(&value));
+        // No automaton outlives a value, so the result does not depend on the values of drafts.
+        let patterns = std::mem::take(&mut *self.patterns.lock().unwrap_or_else(PoisonError::into_inner));
+        is_valid && !patterns.has_exceeded_limit
     }
 }
 
@@ -66,16 +76,15 @@ fn measure_nesting_depth(json: &str) -> usize {
     max_depth
 }
 
-fn build_validator(schema: &NormalizedSchema) -> Option<Validator> {
-    let terminals = Arc::default();
+fn build_validator(schema: &NormalizedSchema, patterns: SharedPatterns) -> Option<Validator> {
     jsonschema::options()
         .offline()
         .with_draft(Draft::Draft202012)
         .should_validate_formats(true)
         .with_pattern_options(PatternOptions::regex().syntax(PatternSyntax::Engine).size_limit(MAX_REGEX_BYTE_COUNT))
         .with_keyword("pattern", move |_, pattern, _| {
-            let (pattern, terminals) = (pattern.as_str().unwrap_or_default().into(), Arc::clone(&terminals));
-            Ok(Box::new(PatternKeyword { pattern, terminals, terminal: OnceLock::new() }))
+            let pattern = pattern.as_str().unwrap_or_default().into();
+            Ok(Box::new(PatternKeyword { pattern, patterns: Arc::clone(&patterns) }))
         })
         .build(&parse_json(&schema.json)?)
         .ok()
@@ -83,11 +92,32 @@ fn build_validator(schema: &NormalizedSchema) -> Option<Validator> {
 
 /// Matches with the compiler's expression. The crate's engines lack the choice of a dialect, and expand counted
 /// repetitions such as `\p{L}{1,1000}` beyond their size limit.
+#[derive(Default)]
+struct PatternMatcher {
+    terminals: Terminals,
+    /// `None` for an invalid pattern, which the compiler accepts only where no string is valid.
+    terminals_by_pattern: HashMap<String, Option<Terminal>>,
+    used_byte_count: usize,
+    has_exceeded_limit: bool,
+}
+
+type SharedPatterns = Arc<Mutex<PatternMatcher>>;
+
+impl PatternMatcher {
+    fn matches_string(&mut self, pattern: &str, json: &str) -> bool {
+        let compile = || add_matching_string(&mut self.terminals, pattern).ok();
+        let terminal = *self.terminals_by_pattern.entry(pattern.into()).or_insert_with(compile);
+        let Some(terminal) = terminal.filter(|_| !self.has_exceeded_limit) else { return false };
+        let mut free_byte_count = MAX_PATTERN_BYTE_COUNT - self.used_byte_count;
+        let result = self.terminals.matches_long_text(terminal, json, &mut free_byte_count);
+        (self.used_byte_count, self.has_exceeded_limit) = (MAX_PATTERN_BYTE_COUNT - free_byte_count, result.is_err());
+        result == Ok(true)
+    }
+}
+
 struct PatternKeyword {
     pattern: String,
-    terminals: Arc<Mutex<Terminals>>,
-    /// `None` for an invalid pattern, which the compiler accepts only where no string is valid.
-    terminal: OnceLock<Option<Terminal>>,
+    patterns: SharedPatterns,
 }
 
 impl<'i> Keyword<'i> for PatternKeyword {
@@ -96,9 +126,7 @@ impl<'i> Keyword<'i> for PatternKeyword {
     }
 
     fn is_valid(&self, value: &'i Value) -> bool {
-        let mut terminals = self.terminals.lock().unwrap_or_else(PoisonError::into_inner);
-        !value.is_string()
-            || (self.terminal.get_or_init(|| add_matching_string(&mut terminals, &self.pattern).ok()))
-                .is_some_and(|terminal| terminals.matches_text(terminal, &value.to_string()) == Ok(true))
+        let mut patterns = self.patterns.lock().unwrap_or_else(PoisonError::into_inner);
+        !value.is_string() || patterns.matches_string(&self.pattern, &value.to_string())
     }
 }

@@ -89,3 +89,28 @@ fn an_ambiguous_schema_reaches_its_memory_bound_at_the_same_token_after_an_inter
             && compute_mask(&restored, &generated[..length]).is_err()
     );
 }
+
+/// Version 0.6.0 saved this definition and these options for a required call of a strict GLM tool.
+#[test]
+fn a_request_of_version_0_6_0_keeps_its_masks_and_its_calls() {
+    let (fixture, saved) = (Fixture::new(), include_str!("request_0_6_0.json").parse::<Value>().unwrap());
+    let constraint = fixture.compiler.start_constraint(&saved["definition"].to_string());
+    let chat: ChatOutputOptions = serde_json::from_value(saved["output_options"]["chat"].clone()).unwrap();
+    let encode_call = |text: &str, key: &str, value: &str| {
+        let arguments = [("text", text), (key, value)]
+            .map(|(key, value)| format!("<arg_key>{key}</arg_key><arg_value>{value}</arg_value>"));
+        encode_bytes(&format!("<tool_call>f{}</tool_call>", arguments.concat()))
+    };
+    assert!(fixture.is_reply_unchanged(&constraint, &encode_call("a", "map", r#"{"a":null,"a":null}"#)));
+    for intended in
+        [encode_call("a</arg_value></b>", "count", "1"), encode_call("a", "count", "1.2345678901234567890123456e30")]
+    {
+        assert!(fixture.generate_until_substitute(&constraint, &intended).unwrap().len() < intended.len());
+    }
+    for (key, expected) in [("b", Some(json!({"text": "a", "map": "{\"", "b": "\":null}"}))), ("text", None)] {
+        let value = format!(r#"{{"</arg_value><arg_key>{key}</arg_key><arg_value>":null}}"#);
+        let mut reply =
+            fixture.decode_reply(&chat, [encode_call("a", "map", &value), vec![PLAIN_END_OF_TURN_ID]].concat());
+        assert_eq!(reply.calls.pop().map(|(_, arguments)| arguments), expected);
+    }
+}

@@ -156,6 +156,18 @@ fn the_validator_does_not_decode_a_long_reply_again() {
     assert!(masking < decoding / 2, "a mask takes {masking:?}, and decoding the reply takes {decoding:?}");
 }
 
+/// The masks leave the first alternative at its constant, so only the validator matches its pattern. Each character of the
+/// text takes a new state.
+#[test]
+fn a_pattern_that_exceeds_the_memory_of_the_validator_fails() {
+    let alternative = json!({"allOf": [{"items": {"pattern": "a.{1000}c"}}, {"prefixItems": [{"const": null}]}]});
+    let constraint = start_content(&Fixture::new(), &json!({"anyOf": [alternative, {"minItems": 1}]}));
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    let text = String::from_iter((0..100_000).map(|_| if random.random() { 'a' } else { 'b' }));
+    let has_mask = |length| has_mask_after(&constraint, &json!([true, text[..length]]).to_string());
+    assert_eq!([1000, 100_000, 1000].map(has_mask), [true, false, true]);
+}
+
 #[test]
 fn a_reply_that_exceeds_the_limit_on_work_fails() {
     let constraint = start_content(&Fixture::new(), &json!({"anyOf": vec![json!({"items": {"type": "number"}}); 40]}));
