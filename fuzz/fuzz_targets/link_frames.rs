@@ -1,20 +1,24 @@
-//! Parses the input as the byte stream of a link. Each payload that is a valid segment is summed by every kernel set.
+//! Parses the input as the byte stream of a link. Each payload that is a valid packed sum is summed by every kernel set.
 #![no_main]
 
 use caldera_collective::LinkError;
 use caldera_collective::frame::{Frame, FrameReader};
+use caldera_collective::packed_sum::{PackedSum, PackedSumHeader};
 use caldera_collective::packing::{BLOCK_VALUE_COUNT, Packer};
-use caldera_collective::segment::{SegmentHeader, read_segment};
 
-fn check_segment(frame: &Frame) {
+fn check_packed_sum(frame: &Frame) {
     let block_count = (frame.get_id().step_id % 8) as usize;
-    let header = SegmentHeader { value_count: 0, blocks: 0..block_count, coverage: 0 };
-    if header.validate_segment(frame.get_payload()).is_err() {
+    let header = PackedSumHeader { value_count: 0, blocks: 0..block_count, coverage: Default::default() };
+    if header.validate_sum(frame.get_payload()).is_err() {
         return;
     }
     let unpack = |packer: &Packer| {
         let mut values = vec![0; block_count * BLOCK_VALUE_COUNT];
-        packer.sum_values(&mut values, false, &mut [read_segment(frame.get_padded_payload(), block_count, 0)]);
+        packer.sum_values(
+            &mut values,
+            false,
+            &mut [PackedSum { padded_bytes: frame.get_padded_payload(), block_count }.create_reader(0)],
+        );
         values
     };
     let results: Vec<_> = Packer::list_available().iter().map(unpack).collect();
@@ -31,7 +35,7 @@ fn parse_stream(mut reader: FrameReader, read_size: usize, mut stream: &[u8]) ->
         reader.commit_bytes(byte_count);
         while reader.peek_due_ns()?.is_some() {
             reader.open_frame(&mut frame)?;
-            check_segment(&frame);
+            check_packed_sum(&frame);
         }
     }
     Ok(())

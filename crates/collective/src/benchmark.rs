@@ -5,10 +5,10 @@ use std::time::Duration;
 use caldera_system::{ThreadPool, get_monotonic_ns};
 use serde::{Deserialize, Serialize};
 
-use crate::all_reduce::MAX_DRIVER_VALUE_COUNT;
 use crate::communicator::Communicator;
 use crate::error::CollectiveError;
-use crate::packing::BLOCK_VALUE_COUNT;
+use crate::reduction::MAX_DRIVER_VALUE_COUNT;
+use crate::reduction::packing::BLOCK_VALUE_COUNT;
 
 const WARMUP_COUNT: usize = 16;
 const MIN_ITERATION_COUNT: u64 = 20;

@@ -2,14 +2,14 @@
 //!
 //! So a message can overtake earlier ones that a paused rank has yet to forward. Those are then discarded.
 
+use caldera_system::NodeSet;
 use crossbeam_utils::CachePadded;
 
-use crate::channel::BROADCAST_CHANNEL;
-use crate::connection::Connection;
 use crate::error::{CollectiveError, LinkError};
-use crate::frame::{Frame, FrameId, Operation};
 use crate::topology::{MAX_RANK_COUNT, Topology};
-use crate::wait::{LinkWait, WaitContext, Waiter};
+use crate::transport::connection::Connection;
+use crate::transport::frame::{BROADCAST_CHANNEL, Frame, FrameId, Operation};
+use crate::transport::wait::{LinkWait, WaitContext, Waiter};
 
 /// In the round field of a frame, it stands for no excluded rank.
 const NO_RANK: usize = MAX_RANK_COUNT;
@@ -32,11 +32,11 @@ pub(crate) struct Broadcaster {
 
 impl Broadcaster {
     pub(crate) fn new(topology: &Topology, rank: usize) -> Self {
-        let (peers, root) = (topology.get_link_order(rank), 1 << topology.get_leader());
+        let (peers, root) = (topology.get_link_order(rank), NodeSet::from_node(topology.get_leader()));
         let (mut parent_links, full_tree) = (LinkFlags::default(), topology.compute_next_hops(root));
         let child_links = std::array::from_fn(|excluded_rank| {
             let mut parents = full_tree.clone();
-            if let Some(remainder) = topology.remove_member(excluded_rank).filter(|_| root != 1 << excluded_rank) {
+            if let Some(remainder) = topology.remove_member(excluded_rank).filter(|_| !root.contains(excluded_rank)) {
                 parents = remainder.compute_next_hops(root);
                 parents[excluded_rank] = full_tree[excluded_rank];
             }

@@ -3,17 +3,17 @@
 use std::hint::black_box;
 use std::slice;
 
-use caldera_system::{WaitPolicy, get_monotonic_ns};
+use caldera_system::{NodeSet, WaitPolicy, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 
-use crate::connection::Connection;
 use crate::error::CollectiveError;
-use crate::frame::{Frame, FrameId};
-use crate::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer};
+use crate::reduction::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer};
 use crate::schedule::LinkModel;
-use crate::topology::{RankSet, Topology};
-use crate::wait::{WaitContext, Waiter};
+use crate::topology::Topology;
+use crate::transport::connection::Connection;
+use crate::transport::frame::{Frame, FrameId};
+use crate::transport::wait::{WaitContext, Waiter};
 
 const LARGE_BYTE_COUNT: usize = 48 << 10;
 /// A link that needs over `SLOW_SWAP_NS` for this many bytes is measured with no more. Larger frames would take minutes
@@ -57,13 +57,13 @@ fn order_peers(topology: &Topology, rank: usize) -> Vec<usize> {
     links.sort_by_key(|&(low, high)| low ^ high);
     let mut peers = Vec::new();
     while !links.is_empty() {
-        let mut busy_ranks: RankSet = 0;
+        let mut busy_ranks = NodeSet::EMPTY;
         links.retain(|&(low, high)| {
-            let pair = 1 << low | 1 << high;
-            if busy_ranks & pair != 0 {
+            let pair = NodeSet::from_iter([low, high]);
+            if !(busy_ranks & pair).is_empty() {
                 return true;
             }
-            busy_ranks |= pair;
+            busy_ranks = busy_ranks | pair;
             peers.extend((low == rank || high == rank).then_some(low ^ high ^ rank));
             false
         });

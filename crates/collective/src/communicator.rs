@@ -1,41 +1,30 @@
 //! One rank's endpoint of a group.
 
-use std::net::TcpStream;
 use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 
 use caldera_system::{ThreadPool, WaitPolicy, get_monotonic_ns};
-use crossbeam_utils::CachePadded;
 
-use crate::all_reduce::{ReduceCall, Reducer};
 use crate::broadcast::Broadcaster;
 use crate::calibration::{Measurements, combine_measurements, measure_links, select_reused_model};
-use crate::channel::{
-    BLOCKING_CHANNEL, BROADCAST_CHANNEL, CHANNEL_COUNT, Channel, OperationShape, PendingOperation, Wait, poll_channels,
-};
-use crate::connection::{Connection, LinkEmulation};
+use crate::channel::{Channel, OperationShape, PendingOperation, Wait, poll_channels};
 use crate::error::{CollectiveError, LinkError};
-use crate::frame::{FrameId, LinkKeys, MAX_PAYLOAD_BYTE_COUNT, Operation};
-use crate::monitor::LinkMonitor;
-use crate::packing::BLOCK_VALUE_COUNT;
+use crate::reduction::packing::BLOCK_VALUE_COUNT;
+use crate::reduction::{ReduceCall, Reducer};
 use crate::routes::Routes;
 use crate::schedule::{AllReduceEstimator, LinkModel};
 use crate::times::{CollectiveTimes, OperationTimer};
 use crate::topology::Topology;
-use crate::wait::WaitContext;
+use crate::transport::frame::{
+    BLOCKING_CHANNEL, BROADCAST_CHANNEL, CHANNEL_COUNT, FrameId, MAX_PAYLOAD_BYTE_COUNT, Operation,
+};
+use crate::transport::monitor::LinkMonitor;
+use crate::transport::wait::WaitContext;
+use crate::transport::{Link, LinkEmulation, LinkStream, Transport};
 
 /// The largest all-reduce: 2,048 rows of 12,288 values.
 pub const MAX_VALUE_COUNT: usize = 24 << 20;
-
-/// A connected socket to a neighbor, with no unread bytes.
-#[derive(Debug)]
-pub struct Link {
-    pub peer_rank: usize,
-    pub stream: TcpStream,
-    /// `None` disables encryption and authentication.
-    pub keys: Option<LinkKeys>,
-}
 
 #[derive(Clone, Debug)]
 pub struct CommunicatorOptions {
@@ -49,14 +38,10 @@ pub struct CommunicatorOptions {
 
 pub struct Communicator {
     options: CommunicatorOptions,
-    /// In the order of `Topology::get_link_order`.
-    connections: Vec<CachePadded<Connection>>,
-    monitor: Arc<LinkMonitor>,
-    step_id: u64,
+    /// Its links are in the order of `Topology::get_link_order`.
+    transport: Transport,
     channels: [Channel; BROADCAST_CHANNEL],
     times: CollectiveTimes,
-    /// The total of the links at the last `take_times`.
-    sent_byte_count: u64,
     routes: Routes,
     /// Those of the other ranks that have been excluded, or of none.
     inactive_routes: Vec<Routes>,
@@ -72,7 +57,7 @@ fn replace_bytes(target: &mut Vec<u8>, bytes: &[u8]) {
 
 impl Communicator {
     /// `links` must hold exactly one link per neighbor of `options.rank`, in any order. No I/O happens here.
-    pub fn new(options: CommunicatorOptions, mut links: Vec<Link>) -> Result<Self, CollectiveError> {
+    pub fn new(options: CommunicatorOptions, mut links: Vec<Link<impl LinkStream>>) -> Result<Self, CollectiveError> {
         let (rank, topology) = (options.rank, &options.topology);
         options.emulation.validate()?;
         links.sort_by_key(|link| link.peer_rank);
@@ -85,15 +70,10 @@ impl Communicator {
         }
         let link_order = topology.get_link_order(rank);
         links.sort_by_key(|link| link_order.iter().position(|&peer| peer == link.peer_rank));
-        let connections = links.into_iter().map(|link| Connection::new(link, &options).map(CachePadded::new));
-        let connections = connections.collect::<Result<Vec<_>, _>>()?;
         Ok(Self {
-            monitor: Arc::new(LinkMonitor::new(connections.iter().map(|link| link.create_monitored_link()).collect())),
-            connections,
-            step_id: 0,
+            transport: Transport::new(links, options.epoch, options.emulation, options.wait_policy)?,
             channels: Default::default(),
             times: CollectiveTimes::default(),
-            sent_byte_count: 0,
             routes: Routes::new(topology, rank, None, LinkModel::default()).expect("a topology is connected"),
             inactive_routes: Vec::new(),
             forced_plan_index: None,
@@ -116,7 +96,7 @@ impl Communicator {
     }
 
     pub fn get_monitor(&self) -> Arc<LinkMonitor> {
-        Arc::clone(&self.monitor)
+        Arc::clone(&self.transport.monitor)
     }
 
     pub fn get_link_model(&self) -> LinkModel {
@@ -137,14 +117,14 @@ impl Communicator {
     pub fn recalibrate(&mut self, pool: &ThreadPool, previous_model: Option<LinkModel>) -> Result<(), CollectiveError> {
         let reused_model = select_reused_model(self.exchange_reports(pool, &previous_model)?);
         let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Calibration)?;
-        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy, step_id: self.step_id };
+        let (context, connections) = self.transport.borrow_links();
         let CommunicatorOptions { rank, ref topology, .. } = self.options;
         let (thread_count, is_brief) = (pool.get_thread_count(), reused_model.is_some());
-        let measurements = measure_links(topology, rank, thread_count, is_brief, &mut self.connections, context, id)
-            .map_err(|error| self.monitor.record_error(error))?;
+        let measurements = measure_links(topology, rank, thread_count, is_brief, connections, context, id)
+            .map_err(|error| self.transport.monitor.record_error(error))?;
         let measurements = self.exchange_reports(pool, &measurements)?;
         let max_thread_count = measurements.iter().filter_map(Measurements::get_thread_count).max();
-        for connection in &mut self.connections {
+        for connection in self.transport.borrow_links().1 {
             connection.is_peer_slow = measurements[connection.peer_rank].get_thread_count() < max_thread_count;
         }
         let measured_model = combine_measurements(&measurements);
@@ -168,7 +148,7 @@ impl Communicator {
                 return Ok(T::default());
             }
             let error = CollectiveError::Link { peer_rank, error: LinkError::Malformed("invalid calibration report") };
-            postcard::from_bytes(report).map_err(|_| self.monitor.record_error(error))
+            postcard::from_bytes(report).map_err(|_| self.transport.monitor.record_error(error))
         };
         reports.iter().enumerate().map(parse_report).collect()
     }
@@ -219,6 +199,8 @@ impl Communicator {
         })?;
         self.inactive_routes.extend(routes.map(|routes| std::mem::replace(&mut self.routes, routes)));
         self.forced_plan_index = None;
+        // An excluded rank may share its cores, and then the kernel wakes it sooner if it neither spins nor yields.
+        self.transport.wait_policy = if self.is_excluded() { WaitPolicy::Sleep } else { self.options.wait_policy };
         Ok(())
     }
 
@@ -226,34 +208,25 @@ impl Communicator {
         self.routes.excluded_rank == Some(self.options.rank)
     }
 
-    /// An excluded rank may share its cores, and then the kernel wakes it sooner if it neither spins nor yields.
-    fn get_wait_policy(&self) -> WaitPolicy {
-        if self.is_excluded() { WaitPolicy::Sleep } else { self.options.wait_policy }
-    }
-
     /// Writes what the sockets accept of the bytes that are still queued, such as those for an excluded rank.
     pub fn flush_links(&mut self) -> Result<(), CollectiveError> {
-        let mut results =
-            self.connections.iter_mut().map(|connection| connection.flush_channel(BROADCAST_CHANNEL as u8));
-        results.try_for_each(|result| result.map(drop)).map_err(|error| self.monitor.record_error(error))
+        self.transport.flush_links()
     }
 
     /// Starts a step, whose ID must exceed that of the last one and be equal on all ranks. Unfinished operations are
     /// abandoned, and frames of earlier steps are discarded. Broadcasts belong to no step, so one can announce the ID.
     pub fn begin_step(&mut self, step_id: u64) -> Result<(), CollectiveError> {
-        self.check_argument(step_id > self.step_id, || format!("step {step_id} follows step {}", self.step_id))?;
-        self.step_id = step_id;
+        let last_step_id = self.transport.get_step_id();
+        self.check_argument(step_id > last_step_id, || format!("step {step_id} follows step {last_step_id}"))?;
         self.reducer.reset_barriers();
         self.channels.iter_mut().for_each(Channel::begin_step);
-        self.connections.iter_mut().for_each(|connection| connection.begin_step(step_id));
+        self.transport.begin_step(step_id);
         Ok(())
     }
 
     /// Returns the totals since the last call.
     pub fn take_times(&mut self) -> CollectiveTimes {
-        let total = self.connections.iter().map(|connection| connection.counters.sent_byte_count.get()).sum();
-        let sent_byte_count = total - std::mem::replace(&mut self.sent_byte_count, total);
-        CollectiveTimes { sent_byte_count, ..std::mem::take(&mut self.times) }
+        CollectiveTimes { sent_byte_count: self.transport.take_sent_byte_count(), ..std::mem::take(&mut self.times) }
     }
 
     /// Replaces `values` by their wrapping sum over all ranks.
@@ -312,10 +285,9 @@ impl Communicator {
         let count_frames =
             |this: &Self, round, link| this.routes.all_gather_routers[channel].count_received_frames(round, link);
         let run_phases = |this: &mut Self, id, phases| {
-            let context =
-                WaitContext { monitor: &this.monitor, policy: this.options.wait_policy, step_id: this.step_id };
+            let (context, connections) = this.transport.borrow_links();
             let router = &mut this.routes.all_gather_routers[channel];
-            router.route_messages(Some(pool), context, (id, phases), &mut this.connections, |_| message)
+            router.route_messages(Some(pool), context, (id, phases), connections, |_| message)
         };
         self.advance_operation(channel, shape, wait, count_frames, run_phases)?.map(Ok)
     }
@@ -328,22 +300,25 @@ impl Communicator {
 
     /// Writes and reads the frames of all unfinished operations. If it waits, it returns once one of them can continue.
     pub fn poll_links(&mut self, pool: &ThreadPool, wait: Wait<'_>) -> Result<(), CollectiveError> {
-        let context = WaitContext { monitor: &self.monitor, policy: self.options.wait_policy, step_id: self.step_id };
-        poll_channels(pool, context, &mut self.connections, &mut self.channels[..CHANNEL_COUNT], wait)
+        poll_channels(pool, &mut self.transport, &mut self.channels[..CHANNEL_COUNT], wait)
     }
 
     /// Replaces `message` on every rank by that of the leader. Only the calling thread waits, so the pool's workers can park.
     /// A rank skips the messages that a later one has overtaken, which is possible only if the excluded rank changes.
     pub fn broadcast(&mut self, _pool: &ThreadPool, message: &mut Vec<u8>) -> Result<(), CollectiveError> {
-        self.monitor.check_running()?;
-        let context = WaitContext { monitor: &self.monitor, policy: self.get_wait_policy(), step_id: 0 };
-        let result = if self.options.rank == self.options.topology.get_leader() {
+        self.transport.monitor.check_running()?;
+        let is_leader = self.options.rank == self.options.topology.get_leader();
+        if is_leader {
             self.check_message(message)?;
-            self.broadcaster.send_message(context, &mut self.connections, self.routes.excluded_rank, message)
+        }
+        let (context, connections) = self.transport.borrow_links();
+        let context = WaitContext { step_id: 0, ..context };
+        let result = if is_leader {
+            self.broadcaster.send_message(context, connections, self.routes.excluded_rank, message)
         } else {
-            self.broadcaster.receive_message(context, &mut self.connections, message)
+            self.broadcaster.receive_message(context, connections, message)
         };
-        result.map_err(|error| self.monitor.record_error(error))
+        result.map_err(|error| self.transport.monitor.record_error(error))
     }
 
     /// Sets `incoming[s]` on rank `d` to `outgoing[d]` of rank `s`, for all members `s` and `d`. Both slices have an entry
@@ -391,27 +366,37 @@ impl Communicator {
         id: FrameId,
         get_outgoing: impl Fn(usize) -> &'a [u8] + Sync,
     ) -> Result<(), CollectiveError> {
-        let context = WaitContext { monitor: &self.monitor, policy: self.get_wait_policy(), step_id: self.step_id };
         let pool = Some(pool).filter(|_| !self.is_excluded());
+        let (context, connections) = self.transport.borrow_links();
         let is_gather = id.operation == Operation::Gather as u8;
         let router = if is_gather { &mut self.routes.gather_router } else { &mut self.routes.exchange_router };
         let (round_count, mut timer, start_ns) =
             (router.get_round_count(), OperationTimer::default(), get_monotonic_ns());
-        router.route_messages(pool, context, (id, 0..2 * round_count), &mut self.connections, get_outgoing)?;
-        timer.record_call(start_ns, &mut self.connections);
+        router.route_messages(pool, context, (id, 0..2 * round_count), connections, get_outgoing)?;
+        timer.record_call(start_ns, connections);
         timer.add_to_times(round_count, self.routes.estimator.get_link_model(), &mut self.times);
         Ok(())
     }
 
     fn begin_operation(&mut self, channel: usize, operation: Operation) -> Result<FrameId, CollectiveError> {
-        self.monitor.check_running()?;
+        self.transport.monitor.check_running()?;
         let sequence = self.channels[channel].take_sequence();
-        Ok(FrameId { step_id: self.step_id, channel: channel as u8, sequence, operation: operation as u8, round: 0 })
+        Ok(FrameId {
+            step_id: self.transport.get_step_id(),
+            channel: channel as u8,
+            sequence,
+            operation: operation as u8,
+            round: 0,
+        })
     }
 
     /// An invalid argument fails the communicator, because the other ranks would wait for this one forever.
     fn check_argument(&self, is_valid: bool, describe: impl FnOnce() -> String) -> Result<(), CollectiveError> {
-        if is_valid { Ok(()) } else { Err(self.monitor.record_error(CollectiveError::InvalidArgument(describe()))) }
+        if is_valid {
+            Ok(())
+        } else {
+            Err(self.transport.monitor.record_error(CollectiveError::InvalidArgument(describe())))
+        }
     }
 
     fn check_channel(&self, channel: usize) -> Result<(), CollectiveError> {
@@ -435,20 +420,20 @@ impl Communicator {
         forced_index.unwrap_or_else(|| self.routes.estimator.select_schedule(value_count))
     }
 
-    /// Runs a reduce-scatter, or an all-reduce if `chunk_bounds` is empty.
+    /// Runs a reduce-scatter, or an all-reduce if `bucket_bounds` is empty.
     fn advance_reduction(
         &mut self,
         pool: &ThreadPool,
         channel: usize,
         values: &mut [i64],
-        chunk_bounds: &[usize],
+        bucket_bounds: &[usize],
         wait: Wait<'_>,
     ) -> Result<Poll<()>, CollectiveError> {
         let value_count = values.len();
         let describe = || format!("a reduction of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
         self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
         self.check_argument(!self.is_excluded(), || "an excluded rank takes part in no reduction".to_owned())?;
-        let (operation, plan_index) = match chunk_bounds {
+        let (operation, plan_index) = match bucket_bounds {
             [] => (Operation::AllReduce, self.select_plan(value_count)),
             _ => (Operation::ReduceScatter, self.routes.estimator.costs.len()),
         };
@@ -461,17 +446,14 @@ impl Communicator {
             this.routes.plans[plan_index].rounds[round].receives[link].len().min(1)
         };
         self.advance_operation(channel, shape, wait, count_frames, |this, id, phases| {
-            let context =
-                WaitContext { monitor: &this.monitor, policy: this.options.wait_policy, step_id: this.step_id };
             let call = ReduceCall {
                 plan: &this.routes.plans[plan_index],
-                chunk_bounds,
+                bucket_bounds,
                 phases,
                 id,
-                context,
                 idle: wait.get_idle_callback(),
             };
-            this.reducer.run_phases(pool, call, &mut this.connections, &mut this.channels[channel].buffers, values)
+            this.reducer.run_phases(pool, call, &mut this.transport, &mut this.channels[channel].buffers, values)
         })
     }
 
@@ -485,7 +467,7 @@ impl Communicator {
         count_frames: impl Fn(&Self, usize, usize) -> usize,
         run_phases: impl FnOnce(&mut Self, FrameId, Range<usize>) -> Result<(), CollectiveError>,
     ) -> Result<Poll<()>, CollectiveError> {
-        self.monitor.check_running()?;
+        self.transport.monitor.check_running()?;
         let mut pending = match self.channels[channel].pending.take() {
             Some(pending) => pending,
             None => PendingOperation::new(self.begin_operation(channel, shape.operation)?, shape),
@@ -496,13 +478,13 @@ impl Communicator {
         if !phases.is_empty() {
             let start_ns = get_monotonic_ns();
             run_phases(self, pending.id, phases.clone())?;
-            pending.timer.record_call(start_ns, &mut self.connections);
+            pending.timer.record_call(start_ns, self.transport.borrow_links().1);
         }
         if phases.end == 2 * shape.round_count {
             pending.timer.add_to_times(shape.round_count, self.routes.estimator.get_link_model(), &mut self.times);
             return Ok(Poll::Ready(()));
         }
-        for link in 0..self.connections.len() {
+        for link in 0..self.transport.get_link_count() {
             pending.frame_counts[link] = count_frames(self, phases.end / 2, link) as u8;
         }
         self.channels[channel].pending = Some(pending);

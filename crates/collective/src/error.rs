@@ -2,6 +2,8 @@
 
 use std::io;
 
+use caldera_system::NodeSet;
+
 /// Why an operation failed. The buffers passed to a failed operation hold no usable result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CollectiveError {
@@ -39,8 +41,8 @@ pub enum LinkError {
     Oversize { byte_count: usize, limit: usize },
     #[error("the frame has {field} {actual}, expected {expected}")]
     Mismatch { field: &'static str, actual: u64, expected: u64 },
-    #[error("the partial sum covers ranks {actual:#06x}, expected {expected:#06x}")]
-    Coverage { actual: u16, expected: u16 },
+    #[error("the partial sum covers ranks {actual:?}, expected {expected:?}")]
+    Coverage { actual: NodeSet, expected: NodeSet },
     #[error("malformed frame: {0}")]
     Malformed(&'static str),
 }

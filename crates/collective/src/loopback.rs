@@ -6,10 +6,10 @@ use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use aws_lc_rs::hmac;
 use caldera_system::WaitPolicy;
 
-use crate::communicator::{Communicator, CommunicatorOptions, Link};
-use crate::connection::LinkEmulation;
-use crate::frame::LinkKeys;
+use crate::communicator::{Communicator, CommunicatorOptions};
 use crate::topology::Topology;
+use crate::transport::frame::LinkKeys;
+use crate::transport::{Link, LinkEmulation};
 
 /// Returns 32 bytes from the system's random number generator.
 pub fn generate_key() -> [u8; 32] {

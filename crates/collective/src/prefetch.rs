@@ -5,12 +5,14 @@ use std::ops::Range;
 
 use caldera_system::CACHE_LINE_BYTE_COUNT;
 
-use crate::channel::IdleCallback;
-
 /// Half of a typical L2 cache.
 const MAX_OWNED_BYTE_COUNT: usize = 512 << 10;
 /// Prefetching this much from another core takes about 1 us.
 const STEP_BYTE_COUNT: usize = 8 << 10;
+
+/// Called with the thread index while a thread waits for the network. It should work for 1-2 us, and return false when
+/// it has no more work. It is not called under `WaitPolicy::Park`.
+pub type IdleCallback<'a> = &'a (dyn Fn(usize) -> bool + Sync);
 
 /// First prefetches the values that the thread writes next, then runs the caller's callback until it has no more work.
 pub(crate) struct IdleWork<'a> {

@@ -1,10 +1,9 @@
 //! One rank's plans for the operations of a step, with all members or without one.
 
-use crate::channel::CHANNEL_COUNT;
-use crate::frame::Operation;
 use crate::routing::MessageRouter;
 use crate::schedule::{AllReduceEstimator, LinkModel, RankPlan, Schedule, generate_schedules};
 use crate::topology::Topology;
+use crate::transport::frame::{CHANNEL_COUNT, Operation};
 
 pub(crate) struct Routes {
     pub(crate) excluded_rank: Option<usize>,

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
+use caldera_system::{NodeSet, ThreadPool, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
 
-use crate::connection::Connection;
 use crate::error::CollectiveError;
-use crate::frame::{Frame, FrameId, Operation};
 use crate::topology::{MAX_RANK_COUNT, Topology};
-use crate::wait::{WaitContext, Waiter};
+use crate::transport::connection::Connection;
+use crate::transport::frame::{Frame, FrameId, Operation};
+use crate::transport::split_links;
+use crate::transport::wait::{WaitContext, Waiter};
 
 /// A message is named by its source and destination. One that goes to all ranks has its source as its destination.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,12 +39,6 @@ fn find_payload(rounds: &[Vec<LinkRound>], message: MessageId) -> Option<&[u8]> 
     receives.find(|(id, _)| *id == message).map(|(_, frame)| frame.get_payload())
 }
 
-/// Returns the part of `links` that each thread of `pool` serves.
-pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> impl Iterator<Item = &'a mut [T]> {
-    let (link_count, thread_count) = (links.len(), pool.get_thread_count());
-    (0..thread_count).map_while(move |index| links.split_off_mut(..split_evenly(link_count, thread_count, index).len()))
-}
-
 impl MessageRouter {
     /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
     pub(crate) fn new(operation: Operation, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
@@ -51,7 +46,7 @@ impl MessageRouter {
         // (round, message, sender, receiver)
         let mut hops = BTreeSet::new();
         for destination in topology.iterate_members().take(if has_one_root { 1 } else { usize::MAX }) {
-            let next_hops = topology.compute_next_hops(1 << destination);
+            let next_hops = topology.compute_next_hops(NodeSet::from_node(destination));
             for source in topology.iterate_members() {
                 let mut path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();
                 if operation == Operation::AllGather {

@@ -3,8 +3,8 @@
 use caldera_system::get_monotonic_ns;
 use crossbeam_utils::CachePadded;
 
-use crate::connection::Connection;
 use crate::schedule::LinkModel;
+use crate::transport::connection::Connection;
 
 /// Totals over operations, without broadcasts. CPU time and idle time are measured. An operation's idle time counts as
 /// latency and then as transmission, up to the amounts that the link model predicts, and the rest is skew.

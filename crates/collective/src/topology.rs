@@ -8,13 +8,6 @@ use serde::{Deserialize, Serialize};
 
 pub use caldera_system::MAX_RANK_COUNT;
 
-/// A set of ranks: bit `r` is rank `r`.
-pub(crate) type RankSet = u16;
-
-pub(crate) fn iterate_ranks(set: RankSet) -> impl Iterator<Item = usize> {
-    (0..MAX_RANK_COUNT).filter(move |rank| set >> rank & 1 == 1)
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TopologyError {
     #[error("the rank count is {0}, but must be between 1 and {MAX_RANK_COUNT}")]
@@ -93,8 +86,8 @@ fn check_rank_count(rank_count: usize) -> Result<(), TopologyError> {
 /// A connected, undirected graph of 1 to 16 ranks. Ranks that are no members keep their number, and have no links.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
-    neighbor_sets: Vec<RankSet>,
-    members: RankSet,
+    neighbor_sets: Vec<NodeSet>,
+    members: NodeSet,
 }
 
 impl Topology {
@@ -120,7 +113,7 @@ impl Topology {
     pub fn from_links(rank_count: usize, links: &[(usize, usize)]) -> Result<Self, TopologyError> {
         check_rank_count(rank_count)?;
         let mut topology =
-            Self { neighbor_sets: vec![0; rank_count], members: RankSet::MAX >> (MAX_RANK_COUNT - rank_count) };
+            Self { neighbor_sets: vec![NodeSet::EMPTY; rank_count], members: NodeSet::from_count(rank_count) };
         for &(first, second) in links {
             if first == second || first.max(second) >= rank_count {
                 return Err(TopologyError::InvalidLink(first, second, rank_count));
@@ -128,8 +121,8 @@ impl Topology {
             if topology.has_link(first, second) {
                 return Err(TopologyError::DuplicateLink(first, second));
             }
-            topology.neighbor_sets[first] |= 1 << second;
-            topology.neighbor_sets[second] |= 1 << first;
+            topology.neighbor_sets[first].insert(second);
+            topology.neighbor_sets[second].insert(first);
         }
         topology.check_connected()
     }
@@ -139,9 +132,8 @@ impl Topology {
         if members.is_empty() || !members.is_subset(self.get_members()) {
             return Err(TopologyError::InvalidMembers(members, self.get_rank_count()));
         }
-        let members: RankSet = members.iter().map(|rank| 1 << rank).sum();
         let select_neighbors =
-            |(rank, set): (usize, &RankSet)| if members >> rank & 1 == 1 { set & members } else { 0 };
+            |(rank, &set): (usize, &NodeSet)| if members.contains(rank) { set & members } else { NodeSet::EMPTY };
         Self { neighbor_sets: self.neighbor_sets.iter().enumerate().map(select_neighbors).collect(), members }
             .check_connected()
     }
@@ -153,7 +145,7 @@ impl Topology {
     }
 
     fn check_connected(self) -> Result<Self, TopologyError> {
-        let distances = self.compute_distances(1 << self.get_leader());
+        let distances = self.compute_distances(NodeSet::from_node(self.get_leader()));
         match self.iterate_members().find(|&rank| distances[rank] == usize::MAX) {
             Some(rank) => Err(TopologyError::Disconnected(rank)),
             None => Ok(self),
@@ -161,16 +153,16 @@ impl Topology {
     }
 
     pub fn get_members(&self) -> NodeSet {
-        self.iterate_members().fold(NodeSet::EMPTY, NodeSet::with)
+        self.members
     }
 
     /// Returns the first member, which is the root of broadcasts and gathers.
     pub fn get_leader(&self) -> usize {
-        self.members.trailing_zeros() as usize
+        self.members.first().expect("a topology has a member")
     }
 
     pub(crate) fn iterate_members(&self) -> impl Iterator<Item = usize> + use<> {
-        iterate_ranks(self.members)
+        self.members.iter()
     }
 
     /// Includes the ranks that are no members.
@@ -185,11 +177,11 @@ impl Topology {
 
     /// Returns the neighbors of `rank` in ascending order.
     pub fn get_neighbors(&self, rank: usize) -> Vec<usize> {
-        iterate_ranks(self.neighbor_sets[rank]).collect()
+        self.neighbor_sets[rank].iter().collect()
     }
 
     pub fn has_link(&self, first: usize, second: usize) -> bool {
-        self.neighbor_sets[first] >> second & 1 == 1
+        self.neighbor_sets[first].contains(second)
     }
 
     /// Returns the largest number of hops between two ranks.
@@ -199,22 +191,18 @@ impl Topology {
 
     /// Returns the largest number of hops from `rank` to a member.
     pub(crate) fn compute_eccentricity(&self, rank: usize) -> usize {
-        let distances = self.compute_distances(1 << rank);
+        let distances = self.compute_distances(NodeSet::from_node(rank));
         self.iterate_members().map(|member| distances[member]).max().unwrap_or(0)
     }
 
-    pub(crate) fn get_all_ranks(&self) -> RankSet {
-        self.members
-    }
-
     /// Returns the hops from each rank to the nearest rank of `roots`, or `usize::MAX` if there is no path.
-    pub(crate) fn compute_distances(&self, roots: RankSet) -> Vec<usize> {
+    pub(crate) fn compute_distances(&self, roots: NodeSet) -> Vec<usize> {
         let mut distances = vec![usize::MAX; self.get_rank_count()];
         let (mut visited, mut frontier) = (roots, roots);
         for distance in 0..self.get_rank_count() {
-            iterate_ranks(frontier).for_each(|rank| distances[rank] = distance);
-            frontier = iterate_ranks(frontier).fold(0, |set, rank| set | self.neighbor_sets[rank]) & !visited;
-            visited |= frontier;
+            frontier.iter().for_each(|rank| distances[rank] = distance);
+            frontier = frontier.iter().fold(NodeSet::EMPTY, |set, rank| set | self.neighbor_sets[rank]) - visited;
+            visited = visited | frontier;
         }
         distances
     }
@@ -222,16 +210,15 @@ impl Topology {
     /// Returns the sort key of a link: routes use links with lower keys first. Links inside a clique come before
     /// links between cliques, and the dimensions of a hypercube are in ascending order. Routes to different roots
     /// therefore share their first hops, and the partial sums on those hops are sent once.
-    pub(crate) fn get_link_sort_key(&self, first: usize, second: usize) -> (u32, usize) {
-        ((self.neighbor_sets[first] & self.neighbor_sets[second]).count_zeros(), first ^ second)
+    pub(crate) fn get_link_sort_key(&self, first: usize, second: usize) -> (usize, usize) {
+        (MAX_RANK_COUNT - (self.neighbor_sets[first] & self.neighbor_sets[second]).len(), first ^ second)
     }
 
     /// Returns each rank's next hop on a shortest path to the nearest rank of `roots`. A root has none.
-    pub(crate) fn compute_next_hops(&self, roots: RankSet) -> Vec<Option<usize>> {
+    pub(crate) fn compute_next_hops(&self, roots: NodeSet) -> Vec<Option<usize>> {
         let distances = self.compute_distances(roots);
         let find_next_hop = |rank: usize| {
-            let closer_neighbors =
-                iterate_ranks(self.neighbor_sets[rank]).filter(|&peer| distances[peer] < distances[rank]);
+            let closer_neighbors = self.neighbor_sets[rank].iter().filter(|&peer| distances[peer] < distances[rank]);
             closer_neighbors.min_by_key(|&peer| self.get_link_sort_key(rank, peer))
         };
         (0..self.get_rank_count()).map(find_next_hop).collect()

@@ -1,11 +1,12 @@
-//! Seeded property tests of packing, segments and frames, without sockets.
+//! Seeded property tests of packing, packed sums and frames, without sockets.
 
 mod common;
 
 use caldera_collective::LinkError;
 use caldera_collective::frame::{Frame, FrameId, FrameReader, FrameWriter, HEADER_BYTE_COUNT};
+use caldera_collective::packed_sum::{PackedSum, PackedSumHeader};
 use caldera_collective::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer, SLACK_BYTE_COUNT};
-use caldera_collective::segment::{SegmentHeader, read_segment};
+use caldera_system::NodeSet;
 use common::{EPOCH, compute_sum, create_rng, generate_values};
 use rand::RngExt;
 
@@ -70,22 +71,26 @@ fn every_kernel_set_sums_like_wrapping_addition_from_any_block() {
 }
 
 #[test]
-fn a_damaged_segment_is_rejected_or_readable_within_bounds() {
-    let header = SegmentHeader { value_count: 320, blocks: 0..10, coverage: 0b101 };
+fn a_damaged_packed_sum_is_rejected_or_readable_within_bounds() {
+    let header = PackedSumHeader { value_count: 320, blocks: 0..10, coverage: NodeSet::from_bits(0b101) };
     let (packer, mut rejected_count) = (Packer::detect(), 0);
     for seed in 0..2_000 {
         let mut bytes = vec![0; header.get_max_byte_count() + SLACK_BYTE_COUNT];
         let values = generate_values(seed, 0, 320);
-        let byte_count = header.write_segment(&mut bytes, |widths, blocks| packer.pack_values(&values, widths, blocks));
+        let byte_count = header.write_sum(&mut bytes, |widths, blocks| packer.pack_values(&values, widths, blocks));
         bytes.truncate(byte_count + SLACK_BYTE_COUNT);
-        assert_eq!(header.validate_segment(&bytes), Ok(byte_count));
+        assert_eq!(header.validate_sum(&bytes), Ok(byte_count));
         let mut rng = create_rng(seed);
-        assert!(header.validate_segment(&bytes[..rng.random_range(0..byte_count)]).is_err());
+        assert!(header.validate_sum(&bytes[..rng.random_range(0..byte_count)]).is_err());
         let index = rng.random_range(0..24);
         bytes[index] ^= 1 << rng.random_range(0..8);
-        if header.validate_segment(&bytes[..byte_count]).is_ok() {
+        if header.validate_sum(&bytes[..byte_count]).is_ok() {
             assert!(index >= 14, "a changed header was accepted");
-            packer.sum_values(&mut [0; 320], false, &mut [read_segment(&bytes, 10, 0)]);
+            packer.sum_values(
+                &mut [0; 320],
+                false,
+                &mut [PackedSum { padded_bytes: &bytes, block_count: 10 }.create_reader(0)],
+            );
         } else {
             rejected_count += 1;
         }

@@ -8,19 +8,20 @@ use std::task::Poll;
 use std::time::Duration;
 
 use caldera_collective::frame::{FrameId, FrameWriter};
+use caldera_collective::packed_sum::PackedSumHeader;
 use caldera_collective::packing::Packer;
-use caldera_collective::segment::SegmentHeader;
 use caldera_collective::{
     CHANNEL_COUNT, CollectiveError, Communicator, CommunicatorOptions, LinkEmulation, LinkError, LinkKeys, Topology,
     TopologyKind, Wait, connect_local_group, connect_local_links,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use caldera_system::{NodeSet, PoolOptions, ThreadPool, WaitPolicy};
 use common::{EPOCH, compute_sum, create_rng, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
 const VALUE_COUNT: usize = 40;
 const FIRST_ID: FrameId = FrameId { step_id: 0, channel: CHANNEL_COUNT as u8, sequence: 1, operation: 1, round: 0 };
-const VALID_HEADER: SegmentHeader = SegmentHeader { value_count: VALUE_COUNT, blocks: 0..2, coverage: 0b10 };
+const VALID_HEADER: PackedSumHeader =
+    PackedSumHeader { value_count: VALUE_COUNT, blocks: 0..2, coverage: NodeSet::from_bits(0b10) };
 
 fn create_options(rank: usize, topology: Topology) -> CommunicatorOptions {
     CommunicatorOptions {
@@ -32,11 +33,11 @@ fn create_options(rank: usize, topology: Topology) -> CommunicatorOptions {
     }
 }
 
-fn encode_frame(key: &[u8; 32], id: FrameId, headers: &[SegmentHeader]) -> Vec<u8> {
+fn encode_frame(key: &[u8; 32], id: FrameId, headers: &[PackedSumHeader]) -> Vec<u8> {
     let mut writer = FrameWriter::new(Some(key), EPOCH);
     let pack = |widths: &mut [u8], blocks: &mut [u8]| Packer::detect().pack_values(&[5; VALUE_COUNT], widths, blocks);
     writer.push_frame(id, 4096, |payload| {
-        headers.iter().fold(0, |end, header| end + header.write_segment(&mut payload[end..], pack))
+        headers.iter().fold(0, |end, header| end + header.write_sum(&mut payload[end..], pack))
     });
     writer.get_queued_bytes().to_vec()
 }
@@ -70,17 +71,17 @@ fn a_cut_at_any_byte_of_a_frame_is_an_error() {
 #[test]
 fn protocol_violations_name_their_cause() {
     let get_error =
-        |id, headers: &[SegmentHeader]| reduce_with_scripted_peer(|key| encode_frame(key, id, headers)).unwrap_err();
-    for coverage in [0b00, 0b01, 0b11, 0b110] {
-        let expected = LinkError::Coverage { actual: coverage, expected: 0b10 };
-        assert_eq!(get_error(FIRST_ID, &[SegmentHeader { coverage, ..VALID_HEADER }]), expected);
+        |id, headers: &[PackedSumHeader]| reduce_with_scripted_peer(|key| encode_frame(key, id, headers)).unwrap_err();
+    for coverage in [0b00, 0b01, 0b11, 0b110].map(NodeSet::from_bits) {
+        let expected = LinkError::Coverage { actual: coverage, expected: NodeSet::from_bits(0b10) };
+        assert_eq!(get_error(FIRST_ID, &[PackedSumHeader { coverage, ..VALID_HEADER }]), expected);
     }
     let mismatches = [
         ("sequence number", FrameId { sequence: 2, ..FIRST_ID }, vec![VALID_HEADER]),
         ("operation", FrameId { operation: 2, ..FIRST_ID }, vec![VALID_HEADER]),
         ("round", FrameId { round: 1, ..FIRST_ID }, vec![VALID_HEADER]),
-        ("value count", FIRST_ID, vec![SegmentHeader { value_count: VALUE_COUNT + 1, ..VALID_HEADER }]),
-        ("first block", FIRST_ID, vec![SegmentHeader { blocks: 1..3, ..VALID_HEADER }]),
+        ("value count", FIRST_ID, vec![PackedSumHeader { value_count: VALUE_COUNT + 1, ..VALID_HEADER }]),
+        ("first block", FIRST_ID, vec![PackedSumHeader { blocks: 1..3, ..VALID_HEADER }]),
         ("payload length", FIRST_ID, vec![VALID_HEADER, VALID_HEADER]),
     ];
     for (expected_field, id, headers) in mismatches {
@@ -199,7 +200,8 @@ fn invalid_arguments_are_errors() {
     assert!(group[0].poll_all_reduce(&pool, 0, &mut [1], Wait::None).is_pending());
     let result = group[0].poll_all_reduce(&pool, 0, &mut [1, 2], Wait::None);
     assert!(matches!(result, Poll::Ready(Err(error)) if error.to_string().contains("unfinished")));
-    let result = Communicator::new(create_options(0, Topology::ring(3).unwrap()), Vec::new());
+    let result =
+        Communicator::new(create_options(0, Topology::ring(3).unwrap()), Vec::<caldera_collective::Link>::new());
     assert!(matches!(result, Err(CollectiveError::InvalidArgument(_))));
     assert_eq!(format!("{:?}", LinkKeys { send: [1; 32], receive: [2; 32] }), "LinkKeys { .. }");
 }

@@ -29,6 +29,15 @@ impl NodeSet {
         Self(1 << node)
     }
 
+    /// Bit `n` of `bits` is node `n`.
+    pub const fn from_bits(bits: u16) -> Self {
+        Self(bits)
+    }
+
+    pub fn to_bits(self) -> u16 {
+        self.0
+    }
+
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }

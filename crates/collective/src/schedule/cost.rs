@@ -2,14 +2,15 @@
 //!
 //! It uses only basic IEEE 754 operations, so ranks that agree on the `LinkModel` select the same schedules.
 
+use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{RankPlan, Schedule, Sum, generate_schedules};
 use crate::communicator::MAX_VALUE_COUNT;
-use crate::frame::MAX_PAYLOAD_BYTE_COUNT;
-use crate::packing::BLOCK_VALUE_COUNT;
-use crate::segment::SegmentHeader;
+use crate::reduction::packed_sum::PackedSumHeader;
+use crate::reduction::packing::BLOCK_VALUE_COUNT;
 use crate::topology::Topology;
+use crate::transport::frame::MAX_PAYLOAD_BYTE_COUNT;
 
 /// The typical packed size of a partial sum.
 const BYTES_PER_VALUE: f64 = 1.75;
@@ -79,44 +80,44 @@ struct RoundLoad {
 /// The loads of all ranks in each round of a schedule. The last entry is the final summation.
 pub(crate) struct ScheduleCost {
     rounds: Vec<Vec<RoundLoad>>,
-    chunk_count: usize,
-    max_frame_segment_count: usize,
+    bucket_count: usize,
+    max_frame_sum_count: usize,
 }
 
 impl ScheduleCost {
     pub(crate) fn new(schedule: &Schedule, topology: &Topology) -> Self {
         let mut rounds: Vec<Vec<RoundLoad>> = (0..=schedule.rounds.len()).map(|_| Vec::new()).collect();
-        let chunk_size = 1.0 / schedule.chunk_count as f64;
+        let bucket_size = 1.0 / schedule.bucket_count as f64;
         let get_operand_size = |sums: &[Sum]| {
-            sums.iter().map(|sum| sum.segments.len() + usize::from(sum.includes_values)).sum::<usize>() as f64
-                * chunk_size
+            sums.iter().map(|sum| sum.operands.len() + usize::from(sum.includes_values)).sum::<usize>() as f64
+                * bucket_size
         };
-        let mut max_frame_segment_count = 0;
+        let mut max_frame_sum_count = 0;
         for rank in topology.iterate_members() {
             let plan = RankPlan::new(schedule, topology, rank);
             for (round, loads) in plan.rounds.iter().zip(&mut rounds) {
                 let mut load = RoundLoad { operand_size: get_operand_size(&round.sums), ..RoundLoad::default() };
                 for (sent, received) in round.sends.iter().map(Vec::len).zip(round.receives.iter().map(Vec::len)) {
                     load.sent_frame_count += sent.min(1) as f64;
-                    load.sent_size += sent as f64 * chunk_size;
+                    load.sent_size += sent as f64 * bucket_size;
                     load.received_frame_count += received.min(1) as f64;
-                    load.received_size += received as f64 * chunk_size;
-                    load.largest_frame_size = load.largest_frame_size.max(sent.max(received) as f64 * chunk_size);
-                    max_frame_segment_count = max_frame_segment_count.max(sent);
+                    load.received_size += received as f64 * bucket_size;
+                    load.largest_frame_size = load.largest_frame_size.max(sent.max(received) as f64 * bucket_size);
+                    max_frame_sum_count = max_frame_sum_count.max(sent);
                 }
                 loads.push(load);
             }
             rounds[plan.rounds.len()]
                 .push(RoundLoad { operand_size: get_operand_size(&plan.final_sums), ..RoundLoad::default() });
         }
-        Self { rounds, chunk_count: schedule.chunk_count, max_frame_segment_count }
+        Self { rounds, bucket_count: schedule.bucket_count, max_frame_sum_count }
     }
 
     /// Returns true if no frame can exceed the payload limit, even with 64-bit values.
     pub(crate) fn supports_value_count(&self, value_count: usize) -> bool {
-        let blocks = 0..value_count.div_ceil(BLOCK_VALUE_COUNT).div_ceil(self.chunk_count);
-        let segment = SegmentHeader { value_count, blocks, coverage: 0 };
-        segment.get_max_byte_count() * self.max_frame_segment_count <= MAX_PAYLOAD_BYTE_COUNT
+        let blocks = 0..value_count.div_ceil(BLOCK_VALUE_COUNT).div_ceil(self.bucket_count);
+        let header = PackedSumHeader { value_count, blocks, coverage: NodeSet::EMPTY };
+        header.get_max_byte_count() * self.max_frame_sum_count <= MAX_PAYLOAD_BYTE_COUNT
     }
 
     fn estimate_cost(&self, model: &LinkModel, value_count: usize) -> CostEstimate {

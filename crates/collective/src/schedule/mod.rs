@@ -1,6 +1,6 @@
 //! All-reduce schedules for any connected link graph.
 //!
-//! One construction yields every schedule. The values are split into one chunk per owner group. Each chunk is reduced
+//! One construction yields every schedule. The values are split into one bucket per root group. Each bucket is reduced
 //! along shortest paths to every rank of its group, and then broadcast from the nearest such rank. One group of all
 //! ranks needs the fewest hops (one-shot on a mesh, recursive doubling on a cube). One group per rank needs the fewest
 //! bytes (two-shot on a mesh, halving and doubling on a cube). Groups of 2, 4 or 8 lie between these.
@@ -12,16 +12,17 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+use caldera_system::NodeSet;
 pub use cost::{AllReduceEstimator, CostEstimate, LinkModel};
-pub(crate) use plan::{RankPlan, ReceivedSegment, RoundPlan, Sum};
+pub(crate) use plan::{RankPlan, ReceivedSum, RoundPlan, Sum};
 
-use crate::topology::{RankSet, Topology, TopologyKind, iterate_ranks};
+use crate::topology::{Topology, TopologyKind};
 
 /// Identifies a partial sum at one rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PartialId {
-    pub(crate) chunk: usize,
-    pub(crate) coverage: RankSet,
+    pub(crate) bucket: usize,
+    pub(crate) coverage: NodeSet,
 }
 
 /// One partial sum on one link.
@@ -35,30 +36,30 @@ pub(crate) struct Transfer {
 #[derive(Clone, Debug)]
 pub(crate) struct Schedule {
     pub(crate) name: String,
-    pub(crate) chunk_count: usize,
-    /// Whether each chunk ends only at its owner.
+    pub(crate) bucket_count: usize,
+    /// Whether each bucket ends only at its root.
     pub(crate) is_scattered: bool,
     /// The transfers of each round, sorted.
     pub(crate) rounds: Vec<Vec<Transfer>>,
     /// For (rank, partial sum), the coverages of the received partial sums that the rank adds to its own values. A
     /// partial sum without an entry is forwarded as received.
-    pub(crate) operands: BTreeMap<(usize, PartialId), Vec<RankSet>>,
+    pub(crate) operands: BTreeMap<(usize, PartialId), Vec<NodeSet>>,
 }
 
 /// Shortest paths to a set of roots.
 struct Forest {
     parents: Vec<Option<usize>>,
-    subtrees: Vec<RankSet>,
+    subtrees: Vec<NodeSet>,
     heights: Vec<usize>,
 }
 
 impl Forest {
-    fn new(graph: &Topology, roots: RankSet) -> Self {
+    fn new(graph: &Topology, roots: NodeSet) -> Self {
         let parents = graph.compute_next_hops(roots);
-        let (mut subtrees, mut heights) = (vec![0; parents.len()], vec![0; parents.len()]);
+        let (mut subtrees, mut heights) = (vec![NodeSet::EMPTY; parents.len()], vec![0; parents.len()]);
         for rank in 0..parents.len() {
             for (distance, ancestor) in std::iter::successors(Some(rank), |&rank| parents[rank]).enumerate() {
-                subtrees[ancestor] |= 1 << rank;
+                subtrees[ancestor].insert(rank);
                 heights[ancestor] = heights[ancestor].max(distance);
             }
         }
@@ -76,16 +77,16 @@ impl Forest {
 }
 
 impl Schedule {
-    fn new(name: String, graph: &Topology, owner_groups: &[RankSet]) -> Self {
+    fn new(name: String, graph: &Topology, root_groups: &[NodeSet]) -> Self {
         let mut transfer_rounds = BTreeMap::new();
         let mut operands = BTreeMap::new();
         let mut reduce_round_count = 0;
-        for (chunk, &owners) in owner_groups.iter().enumerate() {
-            for tree in iterate_ranks(owners).map(|root| Forest::new(graph, 1 << root)) {
+        for (bucket, &roots) in root_groups.iter().enumerate() {
+            for tree in roots.iter().map(|root| Forest::new(graph, NodeSet::from_node(root))) {
                 reduce_round_count = reduce_round_count.max(tree.get_height());
                 for (rank, &coverage) in tree.subtrees.iter().enumerate() {
                     // The height is the largest distance from `rank` within `coverage`, so it is equal in all trees.
-                    let partial = PartialId { chunk, coverage };
+                    let partial = PartialId { bucket, coverage };
                     let children = tree.iterate_edges().filter(|&(_, parent)| parent == rank);
                     operands
                         .entry((rank, partial))
@@ -96,11 +97,11 @@ impl Schedule {
                 }
             }
         }
-        // The broadcast mirrors a reduction in time, which merges the most chunks into each frame.
-        let forests: Vec<_> = owner_groups.iter().map(|&owners| Forest::new(graph, owners)).collect();
+        // The broadcast mirrors a reduction in time, which merges the most buckets into each frame.
+        let forests: Vec<_> = root_groups.iter().map(|&roots| Forest::new(graph, roots)).collect();
         let round_count = reduce_round_count + forests.iter().map(Forest::get_height).max().unwrap_or(0);
-        for (chunk, forest) in forests.iter().enumerate() {
-            let partial = PartialId { chunk, coverage: graph.get_all_ranks() };
+        for (bucket, forest) in forests.iter().enumerate() {
+            let partial = PartialId { bucket, coverage: graph.get_members() };
             for (receiver, sender) in forest.iterate_edges() {
                 transfer_rounds
                     .insert(Transfer { sender, receiver, partial }, round_count - 1 - forest.heights[receiver]);
@@ -108,25 +109,25 @@ impl Schedule {
         }
         let mut rounds = vec![Vec::new(); round_count];
         transfer_rounds.into_iter().for_each(|(transfer, round)| rounds[round].push(transfer));
-        Self { name, chunk_count: owner_groups.len(), is_scattered: false, rounds, operands }
+        Self { name, bucket_count: root_groups.len(), is_scattered: false, rounds, operands }
     }
 
-    /// Returns the reduction of chunk `i` to member `i`, without the broadcast.
+    /// Returns the reduction of bucket `i` to member `i`, without the broadcast.
     pub(crate) fn create_reduce_scatter(topology: &Topology) -> Self {
-        let owners: Vec<RankSet> = topology.iterate_members().map(|rank| 1 << rank).collect();
-        let mut schedule = Self { is_scattered: true, ..Self::new("reduce-scatter".into(), topology, &owners) };
+        let roots: Vec<NodeSet> = topology.iterate_members().map(NodeSet::from_node).collect();
+        let mut schedule = Self { is_scattered: true, ..Self::new("reduce-scatter".into(), topology, &roots) };
         schedule.rounds.truncate(topology.compute_diameter());
         schedule
     }
 }
 
 /// Merges pairs of groups along the links that routes use last.
-fn merge_owner_groups(graph: &Topology, groups: &[RankSet]) -> Vec<RankSet> {
+fn merge_root_groups(graph: &Topology, groups: &[NodeSet]) -> Vec<NodeSet> {
     let mut links = graph.get_links();
     links.sort_by_key(|&(low, high)| std::cmp::Reverse(graph.get_link_sort_key(low, high)));
     let (mut unmerged, mut merged) = (groups.to_vec(), Vec::new());
     for (low, high) in links {
-        let find_group = |rank: usize| unmerged.iter().copied().find(|group| group >> rank & 1 == 1);
+        let find_group = |rank: usize| unmerged.iter().copied().find(|group| group.contains(rank));
         if let (Some(first), Some(second)) = (find_group(low), find_group(high))
             && first != second
         {
@@ -142,24 +143,23 @@ fn merge_owner_groups(graph: &Topology, groups: &[RankSet]) -> Vec<RankSet> {
 /// Returns the schedules among which the cost model chooses.
 pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
     let rank_count = topology.get_rank_count();
-    let mut schedules = vec![Schedule::new("direct".into(), topology, &[topology.get_all_ranks()])];
-    let mut groups: Vec<RankSet> = topology.iterate_members().map(|rank| 1 << rank).collect();
+    let mut schedules = vec![Schedule::new("direct".into(), topology, &[topology.get_members()])];
+    let mut groups: Vec<NodeSet> = topology.iterate_members().map(NodeSet::from_node).collect();
     while groups.len() > 1 {
-        // The chunk of a smaller group can cost a round, as when `cliques` lacks a node.
-        let max_size = groups.iter().map(|group| group.count_ones()).max();
-        let largest_groups: Vec<_> =
-            groups.iter().copied().filter(|group| Some(group.count_ones()) == max_size).collect();
+        // The bucket of a smaller group can cost a round, as when `cliques` lacks a node.
+        let max_size = groups.iter().map(|group| group.len()).max();
+        let largest_groups: Vec<_> = groups.iter().copied().filter(|group| Some(group.len()) == max_size).collect();
         let has_choice = (2..groups.len()).contains(&largest_groups.len());
-        for (owner_groups, suffix) in
+        for (root_groups, suffix) in
             [(&groups, "")].into_iter().chain(has_choice.then_some((&largest_groups, "-largest")))
         {
-            let schedule = Schedule::new(format!("scatter-{}{suffix}", owner_groups.len()), topology, owner_groups);
+            let schedule = Schedule::new(format!("scatter-{}{suffix}", root_groups.len()), topology, root_groups);
             // Larger groups send more bytes, so they must save a round.
             if schedules[1..].iter().all(|finer| schedule.rounds.len() < finer.rounds.len()) {
                 schedules.push(schedule);
             }
         }
-        let merged = merge_owner_groups(topology, &groups);
+        let merged = merge_root_groups(topology, &groups);
         // A star merges only one pair at a time, and those groups are too uneven to win.
         if 3 * merged.len() > 2 * groups.len() + 1 {
             break;
@@ -168,12 +168,16 @@ pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
     }
     // Schedules with fewer frames win when CPU time matters more than latency.
     let center = topology.iterate_members().min_by_key(|&rank| topology.compute_eccentricity(rank));
-    schedules.push(Schedule::new("tree".into(), topology, &[1 << center.expect("a topology has a rank")]));
+    schedules.push(Schedule::new(
+        "tree".into(),
+        topology,
+        &[NodeSet::from_node(center.expect("a topology has a rank"))],
+    ));
     for kind in [TopologyKind::Cliques, TopologyKind::Cube] {
         let subgraph = kind.build_topology(rank_count).expect("the rank count is valid");
         let Ok(subgraph) = subgraph.select_members(topology.get_members()) else { continue };
         if subgraph != *topology && subgraph.get_links().iter().all(|&(low, high)| topology.has_link(low, high)) {
-            schedules.push(Schedule::new(format!("direct-{kind}"), &subgraph, &[subgraph.get_all_ranks()]));
+            schedules.push(Schedule::new(format!("direct-{kind}"), &subgraph, &[subgraph.get_members()]));
         }
     }
     schedules

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use caldera_system::split_evenly;
+use caldera_system::{NodeSet, split_evenly};
 
 use super::{PartialId, Schedule};
-use crate::topology::{RankSet, Topology};
+use crate::topology::Topology;
 
 /// Where a received partial sum is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ReceivedSegment {
+pub(crate) struct ReceivedSum {
     pub(crate) round: usize,
     pub(crate) link: usize,
     /// The position within its frame.
@@ -23,23 +23,23 @@ pub(crate) struct Sum {
     pub(crate) partial: PartialId,
     /// Whether the caller's values are an operand.
     pub(crate) includes_values: bool,
-    pub(crate) segments: Vec<ReceivedSegment>,
+    pub(crate) operands: Vec<ReceivedSum>,
     /// Whether the sum is complete and replaces the caller's values.
     pub(crate) is_stored: bool,
 }
 
 impl Sum {
-    pub(crate) fn get_forwarded_segment(&self) -> Option<ReceivedSegment> {
-        (!self.includes_values).then(|| self.segments[0])
+    pub(crate) fn get_forwarded_sum(&self) -> Option<ReceivedSum> {
+        (!self.includes_values).then(|| self.operands[0])
     }
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct RoundPlan {
     pub(crate) sums: Vec<Sum>,
-    /// For each link, the indexes in `sums` of the segments of the outgoing frame. No frame is sent if there are none.
+    /// For each link, the indexes in `sums` of the packed sums of the outgoing frame. No frame is sent if there are none.
     pub(crate) sends: Vec<Vec<usize>>,
-    /// For each link, the segments of the incoming frame.
+    /// For each link, the packed sums of the incoming frame.
     pub(crate) receives: Vec<Vec<PartialId>>,
 }
 
@@ -48,10 +48,10 @@ pub(crate) struct RankPlan {
     pub(crate) name: String,
     pub(crate) rank: usize,
     pub(crate) rank_count: usize,
-    pub(crate) chunk_count: usize,
+    pub(crate) bucket_count: usize,
     pub(crate) is_scattered: bool,
     pub(crate) rounds: Vec<RoundPlan>,
-    /// The chunks that are not yet stored after the last round.
+    /// The buckets that are not yet stored after the last round.
     pub(crate) final_sums: Vec<Sum>,
     /// The links of each thread, as consecutive ranges that cover all links. Set by `assign_links`.
     pub(crate) thread_links: Vec<Range<usize>>,
@@ -60,30 +60,30 @@ pub(crate) struct RankPlan {
 struct SchedulePlanner<'a> {
     schedule: &'a Schedule,
     rank: usize,
-    all_ranks: RankSet,
-    received: BTreeMap<PartialId, ReceivedSegment>,
-    is_chunk_stored: Vec<bool>,
+    all_ranks: NodeSet,
+    received: BTreeMap<PartialId, ReceivedSum>,
+    is_bucket_stored: Vec<bool>,
 }
 
 impl SchedulePlanner<'_> {
     /// Panics unless the operands were received in earlier rounds and count each rank of the coverage exactly once.
-    /// Receivers check each segment's coverage against the plan, so a completed all-reduce has full coverage.
+    /// Receivers check each packed sum's coverage against the plan, so a completed all-reduce has full coverage.
     fn plan_sum(&mut self, partial: PartialId) -> Sum {
         let is_complete = partial.coverage == self.all_ranks;
-        if self.is_chunk_stored[partial.chunk] {
+        if self.is_bucket_stored[partial.bucket] {
             assert!(is_complete, "{partial:?} needs values that were overwritten");
-            return Sum { partial, includes_values: true, segments: Vec::new(), is_stored: false };
+            return Sum { partial, includes_values: true, operands: Vec::new(), is_stored: false };
         }
         let Some(operands) = self.schedule.operands.get(&(self.rank, partial)) else {
-            return Sum { partial, includes_values: false, segments: vec![self.received[&partial]], is_stored: false };
+            return Sum { partial, includes_values: false, operands: vec![self.received[&partial]], is_stored: false };
         };
-        let total = operands
-            .iter()
-            .try_fold(1 << self.rank, |total, coverage| (total & coverage == 0).then_some(total | coverage));
+        let total = operands.iter().try_fold(NodeSet::from_node(self.rank), |total, &coverage| {
+            (total & coverage).is_empty().then_some(total | coverage)
+        });
         assert_eq!(total, Some(partial.coverage), "the operands must partition the coverage");
-        let segments = operands.iter().map(|&coverage| self.received[&PartialId { coverage, ..partial }]).collect();
-        self.is_chunk_stored[partial.chunk] = is_complete;
-        Sum { partial, includes_values: true, segments, is_stored: is_complete }
+        let operands = operands.iter().map(|&coverage| self.received[&PartialId { coverage, ..partial }]).collect();
+        self.is_bucket_stored[partial.bucket] = is_complete;
+        Sum { partial, includes_values: true, operands, is_stored: is_complete }
     }
 }
 
@@ -95,8 +95,8 @@ impl RankPlan {
     /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
     pub(crate) fn with_links(schedule: &Schedule, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
         let find_link = |peer_rank| peers.iter().position(|&peer| peer == peer_rank).expect("transfers use links");
-        let (all_ranks, is_chunk_stored) = (topology.get_all_ranks(), vec![false; schedule.chunk_count]);
-        let mut planner = SchedulePlanner { schedule, rank, all_ranks, received: BTreeMap::new(), is_chunk_stored };
+        let (all_ranks, is_bucket_stored) = (topology.get_members(), vec![false; schedule.bucket_count]);
+        let mut planner = SchedulePlanner { schedule, rank, all_ranks, received: BTreeMap::new(), is_bucket_stored };
         let mut rounds = Vec::new();
         for (round, transfers) in schedule.rounds.iter().enumerate() {
             let mut plan = RoundPlan {
@@ -115,21 +115,22 @@ impl RankPlan {
                 let link = find_link(transfer.sender);
                 planner
                     .received
-                    .insert(transfer.partial, ReceivedSegment { round, link, index: plan.receives[link].len() });
+                    .insert(transfer.partial, ReceivedSum { round, link, index: plan.receives[link].len() });
                 plan.receives[link].push(transfer.partial);
             }
             rounds.push(plan);
         }
-        let is_owned = |chunk| schedule.operands.contains_key(&(rank, PartialId { chunk, coverage: all_ranks }));
-        let is_needed = |&chunk: &usize| !planner.is_chunk_stored[chunk] && (!schedule.is_scattered || is_owned(chunk));
-        let chunks: Vec<_> = (0..schedule.chunk_count).filter(is_needed).collect();
+        let is_root = |bucket| schedule.operands.contains_key(&(rank, PartialId { bucket, coverage: all_ranks }));
+        let is_needed =
+            |&bucket: &usize| !planner.is_bucket_stored[bucket] && (!schedule.is_scattered || is_root(bucket));
+        let buckets: Vec<_> = (0..schedule.bucket_count).filter(is_needed).collect();
         let final_sums =
-            chunks.into_iter().map(|chunk| planner.plan_sum(PartialId { chunk, coverage: all_ranks })).collect();
+            buckets.into_iter().map(|bucket| planner.plan_sum(PartialId { bucket, coverage: all_ranks })).collect();
         Self {
             name: schedule.name.clone(),
             rank,
             rank_count: topology.get_rank_count(),
-            chunk_count: schedule.chunk_count,
+            bucket_count: schedule.bucket_count,
             is_scattered: schedule.is_scattered,
             rounds,
             final_sums,
@@ -139,7 +140,7 @@ impl RankPlan {
 
     /// Gives each thread consecutive links, such that the fewest send calls follow each other.
     pub(crate) fn assign_links(&mut self, thread_count: usize) {
-        let Self { rank, rank_count, chunk_count, ref rounds, .. } = *self;
+        let Self { rank, rank_count, bucket_count, ref rounds, .. } = *self;
         let link_count = rounds.first().map_or(0, |round| round.sends.len());
         let is_used = |&link: &usize| rounds.iter().any(|round| !round.sends[link].is_empty());
         let used_links: Vec<_> = (0..link_count).filter(is_used).collect();
@@ -150,9 +151,9 @@ impl RankPlan {
         };
         let get_part_start = |count, thread_index| split_evenly(count, thread_count, thread_index).start;
         let mut candidates = Vec::new();
-        // A thread that has the links to the owners of the chunks in its result keeps those values in its cache. In one
+        // A thread that has the links to the roots of the buckets in its result keeps those values in its cache. In one
         // round, equal runs of peers spread the ranks with fewer threads.
-        if link_count + 1 == rank_count && (chunk_count > 1 || rank_count.is_multiple_of(thread_count)) {
+        if link_count + 1 == rank_count && (bucket_count > 1 || rank_count.is_multiple_of(thread_count)) {
             let get_first_peer = |thread_index| get_part_start(rank_count, thread_index);
             candidates.push(split_links(&|index| get_first_peer(index) - usize::from(get_first_peer(index) > rank)));
         }

@@ -11,8 +11,8 @@ use crate::topology::MAX_RANK_COUNT;
 /// How often each rank is counted in a partial sum.
 type Counts = [u8; MAX_RANK_COUNT];
 
-fn expand_coverage(coverage: RankSet) -> Counts {
-    std::array::from_fn(|rank| (coverage >> rank & 1) as u8)
+fn expand_coverage(coverage: NodeSet) -> Counts {
+    std::array::from_fn(|rank| u8::from(coverage.contains(rank)))
 }
 
 /// Executes the plans of all ranks symbolically, and checks every sum against its declared coverage.
@@ -20,19 +20,19 @@ fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
     let rank_count = topology.get_rank_count();
     let plans: Vec<_> = (0..rank_count).map(|rank| RankPlan::new(schedule, topology, rank)).collect();
     let mut values: Vec<_> =
-        (0..rank_count).map(|rank| vec![expand_coverage(1 << rank); schedule.chunk_count]).collect();
+        (0..rank_count).map(|rank| vec![expand_coverage(NodeSet::from_node(rank)); schedule.bucket_count]).collect();
     // Keyed by (receiver, round, link, index).
     let mut received: BTreeMap<_, (usize, Counts)> = BTreeMap::new();
     let mut evaluate_sum = |rank: usize, sum: &Sum, received: &BTreeMap<_, (usize, Counts)>| {
-        let mut counts = if sum.includes_values { values[rank][sum.partial.chunk] } else { Counts::default() };
-        for segment in &sum.segments {
-            let (chunk, operand) = received[&(rank, segment.round, segment.link, segment.index)];
-            assert_eq!(chunk, sum.partial.chunk);
+        let mut counts = if sum.includes_values { values[rank][sum.partial.bucket] } else { Counts::default() };
+        for source in &sum.operands {
+            let (bucket, operand) = received[&(rank, source.round, source.link, source.index)];
+            assert_eq!(bucket, sum.partial.bucket);
             counts.iter_mut().zip(operand).for_each(|(count, added)| *count += added);
         }
         assert_eq!(counts, expand_coverage(sum.partial.coverage), "{} on {topology:?}", schedule.name);
         if sum.is_stored {
-            values[rank][sum.partial.chunk] = counts;
+            values[rank][sum.partial.bucket] = counts;
         }
         counts
     };
@@ -40,7 +40,7 @@ fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
         let mut arrivals = BTreeMap::new();
         for (rank, plan) in plans.iter().map(|plan| &plan.rounds[round]).enumerate() {
             let sums: Vec<_> =
-                plan.sums.iter().map(|sum| (sum.partial.chunk, evaluate_sum(rank, sum, &received))).collect();
+                plan.sums.iter().map(|sum| (sum.partial.bucket, evaluate_sum(rank, sum, &received))).collect();
             for (peer, sum_indexes) in topology.get_link_order(rank).into_iter().zip(&plan.sends) {
                 let link = topology.get_link_order(peer).iter().position(|&other| other == rank).unwrap();
                 let partials: Vec<_> = sum_indexes.iter().map(|&index| plan.sums[index].partial).collect();
@@ -58,7 +58,7 @@ fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
             evaluate_sum(rank, &Sum { is_stored: true, ..sum.clone() }, &received);
         }
     }
-    assert!(values.iter().flatten().all(|counts| *counts == expand_coverage(topology.get_all_ranks())));
+    assert!(values.iter().flatten().all(|counts| *counts == expand_coverage(topology.get_members())));
 }
 
 fn check_topology(topology: &Topology) {
@@ -108,7 +108,7 @@ fn schedules_of_eight_ranks_match_the_known_algorithms() {
         let get_largest_frame = |transfers: &Vec<Transfer>| {
             let frames =
                 transfers.chunk_by(|left, right| (left.sender, left.receiver) == (right.sender, right.receiver));
-            frames.map(<[Transfer]>::len).max().unwrap() * 8 / schedule.chunk_count
+            frames.map(<[Transfer]>::len).max().unwrap() * 8 / schedule.bucket_count
         };
         let size: usize = schedule.rounds.iter().map(get_largest_frame).sum();
         assert_eq!((schedule.rounds.len(), size), (round_count, expected_size), "{name} on {kind}");
@@ -120,7 +120,7 @@ fn cliques_without_any_one_rank_still_scatter_in_three_rounds() {
     for rank in 0..8 {
         let schedules = generate_schedules(&Topology::cliques(8).unwrap().remove_member(rank).unwrap());
         assert!(
-            schedules.iter().any(|schedule| (schedule.chunk_count, schedule.rounds.len()) == (3, 3)),
+            schedules.iter().any(|schedule| (schedule.bucket_count, schedule.rounds.len()) == (3, 3)),
             "rank {rank}"
         );
     }

@@ -1,7 +1,9 @@
 //! Seeded inputs and in-process groups.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
-use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, Topology, connect_local_group};
+use caldera_collective::{
+    Communicator, CommunicatorOptions, Link, LinkEmulation, LinkStream, Topology, connect_local_group,
+};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -55,7 +57,11 @@ pub fn generate_graph(seed: u64) -> Topology {
     Topology::from_links(ranks.len(), &links).unwrap()
 }
 
-pub fn create_communicators(topology: &Topology, links: Vec<Vec<Link>>, emulation: LinkEmulation) -> Vec<Communicator> {
+pub fn create_communicators(
+    topology: &Topology,
+    links: Vec<Vec<Link<impl LinkStream>>>,
+    emulation: LinkEmulation,
+) -> Vec<Communicator> {
     let create = |(rank, links)| {
         let options = CommunicatorOptions {
             rank,

@@ -6,14 +6,13 @@
 
 use std::time::Duration;
 
-use caldera_system::{Backoff, WaitPolicy, get_monotonic_ns, record_network_poll};
+use caldera_system::{Backoff, MAX_RANK_COUNT, WaitPolicy, get_monotonic_ns, record_network_poll};
 use crossbeam_utils::CachePadded;
 
-use crate::connection::Connection;
+use super::connection::Connection;
+use super::monitor::LinkMonitor;
+use super::stream::PollSet;
 use crate::error::CollectiveError;
-use crate::monitor::LinkMonitor;
-use crate::socket::PollSet;
-use crate::topology::MAX_RANK_COUNT;
 
 /// How long `WaitPolicy::Spin` polls before it blocks. Waking up costs about 50 us, which is small beside this.
 const SPIN_DURATION_NS: u64 = 3_000_000;

@@ -1,50 +1,23 @@
 //! Non-blocking frame I/O on one link, with link emulation.
 
 use std::collections::VecDeque;
-use std::io::{ErrorKind, Read, Write};
+use std::io::ErrorKind;
 use std::mem;
-use std::net::TcpStream;
 use std::sync::Arc;
 
 use caldera_system::get_monotonic_ns;
 use crossbeam_utils::CachePadded;
-use serde::{Deserialize, Serialize};
 
-use crate::channel::{ALL_CHANNEL_COUNT, BROADCAST_CHANNEL, CHANNEL_COUNT};
-use crate::communicator::{CommunicatorOptions, Link};
+use super::Link;
+use super::emulation::{EmulatedWire, LinkEmulation, is_frame_due};
+use super::frame::{ALL_CHANNEL_COUNT, BROADCAST_CHANNEL, CHANNEL_COUNT, Frame, FrameId, FrameReader, FrameWriter};
+use super::monitor::{LinkCounters, MonitoredLink};
+use super::stream::{Interest, LinkStream, PollSet};
 use crate::error::{CollectiveError, LinkError};
-use crate::frame::{Frame, FrameId, FrameReader, FrameWriter};
-use crate::monitor::{LinkCounters, MonitoredLink};
-use crate::socket::{PollSet, configure_socket};
 
 /// A peer runs ahead by at most one step, and by one operation in each channel, which is far fewer frames than this.
 /// Broadcasts do not count, since the leader does not wait for an excluded rank.
 const MAX_EARLY_FRAME_COUNT: usize = 1024;
-/// A later due time means that the peer has another clock, or that the frame is corrupt.
-const MAX_EMULATED_DELAY_NS: u64 = 600_000_000_000;
-
-/// Latency and a bandwidth limit added to each direction of each link. All ranks must run on one machine.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LinkEmulation {
-    /// One-way latency from the start of the send call.
-    pub latency_us: f64,
-    pub gbps: Option<f64>,
-}
-
-impl LinkEmulation {
-    pub fn is_enabled(&self) -> bool {
-        self.latency_us > 0.0 || self.gbps.is_some()
-    }
-
-    pub fn validate(&self) -> Result<(), CollectiveError> {
-        if (0.0..=1e7).contains(&self.latency_us) && self.gbps.is_none_or(|gbps| gbps > 0.0) {
-            return Ok(());
-        }
-        Err(CollectiveError::InvalidArgument(format!(
-            "{self:?} needs a latency from 0 to 10 s and a positive bandwidth"
-        )))
-    }
-}
 
 /// What one call of the communicator did on one link.
 #[derive(Clone, Copy, Default)]
@@ -64,12 +37,10 @@ pub(crate) struct Connection {
     pub(crate) timing: CallTiming,
     /// Frames of earlier steps are discarded, except for broadcasts.
     step_id: u64,
-    stream: Arc<TcpStream>,
+    stream: Arc<dyn LinkStream>,
     writer: FrameWriter,
     reader: FrameReader,
-    emulation: LinkEmulation,
-    /// When the emulated wire has transmitted all queued frames.
-    wire_idle_ns: u64,
+    emulated_wire: Option<EmulatedWire>,
     written_byte_count: u64,
     /// The stream offset of the end of each channel's last frame.
     channel_end_offsets: [u64; ALL_CHANNEL_COUNT],
@@ -92,9 +63,13 @@ fn is_stale(id: FrameId, step_id: u64) -> bool {
 }
 
 impl Connection {
-    pub(crate) fn new(link: Link, options: &CommunicatorOptions) -> Result<Self, CollectiveError> {
+    pub(super) fn new(
+        link: Link<impl LinkStream>,
+        epoch: u64,
+        emulation: LinkEmulation,
+    ) -> Result<Self, CollectiveError> {
         let Link { peer_rank, stream, keys } = link;
-        configure_socket(&stream).map_err(|error| CollectiveError::Link { peer_rank, error: error.into() })?;
+        stream.configure_link().map_err(|error| CollectiveError::Link { peer_rank, error: error.into() })?;
         Ok(Self {
             peer_rank,
             is_peer_slow: false,
@@ -102,10 +77,9 @@ impl Connection {
             timing: CallTiming::default(),
             step_id: 0,
             stream: Arc::new(stream),
-            writer: FrameWriter::new(keys.as_ref().map(|keys| &keys.send), options.epoch),
-            reader: FrameReader::new(keys.as_ref().map(|keys| &keys.receive), options.epoch),
-            emulation: options.emulation,
-            wire_idle_ns: 0,
+            writer: FrameWriter::new(keys.as_ref().map(|keys| &keys.send), epoch),
+            reader: FrameReader::new(keys.as_ref().map(|keys| &keys.receive), epoch),
+            emulated_wire: EmulatedWire::new(emulation),
             written_byte_count: 0,
             channel_end_offsets: [0; _],
             // Whether polling for a broadcast reads the step's first frame depends on timing, so its storage is preallocated.
@@ -144,10 +118,8 @@ impl Connection {
         self.channel_end_offsets[usize::from(id.channel)] =
             self.written_byte_count + self.writer.get_queued_bytes().len() as u64;
         self.counters.sent_frame_count.add(1);
-        if self.emulation.is_enabled() {
-            let transmission_ns = self.emulation.gbps.map_or(0.0, |gbps| byte_count as f64 * 8.0 / gbps);
-            self.wire_idle_ns = self.wire_idle_ns.max(get_monotonic_ns()).saturating_add(transmission_ns.ceil() as u64);
-            self.writer.set_due_ns(self.wire_idle_ns.saturating_add((self.emulation.latency_us * 1e3).ceil() as u64));
+        if let Some(wire) = &mut self.emulated_wire {
+            self.writer.set_due_ns(wire.schedule_frame(byte_count));
         }
     }
 
@@ -158,11 +130,11 @@ impl Connection {
         });
     }
 
-    /// Writes as many queued bytes as the socket accepts. Returns true if all frames of `channel` are written.
+    /// Writes as many queued bytes as the stream accepts. Returns true if all frames of `channel` are written.
     #[inline]
     pub(crate) fn flush_channel(&mut self, channel: u8) -> Result<bool, CollectiveError> {
         if !self.writer.get_queued_bytes().is_empty() {
-            match (&*self.stream).write(self.writer.get_queued_bytes()) {
+            match self.stream.write_bytes(self.writer.get_queued_bytes()) {
                 Ok(byte_count) => {
                     self.writer.consume_bytes(byte_count);
                     self.written_byte_count += byte_count as u64;
@@ -274,7 +246,7 @@ impl Connection {
             if let Some(due_ns) = self.reader.peek_due_ns()? {
                 break due_ns;
             }
-            match (&*self.stream).read(self.reader.get_read_buffer()?) {
+            match self.stream.read_bytes(self.reader.get_read_buffer()?) {
                 Ok(0) => return Err(LinkError::Closed { buffered_byte_count: self.reader.get_buffered_byte_count() }),
                 Ok(byte_count) => {
                     self.reader.commit_bytes(byte_count);
@@ -287,12 +259,8 @@ impl Connection {
             }
         };
         let now_ns = get_monotonic_ns();
-        if self.emulation.is_enabled() {
-            match due_ns.saturating_sub(now_ns) {
-                0 => {}
-                1..MAX_EMULATED_DELAY_NS => return Ok(false),
-                _ => return Err(LinkError::Malformed("the due time is more than 600 s ahead of this machine's clock")),
-            }
+        if self.emulated_wire.is_some() && !is_frame_due(due_ns, now_ns)? {
+            return Ok(false);
         }
         self.timing.arrival_ns = now_ns;
         self.reader.open_frame(frame)?;
@@ -300,10 +268,11 @@ impl Connection {
         Ok(true)
     }
 
-    /// Adds the socket to `poll_set` if progress depends on it. Returns the due time of a frame that is complete.
+    /// Adds the stream to `poll_set` if progress depends on it. Returns the due time of a frame that is complete.
     pub(crate) fn register_wait<'a>(&'a self, is_receiving: bool, poll_set: &mut PollSet<'a>) -> Option<u64> {
         let due_ns = self.reader.peek_due_ns().ok().flatten().filter(|_| is_receiving);
-        poll_set.add_socket(&self.stream, is_receiving && due_ns.is_none(), !self.writer.get_queued_bytes().is_empty());
+        let (is_reading, is_writing) = (is_receiving && due_ns.is_none(), self.count_queued_bytes() > 0);
+        self.stream.register_wait(Interest { is_reading, is_writing }, poll_set);
         due_ns
     }
 }

@@ -1,12 +1,12 @@
 //! The part of a communicator that other threads may use: abort, the abandonment of a step, and statistics.
 
-use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 
+use super::stream::LinkStream;
 use crate::error::CollectiveError;
 
 /// A snapshot of one link. Counters start at 0 in each epoch.
@@ -59,7 +59,7 @@ pub(crate) struct LinkCounters {
 #[derive(Debug)]
 pub(crate) struct MonitoredLink {
     pub(crate) peer_rank: usize,
-    pub(crate) stream: Weak<TcpStream>,
+    pub(crate) stream: Weak<dyn LinkStream>,
     pub(crate) counters: Arc<CachePadded<LinkCounters>>,
 }
 
@@ -140,8 +140,7 @@ impl LinkMonitor {
         }
         let first_error = self.error.get_or_init(|| error).clone();
         for stream in self.links.iter().filter_map(|link| link.stream.upgrade()) {
-            // This fails only if the connection is already closed.
-            let _ = stream.shutdown(Shutdown::Both);
+            stream.close_link();
         }
         first_error
     }

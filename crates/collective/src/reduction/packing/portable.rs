@@ -1,7 +1,7 @@
 //! Packing in plain Rust. The other kernel sets reuse its rare paths.
 
 use super::{BLOCK_VALUE_COUNT, Block, MAX_NARROW_WIDTH, PackedReader, iterate_prefetched};
-use crate::frame::read_array;
+use crate::bytes::read_array;
 
 /// Returns the width for `transition_bits`, the bitwise OR of `value ^ (value << 1)` over a block. The highest set bit
 /// of that expression is the position of the lowest sign bit.

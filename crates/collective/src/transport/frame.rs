@@ -21,8 +21,8 @@ use std::mem;
 
 use aegis::aegis256x4::{Aegis256X4, Key, Nonce};
 
+use crate::bytes::{SLACK_BYTE_COUNT, read_array, reserve_bytes};
 use crate::error::LinkError;
-use crate::packing::SLACK_BYTE_COUNT;
 
 pub const HEADER_BYTE_COUNT: usize = 40;
 pub const TAG_BYTE_COUNT: usize = 16;
@@ -34,6 +34,14 @@ const ENCRYPTED_FLAG: u8 = 0x80;
 const SPECULATIVE_READ_BYTE_COUNT: usize = 64 << 10;
 /// Buffers above this size are released after use instead of being reused.
 const MAX_RETAINED_BYTE_COUNT: usize = 32 << 20;
+
+/// The number of non-blocking operations that can be in flight.
+pub const CHANNEL_COUNT: usize = 4;
+/// The channel of the operations that complete within one call.
+pub(crate) const BLOCKING_CHANNEL: usize = CHANNEL_COUNT;
+/// Its frames belong to no step.
+pub(crate) const BROADCAST_CHANNEL: usize = CHANNEL_COUNT + 1;
+pub(crate) const ALL_CHANNEL_COUNT: usize = CHANNEL_COUNT + 2;
 
 /// The keys of one link. They must be used for one connection only, because nonces start at 0.
 #[derive(Clone, PartialEq, Eq)]
@@ -98,20 +106,6 @@ impl Cipher {
         nonce[..8].copy_from_slice(&self.frame_count.to_le_bytes());
         self.frame_count += 1;
         self.key.as_ref().map(|key| Aegis256X4::new(key, &nonce))
-    }
-}
-
-pub(crate) fn read_array<const BYTE_COUNT: usize>(bytes: &[u8], offset: usize) -> [u8; BYTE_COUNT] {
-    *bytes[offset..].first_chunk().expect("the caller checked the length")
-}
-
-/// Grows `buffer` to at least `byte_count` bytes and keeps its first `kept_count`. A new zeroed allocation is committed
-/// lazily, unlike `Vec::resize`, so space for the widest encoding costs no memory until it is used.
-pub(crate) fn reserve_bytes(buffer: &mut Vec<u8>, byte_count: usize, kept_count: usize) {
-    if buffer.len() < byte_count {
-        let mut grown = vec![0; byte_count.next_power_of_two()];
-        grown[..kept_count].copy_from_slice(&buffer[..kept_count]);
-        *buffer = grown;
     }
 }
 

@@ -7,7 +7,7 @@ use bytemuck::cast;
 
 use super::portable::{add_blocks_with, pack_blocks_with};
 use super::{Block, MAX_NARROW_WIDTH, PackedReader, Packer};
-use crate::frame::read_array;
+use crate::bytes::read_array;
 
 pub(super) fn detect_packers() -> Vec<Packer> {
     let mut packers = Vec::new();

@@ -12,9 +12,9 @@ mod x86;
 
 use caldera_system::prefetch_bytes;
 
+pub use crate::bytes::SLACK_BYTE_COUNT;
+
 pub const BLOCK_VALUE_COUNT: usize = 32;
-/// Bytes that must follow packed blocks, because kernels load and store whole vectors.
-pub const SLACK_BYTE_COUNT: usize = 64;
 pub const MAX_BLOCK_BYTE_COUNT: usize = 8 * BLOCK_VALUE_COUNT;
 const MAX_NARROW_WIDTH: usize = 16;
 
