@@ -1,13 +1,11 @@
 //! The state of a batch, from its embeddings to its logits. It may stop between two stages and continue in a later step.
 
-use super::output_head::OutputHead;
-use super::{BatchLayout, Segment, SegmentDivision};
-use std::cell::RefCell;
-
 use caldera_system::NodeSet;
 
 use super::micro_batch::MicroBatch;
-use super::slices::SliceState;
+use super::output_head::OutputHead;
+use super::prefill_tasks::PrefillTasks;
+use super::{BatchLayout, Segment, SegmentDivision};
 use crate::layers::{JointExperts, LayerContext};
 
 /// The buffers of a micro-batch hold at least this many rows, so that decode steps of any usual size share them.
@@ -18,9 +16,9 @@ const MIN_ROW_CAPACITY: usize = 64;
 pub struct BatchState {
     pub(super) buffers: Vec<MicroBatch>,
     pub(super) micro_batch_count: usize,
-    joint_experts: Option<RefCell<JointExperts>>,
+    joint_experts: Option<JointExperts>,
     pub(super) has_joint_experts: bool,
-    pub(super) slices: SliceState,
+    pub(super) prefill_tasks: PrefillTasks,
     output_head: OutputHead,
     /// For each row and each output row of the caller, its index in the micro-batches. Empty if the orders are equal.
     row_indexes: Vec<usize>,
@@ -70,7 +68,7 @@ impl BatchState {
         let split_row = layout.split_row.unwrap_or(row_count).min(row_count);
         let has_row_owners = layout.has_row_owners && context.get_participants().len() > 1;
         self.output_head.row_count = 0;
-        self.slices.discard_progress();
+        self.prefill_tasks.discard_progress();
         self.row_indexes.clear();
         self.output_row_indexes.clear();
         self.participants = context.get_participants();
@@ -87,9 +85,9 @@ impl BatchState {
         }
         self.has_joint_experts = layout.has_joint_experts && self.micro_batch_count == 2;
         if self.has_joint_experts {
-            self.joint_experts.take_if(|experts| experts.get_mut().get_row_capacity() < row_count);
-            let create_experts = || JointExperts::new(context.shard, get_row_capacity(row_count)).into();
-            self.joint_experts.get_or_insert_with(create_experts).get_mut().begin_batch(split_row);
+            self.joint_experts.take_if(|experts| experts.get_row_capacity() < row_count);
+            let create_experts = || JointExperts::new(context.shard, get_row_capacity(row_count));
+            self.joint_experts.get_or_insert_with(create_experts).begin_batch(split_row);
         }
     }
 
@@ -102,8 +100,8 @@ impl BatchState {
     }
 
     /// Returns the micro-batches, and the experts that they share.
-    pub(super) fn split_parts(&mut self) -> (&mut [MicroBatch], Option<&RefCell<JointExperts>>) {
-        (&mut self.buffers[..self.micro_batch_count], self.joint_experts.as_ref().filter(|_| self.has_joint_experts))
+    pub(super) fn split_parts(&mut self) -> (&mut [MicroBatch], Option<&mut JointExperts>) {
+        (&mut self.buffers[..self.micro_batch_count], self.joint_experts.as_mut().filter(|_| self.has_joint_experts))
     }
 
     pub(super) fn compute_logits(&mut self, context: &LayerContext) {

@@ -1,21 +1,18 @@
-//! Runs the micro-batches of a step as futures on the driver thread, without a runtime. Kernels block and use all
-//! threads, so only computation and transmission overlap.
+//! The entry points of the forward pass, for one step.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ops::Range;
-use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
 
-use caldera_collective::{CollectiveError, Communicator, Wait};
+use caldera_collective::{CollectiveError, Communicator};
 use caldera_kernels::KvCache;
 use caldera_system::ThreadPool;
 
+use super::dispatcher::{BatchPasses, Dispatcher};
 use super::layout::MIN_SPLIT_SEGMENT_ROW_COUNT;
 use super::micro_batch::MicroBatch;
-use super::task::{SharedState, TaskContext};
+use super::task::ForwardPass;
 use super::{
     BackgroundWork, BatchLayout, BatchState, LayoutEstimate, Segment, SegmentDivision, StepTimer, count_stages,
-    run_stages,
 };
 use crate::layers::{LayerContext, project_prediction_input};
 use crate::{Assignment, ModelShard};
@@ -131,40 +128,21 @@ impl<'a> Executor<'a> {
     /// Panics unless each range starts at the next stage of its batch, with the participants that began it.
     /// After an error, every batch has to begin again.
     pub fn run_batches(&mut self, batches: &mut [(&mut BatchState, Range<usize>)]) -> Result<(), CollectiveError> {
-        let stage_count = count_stages(self.shard.config.layer_count);
-        let shared = SharedState {
-            layer_context: LayerContext {
-                shard: self.shard,
-                pool: self.pool,
-                assignment: self.assignment,
-                timer: RefCell::new(self.timer),
-            },
-            kv_cache: RefCell::new(self.kv_cache),
-            communicator: self.communicator.as_deref_mut().map(RefCell::new),
-            on_progress: self.on_progress,
-            is_alone: Cell::new(false),
-            has_progressed: Cell::new(false),
-        };
-        let stage_counts: Vec<[Cell<usize>; 2]> = vec![Default::default(); batches.len()];
-        let mut futures = Vec::new();
-        for ((batch, stages), stage_counts) in batches.iter_mut().zip(&stage_counts) {
-            let has_sums = batch.finish_slices(&shared.layer_context, &mut shared.kv_cache.borrow_mut());
+        let Self { shard, pool, assignment, on_progress, .. } = *self;
+        let (layer_count, stage_count) = (shard.config.layer_count, count_stages(shard.config.layer_count));
+        let context = LayerContext { shard, pool, assignment, timer: RefCell::new(self.timer) };
+        let mut batch_passes = Vec::with_capacity(batches.len());
+        for (batch, stages) in batches.iter_mut() {
+            let has_sums = batch.finish_prefill_tasks(&context, self.kv_cache);
             assert_eq!(batch.next_stage_index.take(), Some(stages.start), "the batch cannot run stages {stages:?}");
-            assert_eq!(batch.participants, shared.layer_context.get_participants(), "the participants have changed");
+            assert_eq!(batch.participants, context.get_participants(), "the participants have changed");
             let (micro_batches, joint_experts) = batch.split_parts();
-            let stage_counts = &stage_counts[..micro_batches.len()];
-            for (micro_batch_index, micro_batch) in micro_batches.iter_mut().enumerate() {
-                let task = TaskContext {
-                    shared: &shared,
-                    channel: futures.len(),
-                    micro_batch_index,
-                    stage_counts,
-                    joint_experts,
-                };
-                futures.push(Box::pin(run_stages(task, micro_batch, stages.clone(), has_sums)));
-            }
+            let begin_pass = |micro_batch| ForwardPass::new(micro_batch, stages.clone(), layer_count, has_sums);
+            batch_passes
+                .push(BatchPasses { passes: micro_batches.iter_mut().map(begin_pass).collect(), joint_experts });
         }
-        poll_futures(&shared, futures, self.background.as_mut())?;
+        Dispatcher { context, kv_cache: self.kv_cache, communicator: self.communicator.as_deref_mut(), on_progress }
+            .run_passes(&mut batch_passes, self.background.as_mut())?;
         for (batch, stages) in batches {
             batch.next_stage_index = Some(stages.end);
             if stages.contains(&(stage_count - 1)) {
@@ -180,36 +158,4 @@ impl<'a> Executor<'a> {
         assert_eq!(batch.next_stage_index, Some(stage_count), "the batch is not complete");
         batch.compute_logits(&self.get_layer_context());
     }
-}
-
-/// Polls `futures` in turn until all are ready. It serves the links after each kernel, and waits for them when no
-/// future can continue, after a slice of `background`.
-fn poll_futures(
-    shared: &SharedState,
-    mut futures: Vec<Pin<Box<impl Future<Output = Result<(), CollectiveError>>>>>,
-    mut background: Option<&mut BackgroundWork>,
-) -> Result<(), CollectiveError> {
-    let (mut index, mut blocked_count) = (0, 0);
-    while !futures.is_empty() {
-        background.take_if(|background| !background.batch.has_slices(shared.layer_context.shard));
-        shared.is_alone.set(futures.len() == 1 && background.is_none());
-        index %= futures.len();
-        let poll = futures[index].as_mut().poll(&mut Context::from_waker(Waker::noop()))?;
-        match poll {
-            Poll::Ready(()) => drop(futures.remove(index)),
-            Poll::Pending => index += 1,
-        }
-        blocked_count += 1;
-        if shared.has_progressed.take() || poll.is_ready() {
-            shared.poll_links(Wait::None)?;
-            blocked_count = 0;
-        } else if blocked_count >= futures.len() {
-            if let Some(background) = &mut background {
-                background.run_slice(&shared.layer_context, &mut shared.kv_cache.borrow_mut());
-            }
-            shared.poll_links(Wait::BLOCKING)?;
-            blocked_count = 0;
-        }
-    }
-    Ok(())
 }

@@ -13,7 +13,7 @@ use crate::layers::{MlpStage, PoolThread};
 use crate::mixers::LayerMixers;
 
 /// What one call of the idle task requests: about a microsecond of one core's memory bandwidth.
-const CHUNK_BYTE_COUNT: usize = 16 << 10;
+const CALL_BYTE_COUNT: usize = 16 << 10;
 /// A thread's panel of a wide router, and the size of the L2 cache of current cores. KV beyond that still gains from the
 /// L3. Larger amounts of weights gain nothing (journal/decode-wait.md).
 const MAX_WEIGHT_BYTE_COUNT: usize = 1 << 20;
@@ -54,9 +54,9 @@ impl RangeQueue {
     }
 
     /// Returns false if the queue is exhausted. `buffers` are the memory that contains the ranges.
-    fn prefetch_chunk(&mut self, buffers: &[&[u8]]) -> bool {
+    fn prefetch_next_bytes(&mut self, buffers: &[&[u8]]) -> bool {
         let Some(range) = self.ranges.get_mut(self.next_index) else { return false };
-        let end = range.end.min(range.start + CHUNK_BYTE_COUNT);
+        let end = range.end.min(range.start + CALL_BYTE_COUNT);
         let addresses = [std::mem::replace(&mut range.start, end), end];
         for buffer in buffers {
             let offsets = addresses.map(|address| address.wrapping_sub(buffer.as_ptr().addr()));
@@ -93,7 +93,7 @@ impl Prefetcher {
     }
 
     /// Works for about a microsecond on thread `thread_index`. Returns false if nothing is left to load.
-    pub fn prefetch_chunk(&self, reads: &UpcomingReads, thread_index: usize) -> bool {
+    pub fn prefetch_next_bytes(&self, reads: &UpcomingReads, thread_index: usize) -> bool {
         let mut queues = self.threads[thread_index].lock().expect("a panic in a compute thread aborts");
         if queues.stage.replace(reads.stage) != Some(reads.stage) {
             let thread = PoolThread { index: thread_index, count: self.threads.len() };
@@ -102,8 +102,8 @@ impl Prefetcher {
             reads.list_kv(thread, &mut queues);
             return true;
         }
-        queues.weights.prefetch_chunk(&[reads.shard.weights.get_arena(), reads.get_router_bytes()])
-            || queues.kv.prefetch_chunk(&[reads.kv_cache.get_bytes()])
+        queues.weights.prefetch_next_bytes(&[reads.shard.weights.get_arena(), reads.get_router_bytes()])
+            || queues.kv.prefetch_next_bytes(&[reads.kv_cache.get_bytes()])
     }
 }
 

@@ -1,148 +1,227 @@
-//! What the future of a micro-batch can wait for: its turn, and collectives.
-//!
-//! The micro-batches of a batch take turns by whole stages, in row order. So each finds the KV of the earlier rows of its
-//! prompt, and all ranks work in the same order. Between the kernels of one, the other advances its collectives.
+//! The forward pass of one micro-batch as a sequence of tasks. A compute task runs kernels and returns its successor. It
+//! never waits, and only names a collective, which the `Dispatcher` then runs.
 
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::task::Poll;
+use std::ops::Range;
 
-use caldera_collective::{CollectiveError, Communicator, Wait};
 use caldera_kernels::KvCache;
 
+use super::Stage;
+use super::micro_batch::MicroBatch;
 use crate::layers::{JointExperts, LayerContext};
 
-/// Called by a waiting thread with its index, until it returns false.
-pub type Prefetch<'a> = &'a (dyn Fn(&KvCache, usize) -> bool + Sync);
+/// Another micro-batch advances by one round after each part of the experts. With scattered rows on `cliques` it has four
+/// rounds.
+const OVERLAPPED_PART_COUNT: usize = 4;
+/// A kernel call with fewer experts loses more time at its end than the earlier round gains.
+const MIN_PART_EXPERT_COUNT: usize = 8;
 
-/// What the futures of one `Executor::run_batches` call share. No borrow of a `RefCell` lasts across an `await`.
-pub struct SharedState<'a> {
-    pub layer_context: LayerContext<'a>,
-    pub kv_cache: RefCell<&'a mut KvCache>,
-    pub communicator: Option<RefCell<&'a mut Communicator>>,
-    pub on_progress: &'a dyn Fn(),
-    /// Whether only one future is left, which may then block in its collectives.
-    pub is_alone: Cell<bool>,
-    /// Set by a future that has run a kernel, after which it or another may continue without a new frame.
-    pub has_progressed: Cell<bool>,
+#[derive(Clone, Copy, Debug)]
+pub enum Task {
+    /// The micro-batches of a batch take turns by whole stages, in row order. So each finds the KV of the earlier rows of
+    /// its prompt, and all ranks work in the same order.
+    AwaitTurn(ComputeTask),
+    Compute(ComputeTask),
+    Collective(Collective),
+    Finished,
 }
 
-impl SharedState<'_> {
-    pub fn poll_links(&self, wait: Wait) -> Result<(), CollectiveError> {
-        if let Some(communicator) = &self.communicator {
-            communicator.borrow_mut().poll_links(self.layer_context.pool, wait)?;
-            self.layer_context.record_part(|times| &mut times.wait_ns);
-        }
-        Ok(())
-    }
+/// A `usize` is the layer index.
+#[derive(Clone, Copy, Debug)]
+pub enum ComputeTask {
+    ProjectInput(usize),
+    MixTokens(usize),
+    FinishExchange(usize),
+    ProjectOutput(usize),
+    RunDense(usize),
+    BeginJointRun(usize),
+    /// Computes the channels of the part with this index, or the down projection after the last part.
+    RunExperts {
+        run: ExpertRun,
+        part_index: usize,
+    },
+    NormalizeRows,
+    FinishInput,
 }
 
-/// The view of one micro-batch's future.
-#[derive(Clone, Copy)]
-pub struct TaskContext<'a, 'b> {
-    pub shared: &'a SharedState<'b>,
-    pub channel: usize,
-    pub micro_batch_index: usize,
-    /// For each micro-batch of the batch, the stages that it has completed in this call.
-    pub stage_counts: &'a [Cell<usize>],
-    pub joint_experts: Option<&'a RefCell<JointExperts>>,
+/// Experts that share one down projection.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpertRun {
+    layer_index: usize,
+    part_count: usize,
+    is_last: bool,
 }
 
-impl<'a, 'b> TaskContext<'a, 'b> {
-    pub fn get_layer_context(self) -> &'a LayerContext<'b> {
-        &self.shared.layer_context
-    }
+#[derive(Clone, Copy, Debug)]
+pub enum Collective {
+    /// Sums `TokenMixer::get_exchange_sums` of the layer with this index.
+    ExchangeSums(usize),
+    /// Sums the output of a stage.
+    ReduceSums,
+    /// Distributes the scattered rows of a stage's input.
+    GatherRows,
+}
 
-    /// Returns the experts that the micro-batches share, and this one's index in them.
-    pub fn get_joint_experts(self) -> Option<(&'a RefCell<JointExperts>, usize)> {
-        self.joint_experts.map(|experts| (experts, self.micro_batch_index))
-    }
-
-    pub fn with_kv_cache<T>(self, run: impl FnOnce(&mut KvCache) -> T) -> T {
-        run(&mut self.shared.kv_cache.borrow_mut())
-    }
-
-    /// Waits until the earlier micro-batches have completed this stage, and the later ones the previous stage.
-    pub async fn begin_stage(self) {
-        let own_count = self.stage_counts[self.micro_batch_index].get();
-        let has_had_turn = |(index, count): (usize, &Cell<usize>)| {
-            count.get() >= own_count + usize::from(index < self.micro_batch_index)
-        };
-        poll_fn(
-            |_| if self.stage_counts.iter().enumerate().all(has_had_turn) { Poll::Ready(()) } else { Poll::Pending },
-        )
-        .await;
-    }
-
-    pub fn end_stage(self) {
-        self.stage_counts[self.micro_batch_index].update(|count| count + 1);
-        self.shared.has_progressed.set(true);
-    }
-
-    /// Passes all further turns to the other micro-batches.
-    pub fn finish_stages(self) {
-        self.stage_counts[self.micro_batch_index].set(usize::MAX);
-    }
-
-    /// Lets the executor serve the links, and the other futures use what has arrived.
-    pub async fn yield_to_links(self) {
-        self.shared.has_progressed.set(true);
-        let mut should_yield = !self.shared.is_alone.get();
-        poll_fn(|_| if std::mem::take(&mut should_yield) { Poll::Pending } else { Poll::Ready(()) }).await;
-    }
-
-    /// Replaces `sums` by their sum over all ranks.
-    pub async fn all_reduce(self, sums: &mut [i64], prefetch: Prefetch<'_>) -> Result<(), CollectiveError> {
-        let pool = self.get_layer_context().pool;
-        self.run_collective(prefetch, |communicator, wait| communicator.poll_all_reduce(pool, self.channel, sums, wait))
-            .await
-    }
-
-    /// See `Communicator::poll_reduce_scatter`.
-    pub async fn reduce_scatter(
-        self,
-        sums: &mut [i64],
-        bounds: &[usize],
-        prefetch: Prefetch<'_>,
-    ) -> Result<(), CollectiveError> {
-        let pool = self.get_layer_context().pool;
-        let poll = |communicator: &mut Communicator, wait: Wait| {
-            communicator.poll_reduce_scatter(pool, self.channel, sums, bounds, wait)
-        };
-        self.run_collective(prefetch, poll).await
-    }
-
-    /// Sends `message` to all participants. `receive` gets the rank and the message of each, which is `None` for this rank.
-    pub async fn all_gather(
-        self,
-        message: &[u8],
-        receive: impl FnOnce(&[(usize, Option<&[u8]>)]) -> Result<(), CollectiveError>,
-    ) -> Result<(), CollectiveError> {
-        let pool = self.get_layer_context().pool;
-        let poll = |communicator: &mut Communicator, wait: Wait| {
-            communicator.poll_all_gather(pool, self.channel, message, wait)
-        };
-        self.run_collective(&|_, _| false, poll).await?;
-        let communicator = self.shared.communicator.as_ref().expect("row owners need several ranks").borrow();
-        let members = self.get_layer_context().get_participants().iter();
-        receive(&members.map(|rank| (rank, communicator.get_gathered_message(self.channel, rank))).collect::<Vec<_>>())
-    }
-
-    async fn run_collective(
-        self,
-        prefetch: Prefetch<'_>,
-        mut poll: impl FnMut(&mut Communicator, Wait) -> Poll<Result<(), CollectiveError>>,
-    ) -> Result<(), CollectiveError> {
-        (self.shared.on_progress)();
-        let Some(communicator) = &self.shared.communicator else { return Ok(()) };
-        poll_fn(|_| {
-            let kv_cache: &KvCache = &self.shared.kv_cache.borrow();
-            let idle = |thread_index| prefetch(kv_cache, thread_index);
-            let wait = if self.shared.is_alone.get() { Wait::Blocking(&idle) } else { Wait::None };
-            let result = poll(&mut communicator.borrow_mut(), wait);
-            self.get_layer_context().record_part(|times| &mut times.wait_ns);
-            result
+impl Collective {
+    pub fn get_successor(self) -> Task {
+        Task::Compute(match self {
+            Self::ExchangeSums(layer_index) => ComputeTask::FinishExchange(layer_index),
+            Self::ReduceSums => ComputeTask::NormalizeRows,
+            Self::GatherRows => ComputeTask::FinishInput,
         })
-        .await
+    }
+}
+
+/// What a compute task borrows besides its micro-batch.
+pub struct TaskResources<'a, 'b> {
+    pub context: &'a LayerContext<'b>,
+    pub kv_cache: &'a mut KvCache,
+    /// The experts that the micro-batches share, and this one's index in them.
+    pub joint_experts: Option<(&'a mut JointExperts, usize)>,
+    /// Whether other work gains from shorter tasks.
+    pub is_interleaved: bool,
+}
+
+/// Computes the input of each of `stages`, from the output of the stage before it. After the last stage of the model,
+/// the residual holds the final hidden states of the output rows.
+pub struct ForwardPass<'a> {
+    pub batch: &'a mut MicroBatch,
+    pub next_task: Task,
+    /// The stages whose input is not complete yet.
+    stages: Range<usize>,
+    layer_count: usize,
+}
+
+impl<'a> ForwardPass<'a> {
+    /// `has_sums` tells that prefill tasks have computed the output of the stage before `stages`.
+    pub fn new(batch: &'a mut MicroBatch, stages: Range<usize>, layer_count: usize, has_sums: bool) -> Self {
+        let mut pass = Self { batch, next_task: Task::Finished, stages, layer_count };
+        pass.next_task = match pass.get_first_task() {
+            Task::AwaitTurn(_) if has_sums => Task::Collective(Collective::ReduceSums),
+            task => task,
+        };
+        pass
+    }
+
+    /// Returns the stage whose input is being computed.
+    pub fn get_target_stage(&self) -> Stage {
+        Stage::from_index(self.stages.start, self.layer_count)
+    }
+
+    /// Returns a count that increases by one at the end of each turn. A finished pass gives up all further turns.
+    pub fn count_turns(&self) -> usize {
+        match self.next_task {
+            Task::Finished => usize::MAX,
+            Task::Collective(Collective::ReduceSums | Collective::GatherRows)
+            | Task::Compute(ComputeTask::NormalizeRows | ComputeTask::FinishInput) => self.stages.start + 1,
+            _ => self.stages.start,
+        }
+    }
+
+    /// Returns the first task toward the input of the target stage.
+    fn get_first_task(&self) -> Task {
+        if self.stages.is_empty() || self.batch.input.rows.is_empty() {
+            return Task::Finished;
+        }
+        match self.stages.start.checked_sub(1).map(|index| Stage::from_index(index, self.layer_count)) {
+            None => Task::Compute(ComputeTask::NormalizeRows),
+            Some(Stage::Attention(layer_index)) => Task::AwaitTurn(ComputeTask::ProjectInput(layer_index)),
+            Some(Stage::Mlp(layer_index)) => Task::AwaitTurn(ComputeTask::RunDense(layer_index)),
+            Some(Stage::OutputHead) => unreachable!("no stage follows the output head"),
+        }
+    }
+
+    /// Runs `task`, and returns its successor.
+    pub fn run_task(&mut self, task: ComputeTask, resources: TaskResources) -> Task {
+        let (context, stage, batch) = (resources.context, self.get_target_stage(), &mut *self.batch);
+        match task {
+            ComputeTask::ProjectInput(layer_index) => {
+                if layer_index + 1 == self.layer_count {
+                    batch.plan_output_rows(context);
+                }
+                batch.mixers.select_layer(context, layer_index).project_input(&batch.input);
+                Task::Compute(ComputeTask::MixTokens(layer_index))
+            }
+            ComputeTask::MixTokens(layer_index) => {
+                match batch.mixers.select_layer(context, layer_index).mix_tokens(resources.kv_cache) {
+                    Some(_) => Task::Collective(Collective::ExchangeSums(layer_index)),
+                    None => self.finish_mixing(layer_index),
+                }
+            }
+            ComputeTask::FinishExchange(layer_index) => {
+                batch.mixers.select_layer(context, layer_index).finish_exchange(resources.kv_cache);
+                self.finish_mixing(layer_index)
+            }
+            ComputeTask::ProjectOutput(layer_index) => {
+                let mut mixer = batch.mixers.select_layer(context, layer_index);
+                mixer.project_output(&batch.input.multipliers, batch.residual.get_output());
+                Task::Collective(Collective::ReduceSums)
+            }
+            ComputeTask::RunDense(layer_index) => {
+                let rows = 0..batch.input.rows.len();
+                batch.mlp.run_dense(context, layer_index, &batch.input, rows, batch.residual.get_output());
+                match resources.joint_experts {
+                    _ if batch.mlp.routes.is_empty() => Task::Collective(Collective::ReduceSums),
+                    // The other micro-batch may add its rows before that task.
+                    Some(_) => Task::Compute(ComputeTask::BeginJointRun(layer_index)),
+                    None => self.begin_expert_run(layer_index, resources),
+                }
+            }
+            ComputeTask::BeginJointRun(layer_index) => self.begin_expert_run(layer_index, resources),
+            ComputeTask::RunExperts { run, part_index } => self.run_experts(run, part_index, resources),
+            ComputeTask::NormalizeRows => match batch.normalize_rows(context, stage) {
+                true => Task::Collective(Collective::GatherRows),
+                false => self.run_task(ComputeTask::FinishInput, resources),
+            },
+            ComputeTask::FinishInput => {
+                batch.finish_input(context, stage, resources.joint_experts);
+                self.stages.start += 1;
+                self.get_first_task()
+            }
+        }
+    }
+
+    /// In the last layer, a row without an output only updates its sequence's state and then leaves the batch.
+    fn finish_mixing(&mut self, layer_index: usize) -> Task {
+        if layer_index + 1 == self.layer_count && self.batch.keep_output_rows() == 0 {
+            return Task::Finished;
+        }
+        Task::Compute(ComputeTask::ProjectOutput(layer_index))
+    }
+
+    /// Groups the pairs of a run, and computes its first part.
+    fn begin_expert_run(&mut self, layer_index: usize, mut resources: TaskResources) -> Task {
+        let max_part_count = if resources.is_interleaved { OVERLAPPED_PART_COUNT } else { 1 };
+        let (part_count, is_last) = if let Some((experts, index)) = &mut resources.joint_experts {
+            let has_pending_pairs = experts.begin_run(resources.context, layer_index, *index);
+            // The collective of the first micro-batch may have further rounds, which start only between tasks.
+            let max_part_count = if *index == 1 { max_part_count } else { 1 };
+            ((experts.count_run_experts() / MIN_PART_EXPERT_COUNT).clamp(1, max_part_count), !has_pending_pairs)
+        } else {
+            self.batch.experts.group_pairs(&self.batch.expert_pairs);
+            (max_part_count, true)
+        };
+        self.run_experts(ExpertRun { layer_index, part_count, is_last }, 0, resources)
+    }
+
+    fn run_experts(&mut self, run: ExpertRun, part_index: usize, resources: TaskResources) -> Task {
+        let (ExpertRun { layer_index, part_count, is_last }, context) = (run, resources.context);
+        let MicroBatch { experts, input, residual, .. } = &mut *self.batch;
+        if part_index < part_count {
+            match resources.joint_experts {
+                Some((experts, _)) => experts.project_gated(context, layer_index, part_index, part_count),
+                None => experts.project_gated(context, layer_index, &input.activations, part_index, part_count),
+            }
+            return Task::Compute(ComputeTask::RunExperts { run, part_index: part_index + 1 });
+        }
+        if let Some((experts, index)) = resources.joint_experts {
+            experts.project_down(context, layer_index);
+            if !is_last {
+                return Task::Compute(ComputeTask::BeginJointRun(layer_index));
+            }
+            experts.take_sums(context, index, residual.get_output());
+        } else {
+            experts.project_down(context, layer_index, residual.get_output());
+        }
+        Task::Collective(Collective::ReduceSums)
     }
 }

@@ -108,6 +108,11 @@ impl LayerMixers {
         &*self.mixers[self.mixer_indexes[layer_index]]
     }
 
+    /// Panics unless `TokenMixer::get_exchange_sums` has a result.
+    pub fn get_exchange_sums(&mut self, layer_index: usize) -> &mut [i64] {
+        self.mixers[self.mixer_indexes[layer_index]].get_exchange_sums().expect("mix_tokens requested an exchange")
+    }
+
     pub fn select_layer<'a, 'b>(&'a mut self, context: &'a LayerContext<'b>, layer_index: usize) -> MixerStage<'a, 'b> {
         MixerStage { mixer: &mut *self.mixers[self.mixer_indexes[layer_index]], context, layer_index }
     }

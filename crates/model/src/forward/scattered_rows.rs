@@ -1,22 +1,41 @@
-//! Each row's sums are reduced to one rank, its owner, which alone updates, normalizes and routes it. The other ranks
-//! receive what the next stage reads, which is 8-bit blocks for a quantized model. See journal/row-owners.md.
+//! A reduce-scatter gives each row's sums to one rank, its root, which alone updates, normalizes and routes it. The other
+//! ranks receive what the next stage reads, which is 8-bit blocks for a quantized model. See journal/row-owners.md.
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use caldera_collective::{CollectiveError, LinkError};
 use caldera_kernels::RowEncoding;
-use caldera_system::split_evenly;
+use caldera_system::{MAX_RANK_COUNT, split_evenly};
 
 use super::Stage;
 use super::residual::Residual;
-use super::task::TaskContext;
 use crate::layers::{LayerContext, Route, StageInput};
 
-pub struct RowOwners {
-    /// Member `i` owns the rows from element `i` to element `i + 1`.
+pub struct ScatteredRows {
+    /// Member `i` is the root of the rows from element `i` to element `i + 1`.
     bounds: Vec<usize>,
     member_index: usize,
+}
+
+/// The encoded rows of this rank. Its buffer only grows.
+#[derive(Default)]
+pub struct RowMessage {
+    buffer: Vec<u8>,
+    byte_count: usize,
+}
+
+impl RowMessage {
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.buffer[..self.byte_count]
+    }
+
+    fn allocate_bytes(&mut self, byte_count: usize) -> &mut [u8] {
+        self.buffer.resize(self.buffer.len().max(byte_count), 0);
+        self.byte_count = byte_count;
+        &mut self.buffer[..byte_count]
+    }
 }
 
 /// A message has, for each row of its sender: this header, the row's routes, and its values.
@@ -45,7 +64,7 @@ impl RowFormat {
             Stage::Mlp(_) => Some(RowEncoding::select_for_forms(input_forms.mlp)),
             Stage::OutputHead => None,
         };
-        let route_count = routes.len() / input.rows.len();
+        let route_count = if let Stage::Mlp(_) = stage { routes.len() / input.rows.len() } else { 0 };
         let value_offset = size_of::<RowHeader>() + route_count * size_of::<Route>();
         let value_byte_count = encoding
             .unwrap_or(RowEncoding::Float)
@@ -58,7 +77,7 @@ impl RowFormat {
     }
 }
 
-impl RowOwners {
+impl ScatteredRows {
     pub fn new(context: &LayerContext, row_count: usize) -> Self {
         let members = context.get_participants();
         Self {
@@ -71,47 +90,25 @@ impl RowOwners {
         self.bounds[self.member_index]..self.bounds[self.member_index + 1]
     }
 
-    pub fn list_value_bounds(&self, hidden_size: usize) -> Vec<usize> {
+    pub fn list_value_bounds(&self, hidden_size: usize) -> ArrayVec<usize, { MAX_RANK_COUNT + 1 }> {
         self.bounds.iter().map(|row| row * hidden_size).collect()
     }
 
-    /// Follows `Residual::keep_rows`. Each remaining row keeps its owner.
+    /// Follows `Residual::keep_rows`. Each remaining row keeps its root.
     pub fn keep_rows(&mut self, rows: &[usize]) {
         self.bounds.iter_mut().for_each(|bound| *bound = rows.partition_point(|row| row < bound));
     }
 
-    /// Completes the quanta, the input of `stage` and `routes` with the rows of the other owners. For the output head it
-    /// also completes the residual. `message` is a buffer.
-    pub async fn gather_rows(
-        &self,
-        task: TaskContext<'_, '_>,
-        stage: Stage,
-        (residual, input, routes): (&mut Residual, &mut StageInput, &mut [Route]),
-        message: &mut Vec<u8>,
-    ) -> Result<(), CollectiveError> {
-        let context = task.get_layer_context();
-        let format = RowFormat::new(context, stage, input, routes);
-        let byte_count = self.get_own_rows().len() * format.byte_count;
-        message.resize(message.len().max(byte_count), 0);
-        self.encode_rows(context, format, (residual, input, routes), &mut message[..byte_count]);
-        task.all_gather(&message[..byte_count], |messages| {
-            self.decode_rows(context, format, messages, (residual, input, routes))
-        })
-        .await?;
-        if stage == Stage::OutputHead {
-            residual.add_and_normalize(context, stage, 0..input.rows.len(), input);
-        }
-        Ok(())
-    }
-
-    fn encode_rows(
+    /// Replaces `message` with the rows of this rank.
+    pub fn encode_rows(
         &self,
         context: &LayerContext,
-        format: RowFormat,
+        stage: Stage,
         (residual, input, routes): (&Residual, &StageInput, &[Route]),
-        message: &mut [u8],
+        message: &mut RowMessage,
     ) {
-        let own_rows = self.get_own_rows();
+        let (format, own_rows) = (RowFormat::new(context, stage, input, routes), self.get_own_rows());
+        let message = message.allocate_bytes(own_rows.len() * format.byte_count);
         let part_row_count = own_rows.len().div_ceil(context.pool.get_thread_count()).max(1);
         context.pool.run_with(message.chunks_mut(part_row_count * format.byte_count), |thread_index, part| {
             for (row, bytes) in
@@ -131,22 +128,23 @@ impl RowOwners {
         context.record_part(|times| &mut times.norm_ns);
     }
 
-    /// `messages` has the rank and the message of each member, which is `None` for this rank.
-    fn decode_rows(
+    /// Completes the quanta, the input of `stage` and `routes` with the rows of the other members. For the output head it
+    /// completes the residual instead of the input. See `MicroBatch::receive_rows` for `messages`.
+    pub fn decode_rows(
         &self,
         context: &LayerContext,
-        format: RowFormat,
+        stage: Stage,
         messages: &[(usize, Option<&[u8]>)],
         (residual, input, routes): (&mut Residual, &mut StageInput, &mut [Route]),
     ) -> Result<(), CollectiveError> {
-        let config = &context.shard.config;
+        let (config, format) = (&context.shard.config, RowFormat::new(context, stage, input, routes));
         let expert_count = config.experts.as_ref().map_or(0, |experts| experts.expert_count);
         let mut row_values = vec![None; input.rows.len()];
         for (&(peer_rank, message), bounds) in messages.iter().zip(self.bounds.windows(2)) {
             let Some(message) = message else { continue };
             let create_error = |cause| CollectiveError::Link { peer_rank, error: LinkError::Malformed(cause) };
             if message.len() != (bounds[1] - bounds[0]) * format.byte_count {
-                return Err(create_error("the gathered rows have another size than their owner's share"));
+                return Err(create_error("the gathered rows have another size than their root's share"));
             }
             for (row, bytes) in (bounds[0]..).zip(message.chunks(format.byte_count)) {
                 let (prefix, values) = bytes.split_at(format.value_offset);

@@ -1,7 +1,7 @@
-//! Computes the next stage of a paused batch in slices of a given duration, while another batch waits for its links.
+//! Computes the next stage of a paused batch in prefill tasks of a given duration, while another batch waits for its links.
 //!
 //! The kernels of a stage need no other rank, and their integer sums commute. So each rank cuts them where it likes, and
-//! no frame belongs to a slice. See journal/background-prefill.md.
+//! no frame belongs to a task. See journal/background-prefill.md.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -17,14 +17,14 @@ use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
 use crate::mixers::has_exchange;
 
-/// Each slice of attention reads the projections and the KV again, which fewer rows would not repay.
+/// Each task of attention reads the projections and the KV again, which fewer rows would not repay.
 const ATTENTION_ROW_COUNTS: Range<usize> = 8..256;
 const MIN_DENSE_ROW_COUNT: usize = 32;
 /// An expert's part has work for about this many threads.
 const THREADS_PER_EXPERT: usize = 4;
-/// The weight of the last slice in the duration of a unit.
+/// The weight of the last task in the duration of a unit.
 const SMOOTHING: f64 = 0.5;
-/// A slice that has used less than this fraction of its time continues with the next pass.
+/// A task that has used less than this fraction of its time continues with the next pass.
 const MIN_USED_FRACTION: f64 = 0.5;
 
 /// A part of a stage whose units take about equal times.
@@ -36,7 +36,7 @@ enum Pass {
     Dense,
     /// By experts.
     Gated,
-    /// By panels of output columns. Slices by expert would each pass over all sums.
+    /// By panels of output columns. Tasks by expert would each pass over all sums.
     Down,
 }
 
@@ -50,29 +50,29 @@ struct Cursor {
 
 /// How far a batch has come in the stage at which it paused.
 #[derive(Default)]
-pub(super) struct SliceState {
+pub(super) struct PrefillTasks {
     cursor: Cursor,
     /// For each `Pass`, a moving average.
     unit_ns: [Option<f64>; 4],
-    /// A copy of the rows of one slice of attention.
+    /// A copy of the rows of one task of attention.
     input: Option<StageInput>,
 }
 
 /// A paused batch that computes during the waits of another.
 pub struct BackgroundWork<'a> {
     pub batch: &'a mut BatchState,
-    /// The intended duration of the slice in each wait.
+    /// The intended duration of the task in each wait.
     pub slice_ns: u64,
-    /// Gets the parts of the slices. The executor's timer gets their total, as `background_ns`.
+    /// Gets the parts of the tasks. The executor's timer gets their total, as `background_ns`.
     pub timer: &'a mut StepTimer,
 }
 
 impl BackgroundWork<'_> {
-    pub(super) fn run_slice(&mut self, context: &LayerContext, kv_cache: &mut KvCache) {
+    pub(super) fn run_task(&mut self, context: &LayerContext, kv_cache: &mut KvCache) {
         context.record_part(|times| &mut times.wait_ns);
         self.timer.start_step();
-        let slice_context = LayerContext { timer: RefCell::new(self.timer), ..*context };
-        self.batch.run_slice(&slice_context, kv_cache, self.slice_ns as f64);
+        let task_context = LayerContext { timer: RefCell::new(self.timer), ..*context };
+        self.batch.run_prefill_task(&task_context, kv_cache, self.slice_ns as f64);
         context.record_part(|times| &mut times.background_ns);
     }
 }
@@ -83,7 +83,7 @@ pub fn can_slice_attention(config: &ModelConfig) -> bool {
 }
 
 impl BatchState {
-    /// Returns the layer index and the passes of the stage at which the batch paused, if slices can compute it.
+    /// Returns the layer index and the passes of the stage at which the batch paused, if tasks can compute it.
     fn list_passes(&self, shard: &ModelShard) -> Option<(usize, &'static [Pass])> {
         let config = &shard.config;
         // The last layer drops rows, and joint experts have buffers of their own.
@@ -97,33 +97,33 @@ impl BatchState {
         .filter(|&(layer_index, _)| layer_index + 1 < config.layer_count)
     }
 
-    /// Returns whether slices can compute any more of the stage at which the batch paused.
+    /// Returns whether tasks can compute any more of the stage at which the batch paused.
     pub fn has_slices(&self, shard: &ModelShard) -> bool {
-        self.list_passes(shard).is_some() && self.slices.cursor.micro_batch_index < self.micro_batch_count
+        self.list_passes(shard).is_some() && self.prefill_tasks.cursor.micro_batch_index < self.micro_batch_count
     }
 
-    /// Completes a stage that slices have begun, and returns whether there was one.
-    pub(super) fn finish_slices(&mut self, context: &LayerContext, kv_cache: &mut KvCache) -> bool {
-        let has_begun = self.slices.cursor != Cursor::default();
+    /// Completes a stage that tasks have begun, and returns whether there was one.
+    pub(super) fn finish_prefill_tasks(&mut self, context: &LayerContext, kv_cache: &mut KvCache) -> bool {
+        let has_begun = self.prefill_tasks.cursor != Cursor::default();
         if has_begun {
-            self.run_slice(context, kv_cache, f64::INFINITY);
+            self.run_prefill_task(context, kv_cache, f64::INFINITY);
         }
-        self.slices.discard_progress();
+        self.prefill_tasks.discard_progress();
         has_begun
     }
 
-    fn run_slice(&mut self, context: &LayerContext, kv_cache: &mut KvCache, slice_ns: f64) {
+    fn run_prefill_task(&mut self, context: &LayerContext, kv_cache: &mut KvCache, task_ns: f64) {
         let Some((layer_index, passes)) = self.list_passes(context.shard) else { return };
-        let (slices, mut used_ns) = (&mut self.slices, 0.0);
-        while slices.cursor.micro_batch_index < self.micro_batch_count && used_ns <= MIN_USED_FRACTION * slice_ns {
-            let Cursor { micro_batch_index, pass_index, unit_index } = slices.cursor;
+        let (tasks, mut used_ns) = (&mut self.prefill_tasks, 0.0);
+        while tasks.cursor.micro_batch_index < self.micro_batch_count && used_ns <= MIN_USED_FRACTION * task_ns {
+            let Cursor { micro_batch_index, pass_index, unit_index } = tasks.cursor;
             let (batch, pass, start_ns) =
                 (&mut self.buffers[micro_batch_index], passes[pass_index], get_monotonic_ns());
             if (pass, unit_index) == (Pass::Gated, 0) {
                 batch.experts.group_pairs(&batch.expert_pairs);
             }
             let (unit_count, lengths) = count_units(context, batch, pass);
-            let length = slices.unit_ns[pass as usize].map_or(0.0, |unit_ns| (slice_ns - used_ns) / unit_ns);
+            let length = tasks.unit_ns[pass as usize].map_or(0.0, |unit_ns| (task_ns - used_ns) / unit_ns);
             // Threads that share a panel would each pass over its sums.
             let multiple = if pass == Pass::Down { lengths.start } else { 1 };
             let length = ((length / multiple as f64).round() as usize)
@@ -131,17 +131,17 @@ impl BatchState {
                 .clamp(lengths.start, lengths.end);
             let units = unit_index..unit_count.min(unit_index.saturating_add(length));
             if !units.is_empty() {
-                slices.run_units(context, (batch, kv_cache), layer_index, pass, units.clone());
+                tasks.run_units(context, (batch, kv_cache), layer_index, pass, units.clone());
             }
             let duration_ns = (get_monotonic_ns() - start_ns) as f64;
             used_ns += duration_ns;
-            if units.len() == length || slices.unit_ns[pass as usize].is_none() && !units.is_empty() {
+            if units.len() == length || tasks.unit_ns[pass as usize].is_none() && !units.is_empty() {
                 let sample_ns = duration_ns.max(1.0) / units.len() as f64;
-                let mean_ns = slices.unit_ns[pass as usize].get_or_insert(sample_ns);
+                let mean_ns = tasks.unit_ns[pass as usize].get_or_insert(sample_ns);
                 *mean_ns += SMOOTHING * (sample_ns.min(2.0 * *mean_ns) - *mean_ns);
             }
-            slices.cursor = if units.end < unit_count {
-                Cursor { unit_index: units.end, ..slices.cursor }
+            tasks.cursor = if units.end < unit_count {
+                Cursor { unit_index: units.end, ..tasks.cursor }
             } else if pass_index + 1 < passes.len() {
                 Cursor { micro_batch_index, pass_index: pass_index + 1, unit_index: 0 }
             } else {
@@ -164,7 +164,7 @@ fn count_units(context: &LayerContext, batch: &MicroBatch, pass: Pass) -> (usize
     }
 }
 
-impl SliceState {
+impl PrefillTasks {
     pub(super) fn discard_progress(&mut self) {
         self.cursor = Cursor::default();
     }

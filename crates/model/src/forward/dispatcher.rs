@@ -1,0 +1,190 @@
+//! Runs the tasks of several micro-batches on the driver thread. It alone runs collectives and serves the links. Kernels
+//! block and use all threads, so only computation and transmission overlap.
+
+use std::task::{Poll, ready};
+
+use caldera_collective::{CollectiveError, Communicator, Wait};
+use caldera_kernels::KvCache;
+
+use super::BackgroundWork;
+use super::micro_batch::MicroBatch;
+use super::prefetch::UpcomingReads;
+use super::task::{Collective, ForwardPass, Task, TaskResources};
+use crate::layers::{JointExperts, LayerContext};
+
+/// The passes of the micro-batches of one batch, in row order.
+pub struct BatchPasses<'a> {
+    pub passes: Vec<ForwardPass<'a>>,
+    pub joint_experts: Option<&'a mut JointExperts>,
+}
+
+impl BatchPasses<'_> {
+    /// Returns whether the passes before `pass_index` have completed its stage, and the later ones the previous stage.
+    fn has_turn(&self, pass_index: usize) -> bool {
+        let turn_count = self.passes[pass_index].count_turns();
+        let mut passes = self.passes.iter().enumerate();
+        passes.all(|(index, pass)| pass.count_turns() >= turn_count.saturating_add(usize::from(index < pass_index)))
+    }
+}
+
+/// An unfinished pass.
+struct ActivePass {
+    batch_index: usize,
+    pass_index: usize,
+    channel: usize,
+    has_started_collective: bool,
+}
+
+/// Why `Dispatcher::advance_pass` returned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PassStatus {
+    /// It has run kernels of a stage, after which it or another pass may continue without a new frame.
+    Progressed,
+    Blocked,
+    Finished,
+}
+
+pub struct Dispatcher<'a> {
+    pub context: LayerContext<'a>,
+    pub kv_cache: &'a mut KvCache,
+    pub communicator: Option<&'a mut Communicator>,
+    pub on_progress: &'a dyn Fn(),
+}
+
+impl Dispatcher<'_> {
+    /// Advances the passes in turn until all have finished. It serves the links between two compute tasks, and waits for
+    /// them when no pass can continue, after a task of `background`.
+    pub fn run_passes(
+        &mut self,
+        batches: &mut [BatchPasses],
+        mut background: Option<&mut BackgroundWork>,
+    ) -> Result<(), CollectiveError> {
+        let mut active_passes = Vec::new();
+        for (batch_index, batch) in batches.iter().enumerate() {
+            for pass_index in 0..batch.passes.len() {
+                let channel = active_passes.len();
+                active_passes.push(ActivePass { batch_index, pass_index, channel, has_started_collective: false });
+            }
+        }
+        let (mut index, mut blocked_count) = (0, 0);
+        while !active_passes.is_empty() {
+            background.take_if(|background| !background.batch.has_slices(self.context.shard));
+            let is_interleaved = active_passes.len() > 1 || background.is_some();
+            index %= active_passes.len();
+            let active = &mut active_passes[index];
+            let status = self.advance_pass(&mut batches[active.batch_index], active, is_interleaved)?;
+            if status == PassStatus::Finished {
+                active_passes.remove(index);
+            } else {
+                index += 1;
+            }
+            blocked_count += 1;
+            if status != PassStatus::Blocked {
+                self.poll_links(Wait::None)?;
+                blocked_count = 0;
+            } else if blocked_count >= active_passes.len() {
+                if let Some(background) = &mut background {
+                    background.run_task(&self.context, self.kv_cache);
+                }
+                self.poll_links(Wait::BLOCKING)?;
+                blocked_count = 0;
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_links(&mut self, wait: Wait) -> Result<(), CollectiveError> {
+        if let Some(communicator) = &mut self.communicator {
+            communicator.poll_links(self.context.pool, wait)?;
+            self.context.record_part(|times| &mut times.wait_ns);
+        }
+        Ok(())
+    }
+
+    /// Runs tasks of one pass. If `is_interleaved`, it returns between two compute tasks and instead of waiting for frames.
+    fn advance_pass(
+        &mut self,
+        batch: &mut BatchPasses,
+        active: &mut ActivePass,
+        is_interleaved: bool,
+    ) -> Result<PassStatus, CollectiveError> {
+        let mut status = PassStatus::Blocked;
+        loop {
+            let (has_turn, pass) = (batch.has_turn(active.pass_index), &mut batch.passes[active.pass_index]);
+            match pass.next_task {
+                Task::Finished => return Ok(PassStatus::Finished),
+                Task::AwaitTurn(task) if has_turn => pass.next_task = Task::Compute(task),
+                Task::AwaitTurn(_) => return Ok(status),
+                Task::Compute(task) => {
+                    let joint_experts = batch.joint_experts.as_deref_mut().map(|experts| (experts, active.pass_index));
+                    let resources = TaskResources {
+                        context: &self.context,
+                        kv_cache: self.kv_cache,
+                        joint_experts,
+                        is_interleaved,
+                    };
+                    let turn_count = pass.count_turns();
+                    pass.next_task = pass.run_task(task, resources);
+                    if is_interleaved && matches!(pass.next_task, Task::Compute(_)) {
+                        return Ok(PassStatus::Progressed);
+                    }
+                    if pass.count_turns() > turn_count {
+                        status = PassStatus::Progressed;
+                    }
+                }
+                Task::Collective(collective) => {
+                    if !std::mem::replace(&mut active.has_started_collective, true) {
+                        (self.on_progress)();
+                    }
+                    if self.poll_collective(pass, collective, active.channel, is_interleaved)?.is_pending() {
+                        return Ok(status);
+                    }
+                    (pass.next_task, active.has_started_collective) = (collective.get_successor(), false);
+                }
+            }
+        }
+    }
+
+    fn poll_collective(
+        &mut self,
+        pass: &mut ForwardPass,
+        collective: Collective,
+        channel: usize,
+        is_interleaved: bool,
+    ) -> Poll<Result<(), CollectiveError>> {
+        let Some(communicator) = self.communicator.as_deref_mut() else { return Poll::Ready(Ok(())) };
+        let (LayerContext { shard, pool, .. }, stage) = (&self.context, pass.get_target_stage());
+        let MicroBatch { residual, input, mixers, prefetcher, scattered_rows, message, .. } = &mut *pass.batch;
+        let wait = if is_interleaved { Wait::None } else { Wait::BLOCKING };
+        let poll = match collective {
+            Collective::ExchangeSums(layer_index) => {
+                communicator.poll_all_reduce(pool, channel, mixers.get_exchange_sums(layer_index), wait)
+            }
+            Collective::ReduceSums => {
+                let reads = UpcomingReads { shard, kv_cache: self.kv_cache, mixers, rows: &input.rows, stage };
+                let prefetch = |thread_index| prefetcher.prefetch_next_bytes(&reads, thread_index);
+                let wait = if is_interleaved { Wait::None } else { Wait::Blocking(&prefetch) };
+                match scattered_rows {
+                    None => communicator.poll_all_reduce(pool, channel, residual.get_sums(), wait),
+                    Some(rows) => communicator.poll_reduce_scatter(
+                        pool,
+                        channel,
+                        residual.get_sums(),
+                        &rows.list_value_bounds(shard.config.hidden_size),
+                        wait,
+                    ),
+                }
+            }
+            Collective::GatherRows => communicator.poll_all_gather(pool, channel, message.get_bytes(), wait),
+        };
+        self.context.record_part(|times| &mut times.wait_ns);
+        ready!(poll)?;
+        if let Collective::GatherRows = collective {
+            let members = self.context.get_participants().iter();
+            let messages: Vec<_> =
+                members.map(|rank| (rank, communicator.get_gathered_message(channel, rank))).collect();
+            pass.batch.receive_rows(&self.context, stage, &messages)?;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
