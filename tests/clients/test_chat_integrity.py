@@ -231,9 +231,9 @@ def test_tab_of_version_0_5_0_keeps_its_conversation_in_a_key_rotation(group: Gr
     expect(page.get_by_role("status")).to_contain_text([re.compile("Complete|Cut off")] * 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node reports the owner of a revoked key")
-def test_known_issue_tab_of_version_0_5_0_loses_its_conversation_if_revoked_before_reload(
-    group: Group, page: Page
+@pytest.mark.parametrize("is_same_owner", [True, False])
+def test_tab_of_version_0_5_0_with_a_revoked_key_keeps_its_conversation_only_for_the_same_owner(
+    group: Group, page: Page, is_same_owner: bool
 ) -> None:
     disable_probe_timeouts(page)
     key = create_key(group, "alice")
@@ -241,9 +241,9 @@ def test_known_issue_tab_of_version_0_5_0_loses_its_conversation_if_revoked_befo
     page.evaluate("sessionStorage.removeItem('owner')")
     next_key = rotate_key(group, "alice", key)
     page.reload()
-    sign_in(page, next_key)
+    sign_in(page, next_key if is_same_owner else create_key(group, "bob"))
     page.locator("#model:not(:empty)").wait_for(state="attached", timeout=TIMEOUT_MS)
-    assert page.locator(".user").all_text_contents() == [PROMPT]
+    assert page.locator(".user").all_text_contents() == ([PROMPT] if is_same_owner else [])
 
 
 @pytest.mark.parametrize("is_reloaded", [False, True])

@@ -362,6 +362,9 @@ pub trait RequestBackend: Send + Sync {
     /// The state is `Cancelling` if tokens that a crash lost are still missing after 2 s.
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
 
+    /// Interrupts a running request that has no open stream, even a background one. A resume continues it.
+    async fn interrupt_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;
+
     /// Returns for how long this node has been outside a serving group, since it started.
     fn get_outage_duration(&self) -> Duration;
 

@@ -26,7 +26,8 @@ pub use api::*;
 pub use catch_up::CopySource;
 pub use epoch::*;
 pub use listing::{
-    RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches, hash_label_value,
+    GenerationLimit, RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches,
+    hash_label_value,
 };
 pub use options::RequestOptions;
 pub use service::RequestService;

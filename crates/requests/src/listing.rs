@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Owner, RequestBackend, RequestError, RequestId, RequestMetadata, RequestStatus};
-use crate::record::encode_value;
+use crate::record::{State, encode_value};
 use crate::usage::{UnixDay, UsageFilter};
 
 const HASH_PREFIX: &str = "blake3:";
@@ -30,17 +30,18 @@ pub struct ListedMetadata {
     /// For `decode_labels`. Empty if the labels are withheld.
     pub labels: Bytes,
     first_choice_id: Option<RequestId>,
-    key_generation: u32,
+    /// `None` in store format 3 or earlier.
+    key_generation: Option<u32>,
 }
 
 impl ListedMetadata {
-    pub(crate) fn new(metadata: &RequestMetadata) -> Self {
+    pub(crate) fn new(metadata: &RequestMetadata, state: &State) -> Self {
         Self {
             key_name: metadata.key_name.clone(),
             created_unix_s: metadata.created_unix_s,
             labels: encode_value(&metadata.labels).into(),
             first_choice_id: metadata.get_first_choice_id(),
-            key_generation: metadata.key_generation,
+            key_generation: state.released_count.and(Some(metadata.key_generation)),
         }
     }
 
@@ -71,6 +72,24 @@ pub struct RequestListing {
     pub token_count: u32,
 }
 
+/// The generation of an owner's keys that began when all its earlier keys were revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GenerationLimit {
+    /// An exclusive upper bound on `RequestMetadata::key_generation`.
+    pub generation: u32,
+    /// The creation of its first key. It is the exclusive upper bound for a request that has no saved generation.
+    pub started_unix_s: u64,
+}
+
+impl GenerationLimit {
+    fn includes_request(&self, metadata: &ListedMetadata) -> bool {
+        match metadata.key_generation {
+            Some(generation) => generation < self.generation,
+            None => metadata.created_unix_s < self.started_unix_s,
+        }
+    }
+}
+
 /// A request matches if it meets every condition. The default matches all requests.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RequestFilter {
@@ -84,8 +103,8 @@ pub struct RequestFilter {
     pub non_gateway_owners: Option<Vec<Owner>>,
     /// `identities` includes each gateway that has ever had a key.
     pub has_every_gateway: bool,
-    /// By key name, an exclusive upper bound on `RequestMetadata::key_generation`. Other names have none.
-    pub key_generation_limits: BTreeMap<String, u32>,
+    /// By key name. Other names have no limit.
+    pub key_generation_limits: BTreeMap<String, GenerationLimit>,
     pub labels: BTreeMap<String, String>,
     /// Only queued and generating requests. The leader lists these without reading its store.
     pub is_running_only: bool,
@@ -136,7 +155,7 @@ impl RequestFilter {
         (self.ids.is_empty() || self.ids.iter().any(|&other| other == *id || Some(other) == metadata.first_choice_id))
             && self.owner.is_none_or(|other| other == *owner)
             && (self.matches_identity(listing) || self.non_gateway_owners.as_ref().is_some_and(is_gateway_user))
-            && self.key_generation_limits.get(&metadata.key_name).is_none_or(|&limit| metadata.key_generation < limit)
+            && self.key_generation_limits.get(&metadata.key_name).is_none_or(|limit| limit.includes_request(metadata))
             && (self.labels.is_empty() || has_labels(metadata.decode_labels()))
     }
 }
@@ -221,4 +240,22 @@ async fn apply_to_listed_requests(
     };
     stream::iter(targets).map(Ok).try_for_each_concurrent(CONCURRENT_CALL_COUNT, apply_to_target).await?;
     Ok(listings)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Phase, Version};
+
+    #[test]
+    fn request_without_a_saved_generation_belongs_to_the_key_that_existed_at_its_creation() {
+        let limit = GenerationLimit { generation: 1, started_unix_s: 100 };
+        for (released_count, created_unix_s, is_expected) in
+            [(None, 99, true), (None, 100, false), (Some(0), 101, true)]
+        {
+            let state = State { released_count, ..State::new(Version::default(), Phase::Running(Default::default())) };
+            let metadata = ListedMetadata::new(&RequestMetadata { created_unix_s, ..Default::default() }, &state);
+            assert_eq!(limit.includes_request(&metadata), is_expected, "{released_count:?}, {created_unix_s}");
+        }
+    }
 }

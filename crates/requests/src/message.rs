@@ -50,6 +50,8 @@ pub(crate) enum Operation {
     Prefill(Vec<u32>),
     Get,
     Cancel,
+    /// See `RequestBackend::interrupt_request`.
+    Interrupt,
     Delete,
     /// The client closed the stream. There is no reply.
     Close {

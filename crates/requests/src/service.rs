@@ -567,6 +567,10 @@ impl RequestBackend for RequestService {
         self.call_leader(id, owner, Operation::Prefill(token_ids), None, Admission::Open).await.map(drop)
     }
 
+    async fn interrupt_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
+        self.call_leader(id, owner, Operation::Interrupt, None, Admission::Open).await.map(drop)
+    }
+
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
         self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await.map(drop)
     }

@@ -55,7 +55,7 @@ export async function fetchFromActiveNode(path, options) {
   return fetchFromActiveNode(path, options);
 }
 
-/** Returns the key's `owner`, or the `problem` that prevents its use. */
+/** Returns the key's `owner` and whether the saved key has another one, or the `problem` that prevents its use. */
 async function checkKey(key) {
   const refusal = { problem: "This key is not valid. Check it, or ask your administrator for a new one." };
   if (!/^[!-~]+$/.test(key)) return refusal;
@@ -63,10 +63,21 @@ async function checkKey(key) {
   if (activeNode !== ownNode) await selectNode(key);
   const response = await fetchFromNode(activeNode, "owner.json", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }, key).catch(() => null);
   const owner = response?.ok ? await response.json().catch(() => null) : null;
-  if (owner !== null) return { owner };
+  const isOtherOwner = owner === null ? null : await hasKeyOfOtherOwner(key, owner).catch(() => null);
+  if (isOtherOwner !== null) return { owner, isOtherOwner };
   if (response?.status === 401) return refusal;
   await selectNode();
   return { problem: "The key cannot be checked, because the group is unavailable. Try again." };
+}
+
+/** Returns whether the saved key belongs to someone other than `owner`, who has `key`. */
+async function hasKeyOfOtherOwner(key, owner) {
+  const savedKey = sessionStorage.getItem(KEY_ITEM);
+  if (savedKey === null || savedKey === key) return false;
+  if (getOwner() !== null) return owner !== getOwner();
+  // Version 0.5.0 saved a key without its owner.
+  const options = { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS), headers: { "X-Previous-Key": savedKey } };
+  return !(await readJson(await fetchFromNode(activeNode, "same-owner.json", options, key)));
 }
 
 /** Resolves when a valid key has been entered. If it replaces the key of another owner, the page is discarded instead. */
@@ -87,11 +98,10 @@ function requestKey() {
       const result = await checkKey(key);
       problem.textContent = result.problem ?? "";
       if (result.problem || sessionSignal.aborted) return;
-      const isOtherOwner = hasRevokedKey && key !== sessionStorage.getItem(KEY_ITEM) && result.owner !== getOwner();
-      if (isOtherOwner) sessionStorage.clear();
+      if (result.isOtherOwner) sessionStorage.clear();
       sessionStorage.setItem(KEY_ITEM, key);
       sessionStorage.setItem(OWNER_ITEM, result.owner);
-      if (isOtherOwner) return discardPage();
+      if (result.isOtherOwner) return discardPage();
       getElement("sign-out").hidden = false;
       dialog.onclose = () => resolve();
       dialog.close();

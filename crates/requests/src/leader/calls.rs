@@ -252,6 +252,12 @@ impl Leader {
             }
             Operation::Expire(version) if *version != entry.state.version => {}
             Operation::Expire(_) | Operation::Delete => self.write_phase(id, EXPIRED),
+            Operation::Interrupt if entry.is_running_without_stream() => {
+                self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 })
+            }
+            Operation::Interrupt => {
+                self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }))
+            }
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }

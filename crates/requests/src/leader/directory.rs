@@ -60,7 +60,7 @@ impl Directory {
         let listing = self.listings.entry(id).or_insert_with(|| RequestListing {
             id,
             owner: body.request.owner,
-            metadata: ListedMetadata::new(&body.request.metadata),
+            metadata: ListedMetadata::new(&body.request.metadata, state),
             order: (body.order.epoch_counter, body.order.sequence),
             status: get_status(state),
             prompt_token_count: body.request.count_prompt_tokens(),

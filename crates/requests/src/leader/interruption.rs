@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Leader;
+use super::entry::Entry;
 use super::subscription::Subscriber;
 use crate::api::RequestId;
 use crate::record::Phase;
@@ -41,9 +42,14 @@ impl Leader {
     }
 
     fn is_interruptible(&self, id: RequestId) -> bool {
-        self.entries.get(&id).is_some_and(|entry| {
-            let has_stream = entry.subscribers.iter().any(Subscriber::is_stream);
-            entry.state.is_running() && !entry.state.is_cancelling && !entry.body.request.is_background && !has_stream
-        })
+        self.entries
+            .get(&id)
+            .is_some_and(|entry| entry.is_running_without_stream() && !entry.body.request.is_background)
+    }
+}
+
+impl Entry {
+    pub(super) fn is_running_without_stream(&self) -> bool {
+        self.state.is_running() && !self.state.is_cancelling && !self.subscribers.iter().any(Subscriber::is_stream)
     }
 }

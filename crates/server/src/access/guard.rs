@@ -17,7 +17,7 @@ use crate::http::routes::{HEALTH_PATH, SharedState};
 use crate::parse::Endpoint;
 
 /// These answer without a group, and hold no client data. A monitoring key may use only them.
-const STATUS_ROUTES: [&str; 9] = [
+const STATUS_ROUTES: [&str; 10] = [
     HEALTH_PATH,
     "/metrics",
     "/v1/cluster",
@@ -25,6 +25,7 @@ const STATUS_ROUTES: [&str; 9] = [
     "/v1/models/{*name}",
     "/peers.json",
     "/owner.json",
+    "/same-owner.json",
     "/openapi.json",
     UNKNOWN_ROUTE,
 ];

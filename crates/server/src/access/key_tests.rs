@@ -85,22 +85,23 @@ fn key_from_a_stale_list_makes_no_later_rotation_cancel_requests() {
     for _ in 0..2 {
         let previous_generation = keys.find_latest_generation("alice");
         keys.revoke_keys("alice").and(keys.create_key("alice", None)).unwrap();
-        let limit = keys.compute_generation_limits().remove("alice");
+        let limit = keys.compute_generation_limits().remove("alice").map(|limit| limit.generation);
         assert!(limit > previous_generation);
         assert_eq!(limit, keys.find_latest_generation("alice"));
     }
 }
 
-/// See journal/bug-new-key-skips-cancellation.md.
 #[test]
-#[should_panic(expected = "the request of an active key is cancelled")]
-fn known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key() {
-    let mut keys = KeyList::default();
-    keys.create_key("alice", None).and(keys.revoke_keys("alice")).and(keys.create_key("alice", None)).unwrap();
-    let old_keys = edit_old_list(&keys, |record| _ = record.as_object_mut().unwrap().remove("generation"));
-    let (request_generation, limit) =
-        (old_keys.find_latest_generation("alice"), keys.compute_generation_limits().remove("alice"));
-    assert!(request_generation >= limit, "the request of an active key is cancelled");
+fn generation_starts_with_its_first_key_that_was_not_withdrawn() {
+    let records =
+        [(0, 10, true), (1, 0, true), (1, 20, true), (1, 30, false)].map(|(generation, time_s, is_revoked)| {
+            let record =
+                json!({"name": "alice", "generation": generation, "created_unix_s": time_s, "is_revoked": is_revoked});
+            (time_s.to_string(), record)
+        });
+    let keys: KeyList = serde_json::from_value(Value::from_iter(records)).unwrap();
+    let limit = keys.compute_generation_limits()["alice"];
+    assert_eq!((limit.generation, limit.started_unix_s), (1, 20));
 }
 
 #[test]
@@ -128,12 +129,13 @@ async fn cancellation_of_a_revoked_owner_stops_when_that_owner_gets_a_key() {
     let file = KeyFile::new(directory.path());
     file.update(|keys| keys.create_key("alice", None).and(keys.revoke_keys("alice"))).unwrap();
     let ring = KeyRing::open(file.clone()).unwrap();
+    let limits = ring.get_keys().compute_generation_limits();
     for (name, expected) in [("bob", Some(())), ("alice", None)] {
         let listing = async {
             file.update(|keys| keys.create_key(name, None)).unwrap();
             ring.reload_file();
             tokio::task::yield_now().await;
         };
-        assert_eq!(run_while_revoked(&ring, &[("alice".into(), u32::MAX)].into(), listing).await, expected);
+        assert_eq!(run_while_revoked(&ring, &limits, listing).await, expected);
     }
 }

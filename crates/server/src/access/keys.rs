@@ -12,6 +12,7 @@ use std::time::SystemTime;
 
 use axum::http::HeaderName;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use caldera_requests::GenerationLimit;
 use caldera_system::is_unreadable_block;
 use serde::{Deserialize, Serialize};
 
@@ -241,19 +242,24 @@ impl KeyList {
         self.get_active_record(&hash_key(key))
     }
 
+    /// Also finds a revoked key.
+    pub(super) fn find_key_name(&self, key: &str) -> Option<&str> {
+        self.0.get(&hash_key(key)).map(|record| record.name.as_str())
+    }
+
     pub(super) fn get_active_record(&self, key_hash: &str) -> Option<&KeyRecord> {
         self.0.get(key_hash).filter(|record| !record.is_revoked)
     }
 
     /// Returns, by name, the latest generation that began while all earlier keys were revoked. It is `u32::MAX` for a name
     /// without an active key. Names with the limit 0 are omitted.
-    pub(super) fn compute_generation_limits(&self) -> BTreeMap<String, u32> {
+    pub(super) fn compute_generation_limits(&self) -> BTreeMap<String, GenerationLimit> {
         let mut owner_records = BTreeMap::from_iter(self.list_records().map(|(_, record)| (&record.name, Vec::new())));
         for record in self.0.values() {
             owner_records.entry(&record.name).and_modify(|records| records.push(record));
         }
         let limits = owner_records.into_iter().map(|(name, records)| (name, compute_generation_limit(records)));
-        limits.filter(|&(_, limit)| limit > 0).map(|(name, limit)| (name.clone(), limit)).collect()
+        limits.filter(|&(_, limit)| limit.generation > 0).map(|(name, limit)| (name.clone(), limit)).collect()
     }
 
     /// Like `merge`, but refuses a new record that is a gateway's while an active key of its name is not, or the reverse.
@@ -284,13 +290,18 @@ impl KeyList {
 }
 
 /// `records` are those of one name, including withdrawn ones.
-fn compute_generation_limit(mut records: Vec<&KeyRecord>) -> u32 {
+fn compute_generation_limit(mut records: Vec<&KeyRecord>) -> GenerationLimit {
     records.sort_by_key(|record| record.generation);
-    let Some(active_index) = records.iter().position(|record| !record.is_revoked) else { return u32::MAX };
+    let Some(active_index) = records.iter().position(|record| !record.is_revoked) else {
+        return GenerationLimit { generation: u32::MAX, started_unix_s: u64::MAX };
+    };
     // With more earlier records, the generation began on a stale list, which may have lacked an active key.
     let has_counted_all_records =
         |&generation: &u32| records.partition_point(|record| record.generation < generation) == generation as usize;
-    records[..=active_index].iter().map(|record| record.generation).rfind(has_counted_all_records).unwrap_or(0)
+    let generation =
+        records[..=active_index].iter().map(|record| record.generation).rfind(has_counted_all_records).unwrap_or(0);
+    let later_records = records.iter().filter(|record| record.generation >= generation && record.created_unix_s > 0);
+    GenerationLimit { generation, started_unix_s: later_records.map(|record| record.created_unix_s).min().unwrap_or(0) }
 }
 
 pub(super) fn hash_key(key: &str) -> String {

@@ -150,6 +150,11 @@ impl Caller {
         self.0.as_ref().map(|key| key.record.name.clone()).unwrap_or_default()
     }
 
+    /// Returns whether `other_key`, which may be revoked, has the name of the caller's key.
+    pub fn has_same_key_name(&self, other_key: &str) -> bool {
+        self.0.as_ref().is_some_and(|key| key.keys.find_key_name(other_key) == Some(&key.record.name))
+    }
+
     /// Returns the owner's latest generation, since a key that was created on a stale list may have an earlier one.
     pub fn get_key_generation(&self) -> u32 {
         self.0.as_ref().and_then(|key| key.keys.find_latest_generation(&key.record.name)).unwrap_or(0)

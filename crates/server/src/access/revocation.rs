@@ -8,10 +8,11 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use caldera_requests::{RequestAction, apply_action};
+use caldera_requests::{GenerationLimit, RequestAction, RequestBackend, RequestError, RequestFilter, apply_action};
 use tokio::time::sleep;
 
 use super::key_ring::KeyRing;
+use super::keys::KeyList;
 use crate::http::routes::ServerState;
 
 /// How soon a change to this node's key file takes effect without a request, and a failed cancellation is repeated.
@@ -53,32 +54,51 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
             continue;
         }
         let Ok(services) = state.get_services() else { continue };
-        let mut filter = keys.get_keys().create_identity_filter(generation_limits.keys().cloned().collect());
-        filter.key_generation_limits = generation_limits.clone();
-        let cancellation = apply_action(&*services.backend, RequestAction::Cancel, filter);
-        if let Some(Ok(listings)) = run_while_revoked(keys, &generation_limits, cancellation).await {
+        let cancellation = stop_requests(&*services.backend, keys.get_keys(), &generation_limits);
+        if let Some(Ok(())) = run_while_revoked(keys, &generation_limits, cancellation).await {
             remaining_pass_count -= 1;
-            if !listings.is_empty() {
-                tracing::info!(
-                    request_count = listings.len(),
-                    "cancelled the requests of owners without an active key"
-                );
-            }
         }
     }
+}
+
+async fn stop_requests(
+    backend: &dyn RequestBackend,
+    keys: Arc<KeyList>,
+    generation_limits: &BTreeMap<String, GenerationLimit>,
+) -> Result<(), RequestError> {
+    let mut filter = keys.create_identity_filter(generation_limits.keys().cloned().collect());
+    filter.key_generation_limits = generation_limits.clone();
+    let may_skip_requests = filter.non_gateway_owners.is_some() && !filter.has_every_gateway;
+    let request_count = apply_action(backend, RequestAction::Cancel, filter).await?.len();
+    if request_count > 0 {
+        tracing::info!(request_count, "cancelled the requests of owners without an active key");
+    }
+    if may_skip_requests { interrupt_unattributed_requests(backend, &keys).await } else { Ok(()) }
+}
+
+/// A request of version 0.4.0 may belong to a revoked gateway or to an active one. Only an active one can resume it.
+async fn interrupt_unattributed_requests(backend: &dyn RequestBackend, keys: &KeyList) -> Result<(), RequestError> {
+    let filter = RequestFilter { is_running_only: true, ..keys.create_identity_filter(keys.list_gateway_names()) };
+    for listing in backend.list_requests(filter).await? {
+        if listing.metadata.is_key_unknown() {
+            tracing::info!(request_id = %listing.id, "interrupting a request that may belong to a revoked gateway");
+            backend.interrupt_request(listing.owner, listing.id).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Drops `action` as soon as a new key lowers one of `generation_limits`. A listing can take seconds, and includes the
 /// requests that arrive meanwhile.
 pub(super) async fn run_while_revoked<T>(
     keys: &KeyRing,
-    generation_limits: &BTreeMap<String, u32>,
+    generation_limits: &BTreeMap<String, GenerationLimit>,
     action: impl Future<Output = T>,
 ) -> Option<T> {
     let mut receiver = keys.subscribe_keys();
     let new_key = receiver.wait_for(|keys| {
         let current_limits = keys.compute_generation_limits();
-        generation_limits.iter().any(|(name, limit)| current_limits.get(name).unwrap_or(&0) < limit)
+        generation_limits.iter().any(|(name, limit)| current_limits.get(name) < Some(limit))
     });
     tokio::select! {
         biased;

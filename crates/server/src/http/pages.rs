@@ -6,7 +6,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 
 use crate::NodeOrigin;
-use crate::access::Caller;
+use crate::access::{Caller, get_identifier};
 use crate::error::ApiError;
 
 pub const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
@@ -43,12 +43,19 @@ async fn get_owner_name(parts: Parts) -> Result<Json<String>, ApiError> {
     Ok(Json(Caller::from_parts(&parts)?.get_key_name()))
 }
 
+/// A page of version 0.5.0 saved only its key, which may have been revoked since.
+async fn compare_key_owners(parts: Parts) -> Result<Json<bool>, ApiError> {
+    let (caller, previous_key) = (Caller::from_parts(&parts)?, get_identifier(&parts.headers, "x-previous-key")?);
+    Ok(Json(previous_key.is_some_and(|key| caller.has_same_key_name(&key))))
+}
+
 /// The pages may connect to `peers`, and read their list from `/peers.json`.
 pub fn create_page_routes<S: Clone + Send + Sync + 'static>(peers: &[NodeOrigin], group_id: &str) -> Router<S> {
     let policy = peers.iter().fold(format!("{POLICY}; connect-src 'self'"), |policy, peer| policy + " " + &peer.url);
     let router = Router::new()
         .route("/peers.json", get(Json(peers.to_vec())))
         .route("/owner.json", get(get_owner_name))
+        .route("/same-owner.json", get(compare_key_owners))
         .route(GROUP_ID_PATH, get(Json(group_id.to_owned())));
     ASSETS.into_iter().fold(router, |router, (path, content_type, content)| {
         router.route(

@@ -1,7 +1,7 @@
 //! Listing and deleting requests by label.
 
 use caldera_requests::{ANONYMOUS_OWNER, Admission, NewRequest, Owner, RequestBackend};
-use caldera_server::KeyList;
+use caldera_server::{KeyFile, KeyList};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -171,13 +171,30 @@ async fn later_request_of_a_user_identifies_the_gateway_of_its_requests_of_versi
 }
 
 #[tokio::test]
-#[should_panic(expected = "the gateway's request is not selected")]
-async fn known_issue_name_of_one_of_two_gateways_selects_its_requests_of_version_0_4_0() {
-    let (server, mut keys) = (TestServer::start(Setup::new(&["a"])).await, KeyList::default());
-    server.group.service.submit(create_saved_request("portal/bob"), Admission::Open).await.unwrap();
-    for name in ["portal", "intranet"] {
-        keys.create_key(name, Some("X-User")).unwrap();
+async fn revocation_of_one_of_two_gateways_interrupts_their_requests_of_version_0_4_0() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    server.lock_script().stall_index = Some(0);
+    let service = &server.group.service;
+    let [portal_key, intranet_key] = ["portal", "intranet"].map(|name| server.create_key(name, Some("X-User")));
+    server.create_key("alice", None);
+    let mut requests = Vec::new();
+    for identity in ["portal/bob", "intranet/bob", "alice"] {
+        let request = create_saved_request(identity);
+        requests.push((request.owner, service.submit(request, Admission::Open).await.unwrap().info.id));
     }
-    let listings = server.group.service.list_requests(keys.create_identity_filter(vec!["portal".into()])).await;
-    assert_eq!(listings.unwrap().len(), 1, "the gateway's request is not selected");
+    let get_status = async |(owner, id)| service.get_request(owner, id).await.unwrap().status.get_name();
+    KeyFile::new(server.directory.path()).update(|keys| keys.revoke_keys("portal")).unwrap();
+    wait_until(|| server.lock_script().cancelled_ids.len() == 2).await;
+    for (&request, expected_status) in requests.iter().zip(["interrupted", "interrupted", "running"]) {
+        assert_eq!(get_status(request).await, expected_status);
+    }
+    let send_resume = |index: usize, key| {
+        server.get(&format!("/v1/requests/{}/stream", requests[index].1)).bearer_auth(key).header("X-User", "bob")
+    };
+    fetch_json(send_resume(0, &portal_key), 401).await;
+    fetch_json(send_resume(0, &intranet_key), 404).await;
+    let _stream = service.open_stream(requests[1].0, requests[1].1, None, Admission::Open).await.unwrap();
+    // A later pass must not interrupt a request that has a stream.
+    service.interrupt_request(requests[1].0, requests[1].1).await.unwrap();
+    assert_eq!([get_status(requests[0]).await, get_status(requests[1]).await], ["interrupted", "running"]);
 }
