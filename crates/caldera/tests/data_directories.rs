@@ -8,6 +8,7 @@ mod site;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use caldera_server::KeyFile;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use site::*;
@@ -129,15 +130,6 @@ fn install_legacy_site_with_another_cluster_authority() -> Site {
 }
 
 #[test]
-fn node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup_of_version_0_5_0() {
-    let mut site = install_legacy_site_with_another_cluster_authority();
-    get_text(site.run_command("init --output site --rotate"), true);
-    get_text(site.run_on_machine(0, "doctor --local"), true);
-    site.start_node(0);
-    site.wait_until_serving();
-}
-
-#[test]
 fn init_separates_installations_of_version_0_5_0_that_share_an_api_authority() {
     let mut site = install_legacy_site_with_another_cluster_authority();
     get_text(site.run_command("init --output site"), true);
@@ -146,23 +138,76 @@ fn init_separates_installations_of_version_0_5_0_that_share_an_api_authority() {
 }
 
 #[test]
-#[should_panic(expected = "the node serves")]
-fn known_issue_rotation_separates_installations_of_version_0_5_0_that_share_an_api_authority() {
+fn rotation_separates_installations_of_version_0_5_0_that_share_an_api_authority() {
     let mut site = install_legacy_site_with_another_cluster_authority();
     get_text(site.run_command("init --output site --rotate"), true);
     assert_start_is_refused(&mut site, "another cluster authority");
 }
 
-#[test]
-#[should_panic(expected = "the node serves")]
-fn known_issue_node_refuses_the_data_directory_of_another_installation_of_version_0_5_0() {
-    let mut site = Site::install(1, "mesh", "");
+/// Replaces the data directory of a stopped node with one of version 0.5.0. Returns the API key in it, and the ID of a
+/// completed request.
+fn install_legacy_directory(site: &Site, index: usize) -> (String, String) {
     let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.5.0/replies");
-    std::fs::create_dir_all(site.get_path("data/ws0")).unwrap();
+    let directory = site.get_path(&format!("data/ws{index}"));
+    directory.exists().then(|| std::fs::remove_dir_all(&directory).unwrap());
+    let key = KeyFile::new(&directory).update(|keys| keys.create_key("trial", None)).unwrap();
     for name in ["requests.sqlite3", "requests.sqlite3-wal"] {
-        std::fs::copy(fixture_directory.join(name), site.get_path("data/ws0").join(name)).unwrap();
+        std::fs::copy(fixture_directory.join(name), directory.join(name)).unwrap();
     }
-    assert_start_is_refused(&mut site, "another installation");
+    let lines = std::fs::read_to_string(fixture_directory.join("expected.jsonl")).unwrap();
+    let call = lines.lines().map(|line| line.parse::<Value>().unwrap()).find(|call| call["status"] == "completed");
+    (key, call.unwrap()["ids"][0].as_str().unwrap().to_owned())
+}
+
+/// The lower rank accepts each connection and the higher one dials, so both are tried as the refused node.
+#[test]
+fn upgraded_group_refuses_a_data_directory_of_version_0_5_0_and_imports_only_its_requests() {
+    for (index, peer_index) in [(0, 1), (1, 0)] {
+        let mut site = Site::start(2, "mesh", "");
+        let key = create_key(&site, 0, "alice --name ws0");
+        site.stop_node(index, Signal::KILL);
+        let (legacy_key, id) = install_legacy_directory(&site, index);
+        let command = format!("store import {}", site.get_path(&format!("data/ws{index}")).display());
+        // At the second start, the store already has the new format, and the peer starts too.
+        for starts_peer in [false, true] {
+            site.start_node(index);
+            starts_peer.then(|| site.start_node(peer_index));
+            for name in ["ws0", "ws1"] {
+                wait_until(TIMEOUT, "the status names the command", || {
+                    assert!(!site.is_healthy(index), "the node serves");
+                    assert_ne!(get_status_code(&site, index, "/v1/cluster", &legacy_key), 200);
+                    let status = site.run_on_machine(0, &format!("status --name {name}")).stdout;
+                    String::from_utf8(status).unwrap().contains(&command)
+                });
+            }
+            assert!(
+                get_text(site.run_on_machine(index, &format!("{command} --yes")), false)
+                    .contains("another process uses")
+            );
+            (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+            assert!(get_text(site.run_on_machine(index, &command), false).contains(&id));
+        }
+        get_text(site.run_on_machine(index, &format!("{command} --yes")), true);
+        let peer_command = format!("store import data/ws{peer_index} --yes");
+        assert!(get_text(site.run_on_machine(peer_index, &peer_command), false).contains("needs no import"));
+        (0..2).for_each(|index| site.start_node(index));
+        site.wait_until_serving();
+        assert!(get_text(site.run_on_machine(peer_index, "requests list"), true).contains(&id));
+        for index in 0..2 {
+            assert_eq!([&key, &legacy_key].map(|key| get_status_code(&site, index, "/v1/requests", key)), [200, 401]);
+        }
+    }
+}
+
+#[test]
+fn node_that_was_absent_during_the_upgrade_joins_with_its_api_keys() {
+    let mut site = Site::install(3, "mesh", "max_missing_nodes = 1");
+    let directories = [0, 1, 2].map(|index| install_legacy_directory(&site, index));
+    (0..2).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "failover succeeds", || site.run_on_machine(0, "failover --without ws2").status.success());
+    site.start_node(2);
+    site.wait_until_serving();
+    assert_eq!(directories.map(|(key, _)| get_status_code(&site, 0, "/v1/requests", &key)), [200; 3]);
 }
 
 /// A limit on the size of its files makes the second node's writes fail, as an exhausted quota does.
@@ -190,15 +235,20 @@ fn known_issue_group_without_failover_answers_beside_a_disk_that_stays_full() {
     }
 }
 
+/// The files equal those of another installation, so only the operator can decide.
 #[test]
-#[should_panic(expected = "another cluster authority")]
-fn known_issue_node_that_only_had_new_bundles_accepts_a_rotation_from_an_outdated_backup_of_version_0_5_0() {
+fn node_names_both_remedies_after_a_rotation_from_an_outdated_backup_of_version_0_5_0() {
     let mut site = Site::start(1, "mesh", "");
+    let key = create_key(&site, 0, "alice");
     site.stop_node(0, Signal::TERM);
     // Such a backup has another cluster authority and no history.
     get_text(site.run_command("init --output site --rotate"), true);
     std::fs::remove_file(site.get_path("site/history.toml")).unwrap();
     get_text(site.run_command("init --output site --rotate"), true);
-    let output = site.run_on_machine(0, "doctor --local");
-    assert!(output.status.success(), "{output:?}");
+    assert_start_is_refused(&mut site, "ws0/authority-id. If it is from another installation");
+    assert_start_is_refused(&mut site, "caldera store import");
+    std::fs::remove_file(site.get_path("data/ws0/authority-id")).unwrap();
+    site.start_node(0);
+    site.wait_until_serving();
+    assert_eq!(get_status_code(&site, 0, "/v1/requests", &key), 200);
 }

@@ -125,3 +125,32 @@ fn cluster_file_with_an_error_is_not_replaced() {
     let message = run_refused_start(directory.path(), &generate_model(directory.path(), "tiny"));
     assert!(message.contains("queue_limt"), "{message}");
 }
+
+#[test]
+fn directory_of_version_0_5_0_is_refused_only_if_the_upgrade_has_not_merged_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    let install_store = |rank: usize| {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.5.0/replies");
+        let target = data_directory.join(format!("node-{rank}"));
+        std::fs::create_dir_all(&target).unwrap();
+        for name in ["requests.sqlite3", "requests.sqlite3-wal"] {
+            std::fs::copy(source.join(name), target.join(name)).unwrap();
+        }
+    };
+    (0..2).for_each(install_store);
+    let model_path = generate_model(directory.path(), "tiny");
+    let mut group = TestGroup::start_with_model(directory, model_path, 1, &[]);
+    group.restart(2, &[]);
+    group.stop();
+
+    std::fs::remove_dir_all(data_directory.join("node-1")).unwrap();
+    install_store(1);
+    let message = run_refused_start(&data_directory, &group.model_path);
+    let command = message.split('`').nth(1).unwrap();
+    assert!(
+        create_command().args(command.split(' ').skip(1)).arg("--yes").output().unwrap().status.success(),
+        "{command}"
+    );
+    group.restart(1, &[]);
+}

@@ -17,7 +17,7 @@ use crate::config::ClusterConfig;
 use crate::durable_file::replace_file;
 
 const HISTORY_FILE_NAME: &str = "history.toml";
-pub(crate) const AUTHORITY_ID_FILE_NAME: &str = "authority-id";
+const AUTHORITY_ID_FILE_NAME: &str = "authority-id";
 const STORE_FILE_NAME: &str = "requests.sqlite3";
 const ID_DIGIT_COUNT: usize = 64;
 /// A saved ID that differs from a known one in at most this many digits is damaged, and not another ID.
@@ -40,11 +40,6 @@ fn compute_authority_id(certificate_directory: &Path) -> Result<String> {
 
 fn compute_api_authority_id(certificate_directory: &Path) -> Option<String> {
     read_api_authority_name(certificate_directory).map(|name| blake3::hash(name.as_bytes()).to_string())
-}
-
-/// Like `compute_api_authority_id`, but only a data directory that was used with a bundle of 0.5.0 has this ID.
-fn compute_legacy_id(certificate_directory: &Path) -> Option<String> {
-    compute_api_authority_id(certificate_directory).map(|id| blake3::hash(id.as_bytes()).to_string())
 }
 
 /// Returns whether `saved_id` is `id`, or a damaged copy of it.
@@ -82,7 +77,6 @@ impl InstallationHistory {
         // Only an `init` before 0.6.0 leaves out the current authority. Two installations may share an API authority.
         if history.authority_ids.insert(compute_authority_id(&directory)?) {
             history.authority_ids.extend(compute_api_authority_id(&directory));
-            history.authority_ids.extend(compute_legacy_id(&directory));
         }
         Ok(history)
     }
@@ -96,13 +90,8 @@ impl InstallationHistory {
         config: &ClusterConfig,
         authority_directory: &Path,
         bundles_directory: &Path,
-        is_rotation: bool,
     ) -> Result<Self> {
         let mut history = Self::load_file(&config.directory)?;
-        // This may be a backup from before a rotation by 0.5.0, which recorded no authority.
-        if is_rotation && !config.directory.join(HISTORY_FILE_NAME).exists() {
-            history.authority_ids.extend(compute_legacy_id(authority_directory));
-        }
         // Either is missing before the first bundle is written.
         history.authority_ids.extend(compute_authority_id(authority_directory));
         for node in &config.nodes {
@@ -116,6 +105,32 @@ impl InstallationHistory {
             }
         }
         history.save_file(&config.directory).map(|()| history)
+    }
+}
+
+fn describe_import(data_directory: &Path, config_directory: &Path) -> String {
+    format!(
+        "run `caldera store import {} --config {}` to review its requests and add them without its API keys",
+        data_directory.display(),
+        config_directory.display()
+    )
+}
+
+/// Returns why a group whose upgrade is complete refuses `data_directory` of the node `name`.
+pub(crate) fn describe_legacy_directory(name: &str, data_directory: &Path, config_directory: &Path) -> String {
+    format!(
+        "the data directory of {name} is from before version 0.6.0, and the group has completed its upgrade without it, so \
+         it may hold deleted requests or another installation's API keys; stop {name}, and then empty that directory, or {}",
+        describe_import(data_directory, config_directory)
+    )
+}
+
+/// Makes `check_data_directory` accept `data_directory` with any cluster authority.
+pub fn remove_authority_ids(data_directory: &Path) -> Result<()> {
+    let path = data_directory.join(AUTHORITY_ID_FILE_NAME);
+    match std::fs::remove_file(&path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 
@@ -140,9 +155,11 @@ pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
     ensure!(
         saved_ids.is_empty() || saved_ids.chunks(ID_DIGIT_COUNT + 1).any(is_known),
         "the data directory {} was used with another cluster authority, which the bundle's {HISTORY_FILE_NAME} does not \
-         list. If it has this group's requests and API keys, delete {}. If it is from another installation, move it away",
+         list. If it has this group's requests and API keys, delete {}. If it is from another installation, move it away, \
+         or {}",
         directory.display(),
-        path.display()
+        path.display(),
+        describe_import(&directory, &config.directory)
     );
     Ok(())
 }

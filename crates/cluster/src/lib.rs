@@ -21,7 +21,7 @@ pub use config::{
     normalize_name,
 };
 pub use durable_file::replace_file;
-pub use installation::{InstallationHistory, check_data_directory, claim_data_directory};
+pub use installation::{InstallationHistory, check_data_directory, claim_data_directory, remove_authority_ids};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use own_certificate::OwnCertificate;
 pub use own_thread::run_on_own_thread;

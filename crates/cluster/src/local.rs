@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use caldera_checkpoint::is_generated_model;
-use caldera_requests::{RequestOptions, import_store};
+use caldera_requests::{OfflineStore, RequestOptions, import_store, is_unmerged_legacy_store};
 use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
-use crate::installation::AUTHORITY_ID_FILE_NAME;
+use crate::installation::{describe_legacy_directory, remove_authority_ids};
 use crate::port::PortReservation;
 use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
@@ -56,6 +56,23 @@ fn load_previous_config(directory: &Path) -> Result<Option<ClusterConfig>> {
     ClusterConfig::load(&path).map(Some).context(advice)
 }
 
+/// Makes the refusal of `network::upgrade` before a node starts or an import copies anything.
+fn check_legacy_directories(directory: &Path, names: &[String], retention: Duration) -> Result<()> {
+    let existing_names = names.iter().filter(|name| directory.join(name).is_dir());
+    let (legacy_names, other_names): (Vec<_>, Vec<_>) =
+        existing_names.partition(|name| is_unmerged_legacy_store(&directory.join(name)));
+    let Some(legacy_name) = legacy_names.first() else { return Ok(()) };
+    for name in other_names {
+        let store = OfflineStore::open(&directory.join(name), retention)
+            .with_context(|| format!("cannot open the store of {name}"))?;
+        ensure!(
+            !store.is_upgrade_complete(),
+            describe_legacy_directory(legacy_name, &directory.join(legacy_name), directory)
+        );
+    }
+    Ok(())
+}
+
 /// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories. The first node
 /// gets the saved requests of the nodes that the group no longer has. `import_keys` is called with the source and target
 /// data directory of each such import. The cluster file is replaced last, so a crash repeats the imports.
@@ -84,6 +101,7 @@ pub fn write_local_cluster(
         );
     }
     let retention = settings.request_retention_s.map_or(RequestOptions::default().retention, Duration::from_secs);
+    check_legacy_directories(&directory, &names[..previous_rank_count.max(rank_count)], retention)?;
     let target = directory.join(&names[0]);
     // A remaining node may have been absent when a removed one confirmed a request or a deletion.
     for source in names.iter().take(previous_rank_count).skip(rank_count).map(|name| directory.join(name)) {
@@ -106,7 +124,7 @@ pub fn write_local_cluster(
     for (rank, name) in names.into_iter().enumerate().take(rank_count) {
         authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
         // Each start has a new authority.
-        let _ = std::fs::remove_file(directory.join(&name).join(AUTHORITY_ID_FILE_NAME));
+        remove_authority_ids(&directory.join(&name))?;
         let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
         let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         nodes.push(NodeConfig { name, control, control_dial: None, api, settings: Settings::default() });

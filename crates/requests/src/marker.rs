@@ -26,7 +26,8 @@ pub(crate) type Condition = u64;
 /// The condition that every request meets.
 pub(crate) const ANY_REQUEST: Condition = 0;
 
-/// A marker is replicated like a tombstone. Only `Usage` and `DeletedRetry` ever change, and only `Deletion` is ever erased.
+/// A marker is replicated like a tombstone. Only `Usage` and `DeletedRetry` ever change, and only `Deletion` and
+/// `DeletedRetry` are ever erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Marker {
     /// `parent_ids` are the epochs in the merged stores that no other epoch there follows.
@@ -42,6 +43,8 @@ pub(crate) enum Marker {
     /// Selects the requests of format 3 or earlier, from the epochs before `epoch_id`, for which `compute_retry_marker_id`
     /// gives the ID of this record. Those formats did not save whether a request was acknowledged.
     DeletedRetry { epoch_id: EpochId },
+    /// A full epoch has merged every store in format 5 or later. See `store::finalization`.
+    UpgradeComplete,
 }
 
 /// Has a tombstone if a store of this installation was upgraded, so that a disk of format 3 or earlier may exist.

@@ -301,6 +301,11 @@ impl RequestService {
         move || counters.reusable_byte_count.load(Ordering::Relaxed)
     }
 
+    /// Returns whether this node must refuse a peer for which `is_unmerged_legacy_store` holds.
+    pub fn is_upgrade_complete(&self) -> bool {
+        self.shared.store_counters.is_upgrade_complete.load(Ordering::Relaxed)
+    }
+
     pub fn get_last_epoch_counter(&self) -> u64 {
         self.shared.last_epoch_counter.load(Ordering::Relaxed)
     }

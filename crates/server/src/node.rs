@@ -87,6 +87,7 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
 }
 
 async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
+    membership.wait_for_admission().await;
     tokio::join!(
         merge_peer_keys(&membership, &ring),
         publish_keys(&membership, &ring),

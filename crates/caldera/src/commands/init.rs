@@ -129,8 +129,7 @@ pub fn run(arguments: InitArguments) -> Result<()> {
         config.save(output)?;
     }
     let authority_directory = output.join("authority");
-    let record_bundles =
-        || InstallationHistory::record_bundles(&config, &authority_directory, &output.join("bundles"), *rotate);
+    let record_bundles = || InstallationHistory::record_bundles(&config, &authority_directory, &output.join("bundles"));
     record_bundles()?;
     write_bundles(&config, output, &authority_directory, &list_api_names(output, api_names)?, *rotate)?;
     let history = record_bundles()?;

@@ -14,6 +14,7 @@ mod plan;
 mod reference;
 mod requests;
 mod status;
+mod store;
 mod tokenize;
 mod up;
 mod usage;
@@ -46,6 +47,9 @@ pub enum Command {
     /// List, cancel and delete saved requests by ID, owner or label. It shows no client text
     #[command(subcommand)]
     Requests(requests::RequestsCommand),
+    /// Import the requests of a data directory that the group refuses
+    #[command(subcommand)]
+    Store(store::StoreCommand),
     /// Show the requests and tokens of each owner and day
     Usage(usage::UsageArguments),
     /// Write a cluster file and a bundle of certificates for each machine, and print the cabling list
@@ -91,6 +95,7 @@ impl Command {
             Self::Plan(arguments) => plan::run(&arguments),
             Self::Keys(arguments) => keys::run(arguments),
             Self::Requests(command) => block_on(requests::run(command)),
+            Self::Store(command) => store::run(command),
             Self::Usage(arguments) => block_on(usage::run(arguments)),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => block_on(status::run(arguments)),

@@ -127,7 +127,7 @@ async fn list_unattributed_ids(
     Ok(listings.iter().map(|listing| listing.id.to_string()).collect())
 }
 
-fn format_listings(listings: &[RequestListing]) -> String {
+pub(super) fn format_listings(listings: &[RequestListing]) -> String {
     let create_row = |listing: &RequestListing| {
         let RequestListing { id, metadata, status, prompt_token_count, forced_token_count, token_count, .. } = listing;
         let created = jiff::Timestamp::from_second(metadata.created_unix_s as i64).ok();

@@ -175,16 +175,21 @@ fn init_keeps_restored_authority_keys_and_names_the_missing_certificate() {
 }
 
 /// Go and GnuTLS count a self-issued certificate against the path length of 0 that earlier versions gave the authority.
+/// They need the new file, which must sign the server's certificate directly, and must not have the old key.
 #[test]
-#[should_panic(expected = "the chain exceeds the path length")]
-fn known_issue_rotation_stays_within_the_path_length_of_an_authority_of_version_0_5_0() {
-    let (site, key, mut parameters) =
+fn rotation_of_an_authority_of_version_0_5_0_gives_a_file_that_needs_no_intermediate_certificate() {
+    let (mut site, key, mut parameters) =
         (install_tls_site(), rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::default());
     parameters.distinguished_name.push(rcgen::DnType::CommonName, "Caldera api authority 00000000");
     parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     fs::write(site.get_path(AUTHORITY_PATH), parameters.self_signed(&key).unwrap().pem()).unwrap();
     fs::write(site.get_path("site/authority/api-ca.key"), key.serialize_pem()).unwrap();
+    let old_authority = fs::read(site.get_path(AUTHORITY_PATH)).unwrap();
     get_text(site.run_command("init --output site --rotate"), true);
-    let chain = fs::read_to_string(site.get_path("site/bundles/ws0/certificates/ws0.api.crt")).unwrap();
-    assert_eq!(chain.matches("BEGIN CERTIFICATE").count(), 1, "the chain exceeds the path length");
+    let path = site.get_path("site/bundles/ws0/certificates/ws0.api.crt");
+    let chain = fs::read_to_string(&path).unwrap();
+    fs::write(path, chain.split_inclusive("-----END CERTIFICATE-----\n").next().unwrap()).unwrap();
+    restart_node(&mut site);
+    assert!(is_trusted(&site, &fs::read(site.get_path(AUTHORITY_PATH)).unwrap(), "ws0"));
+    assert!(!is_trusted(&site, &old_authority, "ws0"));
 }

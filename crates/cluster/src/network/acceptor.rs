@@ -147,6 +147,9 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
     if let Some(mismatch) = describe_file_mismatch((name, membership_entries), (peer_name, &hello.membership_entries)) {
         return Err(mismatch);
     }
+    if hello.purpose != Purpose::Probe {
+        membership.check_upgrade_state(&mut membership.lock_state(), &hello.upgrade_state)?;
+    }
     let expected_address = match kind {
         ChannelKind::Control => Some(config.nodes[*rank].control),
         ChannelKind::Cable => config.find_cable(*rank, peer_rank).map(|(own_end, _)| own_end.address),

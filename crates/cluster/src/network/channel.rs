@@ -62,9 +62,9 @@ impl Membership {
 
 /// Keeps the channel `id` connected.
 pub async fn run_dialer(membership: Arc<Membership>, id: ChannelId) {
-    let hello = membership.create_hello(Purpose::Channel(id.kind));
     let mut outage_start = Instant::now();
     loop {
+        let hello = membership.create_hello(Purpose::Channel(id.kind));
         match membership.credentials.connect(membership.get_route(id), &hello).await {
             Ok((stream, incarnation)) => {
                 if run_channel(&membership, id, incarnation, stream).await {
@@ -166,6 +166,12 @@ async fn read_frames(
         match message {
             ChannelMessage::Heartbeat { heartbeat, report, is_tick } => {
                 if let Some(report) = report {
+                    // The request store may have opened since the `Hello`.
+                    if let Err(reason) = membership.check_upgrade_state(&mut state, &report.upgrade_state) {
+                        drop(state);
+                        membership.record_refusal(id.peer_rank, reason);
+                        return Ok(());
+                    }
                     state.reports[id.peer_rank] = Some(*report);
                     membership.merge_unreadable_key_file_nodes(&mut state);
                 }

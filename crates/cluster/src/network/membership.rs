@@ -23,6 +23,7 @@ use super::problem::describe_end;
 use super::stall_watch::{StallWatch, TickView};
 use super::straggler::StragglerDetector;
 use super::tls::Credentials;
+use super::upgrade::UpgradeState;
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
 use crate::config::ClusterConfig;
 use crate::formation::{
@@ -159,6 +160,7 @@ impl Membership {
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             links: neighbors.iter().map(|&peer_rank| LinkReport { peer_rank, ..LinkReport::default() }).collect(),
+            upgrade_state: UpgradeState::from_data_directory(&config, rank),
             ..NodeReport::default()
         });
         let formation = Formation::new(rank, config.create_group_rules(), incarnation);
@@ -233,6 +235,7 @@ impl Membership {
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn report_prepared(&self, store: StoreState) {
         let mut state = self.lock_state();
+        self.update_upgrade_state(&mut state);
         if !state.is_shutting_down {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_prepared(store, now_ns));
         }
@@ -351,7 +354,8 @@ impl Membership {
 
     pub(super) fn create_hello(&self, purpose: Purpose) -> Hello {
         let (name, membership_entries) = (self.credentials.name.clone(), self.membership_entries.clone());
-        Hello { name, incarnation: self.incarnation, membership_entries, purpose }
+        let upgrade_state = self.get_own_report(&mut self.lock_state()).upgrade_state.clone();
+        Hello { name, incarnation: self.incarnation, membership_entries, purpose, upgrade_state }
     }
 
     pub(super) fn record_refusal(&self, peer_rank: usize, reason: String) {
@@ -442,6 +446,7 @@ impl Membership {
 
     fn handle_tick(self: &Arc<Self>) {
         let mut state = self.lock_state();
+        self.update_upgrade_state(&mut state);
         let report = self.get_own_report(&mut state);
         let progress = self.local.update_report(report);
         report.progress_count = progress.compute.progress_count;

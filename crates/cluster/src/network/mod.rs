@@ -17,6 +17,7 @@ mod step_control;
 mod store_copy;
 mod straggler;
 mod tls;
+mod upgrade;
 mod wire;
 
 pub use api_keys::PeerApiKeys;

@@ -153,8 +153,13 @@ impl OperatorClient {
         let node = &self.config.nodes[rank];
         let route =
             DialRoute { peer_name: &node.name, address: node.control_dial.unwrap_or(node.control), source_ip: None };
-        let hello =
-            Hello { name: self.credentials.name.clone(), incarnation: 0, membership_entries: Vec::new(), purpose };
+        let hello = Hello {
+            name: self.credentials.name.clone(),
+            incarnation: 0,
+            membership_entries: Vec::new(),
+            purpose,
+            upgrade_state: Default::default(),
+        };
         Ok(self.credentials.connect(route, &hello).await?.0)
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::drain::DrainCommand;
+use super::upgrade::UpgradeState;
 use crate::formation::{ChannelKind, Heartbeat, Waiver};
 
 /// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
@@ -27,6 +28,7 @@ pub struct Hello {
     /// `ClusterConfig::list_membership_entries`.
     pub membership_entries: Vec<String>,
     pub purpose: Purpose,
+    pub upgrade_state: UpgradeState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ pub struct NodeReport {
     pub saved_api_key_digest: Option<u64>,
     /// The nodes whose latest known report had a file that they could not merge. It may have further API keys.
     pub unreadable_key_file_nodes: NodeSet,
+    pub upgrade_state: UpgradeState,
     pub drain_command: DrainCommand,
     /// The counter of the latest epoch when `drain_command` was issued.
     pub drain_start_counter: u64,

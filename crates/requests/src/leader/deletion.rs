@@ -20,6 +20,13 @@ impl Leader {
         self.scheduler.purge_requests(vec![id.0]);
     }
 
+    /// Each store executes commands in order, so no deletion of a full epoch saves a `Marker::DeletedRetry`.
+    pub(super) fn complete_upgrade(&mut self) {
+        if self.epoch.is_full {
+            self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::CompleteUpgrade);
+        }
+    }
+
     /// Erases the hashes of the markers `ids`, which this full epoch has applied to the requests of every node.
     pub(super) fn replace_deletion_markers(&mut self, ids: Vec<RequestId>) {
         if ids.is_empty() {

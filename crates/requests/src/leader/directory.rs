@@ -56,18 +56,23 @@ impl Directory {
             return;
         }
         let token_count = state.limit_token_count(token_count);
-        let forced_token_count = body.request.sampling.forced_token_ids.len() as u32;
-        let listing = self.listings.entry(id).or_insert_with(|| RequestListing {
+        let listing = self.listings.entry(id).or_insert_with(|| RequestListing::new(id, body, state, token_count));
+        (listing.status, listing.token_count) = (get_status(state), token_count);
+    }
+}
+
+impl RequestListing {
+    pub(crate) fn new(id: RequestId, body: &Body, state: &State, token_count: u32) -> Self {
+        Self {
             id,
             owner: body.request.owner,
             metadata: ListedMetadata::new(&body.request.metadata, state),
             order: (body.order.epoch_counter, body.order.sequence),
             status: get_status(state),
             prompt_token_count: body.request.count_prompt_tokens(),
-            forced_token_count,
+            forced_token_count: body.request.sampling.forced_token_ids.len() as u32,
             token_count,
-        });
-        (listing.status, listing.token_count) = (get_status(state), token_count);
+        }
     }
 }
 

@@ -431,6 +431,7 @@ impl Leader {
 
     fn start_serving(&mut self) {
         self.serving_since = Some(self.now);
+        self.complete_upgrade();
         self.update_generations();
         self.broadcast_message(&Message::Serve);
         self.check_recovered_cache();

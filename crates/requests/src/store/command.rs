@@ -38,6 +38,8 @@ pub(crate) enum StoreCommand {
     MaintainQuarantine,
     /// Erases the quarantined files whose records are all in the store, and an image that was not installed.
     FinishMerge,
+    /// Saves `Marker::UpgradeComplete`. Every node must have executed `FinishMerge`.
+    CompleteUpgrade,
     /// Returns `Space`.
     CheckSpace,
     Write(Vec<Update>),

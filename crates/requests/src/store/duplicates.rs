@@ -43,7 +43,9 @@ impl<D: Database> Store<D> {
                 marker_ids.extend((bindings.len() == 1).then(|| compute_retry_marker_id(&key.body_hash)));
             }
         }
-        if !marker_ids.is_empty() && self.read_row(UPGRADE_MARKER_ID)?.is_none() {
+        if self.index.markers.is_upgrade_complete
+            || !marker_ids.is_empty() && self.read_row(UPGRADE_MARKER_ID)?.is_none()
+        {
             marker_ids.clear();
         }
         if !ids.is_empty() {

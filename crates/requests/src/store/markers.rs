@@ -17,6 +17,9 @@ pub(super) struct MarkerIndex {
     parent_ids: BTreeMap<EpochId, Vec<EpochId>>,
     /// The records that hold a `Marker::Deletion`.
     pub deletion_ids: BTreeSet<RequestId>,
+    /// The records that hold a `Marker::DeletedRetry`.
+    pub retry_ids: BTreeSet<RequestId>,
+    pub is_upgrade_complete: bool,
 }
 
 impl MarkerIndex {
@@ -24,7 +27,9 @@ impl MarkerIndex {
         match marker {
             Marker::Epoch { id, parent_ids } => drop(self.parent_ids.insert(*id, parent_ids.clone())),
             Marker::Deletion { .. } => self.deletion_ids.extend([record_id]),
-            Marker::Usage(_) | Marker::Unconfirmed { .. } | Marker::DeletedRetry { .. } => {}
+            Marker::DeletedRetry { .. } => self.retry_ids.extend([record_id]),
+            Marker::UpgradeComplete => self.is_upgrade_complete = true,
+            Marker::Usage(_) | Marker::Unconfirmed { .. } => {}
         }
     }
 

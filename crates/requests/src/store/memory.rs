@@ -72,6 +72,11 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
+    fn remove_row(&mut self, id: RequestId) -> StoreResult<()> {
+        self.written.rows.remove(&id);
+        Ok(())
+    }
+
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
         assert!(self.written.bodies.insert(id, Arc::clone(body)).is_none(), "the body of {id} was written twice");
         Ok(1)

@@ -4,6 +4,7 @@ mod cells;
 mod command;
 mod duplicates;
 pub(crate) mod files;
+pub(crate) mod finalization;
 mod frame;
 pub(crate) mod import;
 mod index;
@@ -91,7 +92,7 @@ pub(crate) struct Metadata {
     pub epoch_counter: u64,
     /// The monotonic time for which this store has been open, summed over all processes.
     pub clock_ms: i64,
-    /// The wrapping sum of `hash_id` over all rows. It shows that a row is missing, since none is ever removed.
+    /// The wrapping sum of `hash_id` over all rows. It shows that a row is missing.
     pub id_checksum: u64,
     /// This store has been in a serving group of format 5 or later. Neither an image nor a salvage copies it.
     pub is_merged: bool,
@@ -113,6 +114,8 @@ pub(crate) trait Database {
     fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>>;
     /// Also adds the lookup entries of a row that is new, or replaces a rejection.
     fn write_row(&mut self, row: &Row, is_new: bool) -> StoreResult<()>;
+    /// Erases a row that has no lookup entry and no content.
+    fn remove_row(&mut self, id: RequestId) -> StoreResult<()>;
     /// Returns the number of parts that it wrote, as does `append_tokens`.
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32>;
     fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32>;
@@ -134,7 +137,7 @@ fn get_bucket_bounds(bucket: usize) -> [[u8; 16]; 2] {
     [first_id, first_id | u128::MAX >> BUCKET_BIT_COUNT].map(u128::to_be_bytes)
 }
 
-fn hash_id(id: RequestId) -> u64 {
+pub(crate) fn hash_id(id: RequestId) -> u64 {
     let id = u128::from_be_bytes(id.0);
     (id as u64 ^ (id >> 64) as u64) | 1
 }
@@ -329,11 +332,10 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             // The worker has the files.
-            StoreCommand::RequireReadableFiles
-            | StoreCommand::MaintainQuarantine
-            | StoreCommand::FinishMerge
-            | StoreCommand::LogTokens(_) => {}
+            StoreCommand::RequireReadableFiles | StoreCommand::MaintainQuarantine | StoreCommand::LogTokens(_) => {}
             StoreCommand::EraseQuarantinedFiles => return Ok(StoreReply::QuarantinedFiles { is_erased: true }),
+            StoreCommand::FinishMerge => self.remove_retry_markers()?,
+            StoreCommand::CompleteUpgrade => self.complete_upgrade()?,
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
             #[cfg(test)]

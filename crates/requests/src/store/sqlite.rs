@@ -546,6 +546,11 @@ impl Database for SqliteDatabase {
         row.lookup_keys.iter().filter(|_| is_new).try_for_each(|&key| self.insert_lookup_entry(key, id))
     }
 
+    fn remove_row(&mut self, id: RequestId) -> StoreResult<()> {
+        self.has_erased_content = true;
+        self.execute_statement("DELETE FROM requests WHERE key = ?", [id.0]).map(drop)
+    }
+
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
         // An acknowledged copy replaces a rejected one, whose parts may be left.
         if let Some(index) = self.unerased_ids.iter().position(|&unerased_id| unerased_id == id) {

@@ -322,6 +322,7 @@ enum StoredMarker {
     Usage(#[serde(with = "StoredUsage")] Usage),
     Unconfirmed { epoch_id: EpochId, epoch_counter: u64 },
     DeletedRetry { epoch_id: EpochId },
+    UpgradeComplete,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -40,6 +40,8 @@ pub(crate) struct StoreCounters {
     pub is_busy: AtomicBool,
     /// `SqliteDatabase::get_reusable_byte_count` after the last write.
     pub reusable_byte_count: AtomicU64,
+    /// The store has `Marker::UpgradeComplete`.
+    pub is_upgrade_complete: AtomicBool,
 }
 
 impl StoreCounters {
@@ -234,6 +236,8 @@ impl StoreWorker {
                     reply = store.execute_command(command)?;
                 }
                 StoreCommand::FinishMerge => {
+                    store.execute_command(command)?;
+                    self.files.clear_legacy_flag()?;
                     self.commit_store(&mut store)?;
                     self.quarantine.finish_merge(&mut store, record_progress)?;
                     self.discard_image()?;
@@ -255,7 +259,9 @@ impl StoreWorker {
         }
         self.commit_store(&mut store)?;
         // A full disk must not prevent a start or a read.
-        if commands.iter().any(|command| matches!(command, StoreCommand::Write(_) | StoreCommand::BeginEpoch { .. })) {
+        if commands.iter().any(|command| {
+            matches!(command, StoreCommand::Write(_) | StoreCommand::BeginEpoch { .. } | StoreCommand::CompleteUpgrade)
+        }) {
             store.database.verify_file_ids()?;
             store.database.finish_erasure()?;
             store.database.preallocate_space()?;
@@ -266,6 +272,7 @@ impl StoreWorker {
                 self.token_log.erase_saved_runs(updates)?;
             }
         }
+        self.counters.is_upgrade_complete.store(store.index.markers.is_upgrade_complete, Ordering::Relaxed);
         self.store = Some(store);
         if std::mem::take(&mut self.has_recovered_records) { Err(StoreError::RecordsRecovered) } else { Ok(replies) }
     }
@@ -395,6 +402,7 @@ impl StoreWorker {
 
     /// Copies in the records of quarantined files, and of a store of an older format, which stay until the next merge.
     fn open_store(&mut self) -> StoreResult<Store<SqliteDatabase>> {
+        self.files.flag_legacy_store()?;
         let mut database = match self.open_database(&self.files.create_database_file()?) {
             Err(StoreError::UnsupportedFormat { found, supported }) if found < supported => {
                 tracing::info!(from = found, to = supported, "upgrading the format of the request store");

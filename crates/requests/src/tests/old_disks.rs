@@ -13,8 +13,8 @@ use crate::listing::RequestFilter;
 use crate::marker::Marker;
 use crate::message::Operation;
 use crate::record::{CrashHistory, Phase, Update};
-use crate::store::StoreCommand;
 use crate::store::memory::Disk;
+use crate::store::{StoreCommand, hash_id};
 
 fn delete_unrelated_request(group: &mut Group) {
     let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
@@ -84,8 +84,7 @@ fn deletion_in_a_reduced_group_saves_no_hash() {
 }
 
 #[test]
-#[should_panic(expected = "the deletion saved a hash")]
-fn known_issue_deletion_in_an_upgraded_installation_saves_no_hash() {
+fn deletion_in_an_upgraded_installation_saves_no_hash() {
     let mut group = Group::start(3);
     save_upgrade_markers(&mut group);
     group.form_epoch();
@@ -95,7 +94,10 @@ fn known_issue_deletion_in_an_upgraded_installation_saves_no_hash() {
 
 fn assert_no_hash_is_saved(group: &Group) {
     for row in group.get_disk(0).rows.values() {
-        let has_no_hash = matches!(row.summary.state.phase, Phase::Deleted | Phase::Marker(Marker::Epoch { .. }));
+        let has_no_hash = matches!(
+            row.summary.state.phase,
+            Phase::Deleted | Phase::Marker(Marker::Epoch { .. } | Marker::UpgradeComplete)
+        );
         assert!(has_no_hash, "the deletion saved a hash");
     }
 }
@@ -162,7 +164,8 @@ fn save_upgrade_markers(group: &mut Group) {
     group.machines.iter_mut().for_each(|machine| machine.store.save_upgrade_marker().unwrap());
 }
 
-/// Returns an upgraded group, and a removed disk on which format 3 has saved `request` without an acknowledgement.
+/// Returns an upgraded group that lacks node 0 and has never been full, and that node's
+/// disk on which format 3 has saved `request` without an acknowledgement.
 fn remove_disk_of_format_3(request: NewRequest) -> (Group, Disk) {
     let mut group = Group::start(3);
     group.start_submission(0, request).unwrap();
@@ -171,10 +174,18 @@ fn remove_disk_of_format_3(request: NewRequest) -> (Group, Disk) {
     for state in removed_disk.rows.values_mut().map(|row| &mut row.summary.state) {
         (state.is_provisional, state.released_count) = (false, None);
     }
-    group.restart_node(0, Some(Disk::default()));
+    (1..3).for_each(|rank| group.restart_node(rank, Some(remove_completion_marker(group.get_disk(rank).clone()))));
     save_upgrade_markers(&mut group);
-    group.form_epoch();
-    (group, removed_disk)
+    form_without(&mut group, 0);
+    (group, remove_completion_marker(removed_disk))
+}
+
+/// Returns `disk` as a format before 5 would have left it.
+fn remove_completion_marker(mut disk: Disk) -> Disk {
+    let id = Marker::UpgradeComplete.into_update().id;
+    disk.rows.remove(&id).unwrap();
+    disk.metadata.id_checksum = disk.metadata.id_checksum.wrapping_sub(hash_id(id));
+    disk
 }
 
 /// Submits and deletes `request`, and returns the number of saved requests after `removed_disk` has returned.
@@ -190,13 +201,10 @@ fn count_requests_after_deletion(mut group: Group, request: NewRequest, removed_
 #[test]
 fn deletion_of_a_retry_reaches_only_its_own_submission_on_a_disk_of_format_3() {
     for (key, body, expected_count) in [("key", "", 0), ("other key", "", 1), ("key", "other body", 1)] {
-        for is_reduced in [false, true] {
-            let (mut group, removed_disk) = remove_disk_of_format_3(create_keyed_request());
-            is_reduced.then(|| form_without(&mut group, 0));
-            let idempotency = Some(Idempotency::new(OWNER, key.as_bytes(), body.as_bytes()));
-            let request = NewRequest { idempotency, ..create_keyed_request() };
-            assert_eq!(count_requests_after_deletion(group, request, removed_disk), expected_count, "{key}, {body}");
-        }
+        let (group, removed_disk) = remove_disk_of_format_3(create_keyed_request());
+        let idempotency = Some(Idempotency::new(OWNER, key.as_bytes(), body.as_bytes()));
+        let request = NewRequest { idempotency, ..create_keyed_request() };
+        assert_eq!(count_requests_after_deletion(group, request, removed_disk), expected_count, "{key}, {body}");
     }
 }
 
@@ -208,9 +216,10 @@ fn deletion_of_choice_0_reaches_a_later_choice_on_a_disk_of_format_3() {
         let (mut group, removed_disk) = remove_disk_of_format_3(later_choice);
         let record =
             create_record(create_id(deleted_index), create_request(1, 5), Phase::Failed(RequestError::Cancelled), 0);
-        group.machines[0].store.execute_command(&StoreCommand::Write(vec![record])).unwrap();
+        group.machines[1].store.execute_command(&StoreCommand::Write(vec![record])).unwrap();
         group.form_epoch();
         group.call_operation(create_id(deleted_index), Operation::Delete).unwrap();
+        group.readmit_node();
         group.restart_node(0, Some(removed_disk));
         group.form_epoch();
         assert_eq!(group.get_disk(0).bodies.len(), expected_count);
@@ -218,13 +227,21 @@ fn deletion_of_choice_0_reaches_a_later_choice_on_a_disk_of_format_3() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted label returned")]
-fn known_issue_deletion_by_label_reaches_a_submission_on_a_replaced_disk_of_format_3() {
-    let mut request = create_request(1, 5);
-    request.metadata.labels.insert("matter".into(), "a".into());
-    let (group, removed_disk) = remove_disk_of_format_3(request.clone());
-    // A deletion by label is a listing, followed by this deletion for each match.
-    assert_eq!(count_requests_after_deletion(group, request, removed_disk), 0, "the deleted label returned");
+fn first_full_epoch_removes_the_retry_hashes_and_no_old_disk_brings_them_back() {
+    let (mut group, _) = remove_disk_of_format_3(create_request(1, 5));
+    delete_unrelated_request(&mut group);
+    let disk_with_hash = group.get_disk(1).clone();
+    let mut phases = disk_with_hash.rows.values().map(|row| &row.summary.state.phase);
+    assert!(phases.any(|phase| matches!(phase, Phase::Marker(Marker::DeletedRetry { .. }))));
+    group.readmit_node();
+    group.restart_node(0, Some(Disk::default()));
+    group.form_epoch();
+    assert_no_hash_is_saved(&group);
+    group.restart_node(0, Some(disk_with_hash));
+    form_without(&mut group, 2);
+    assert_no_hash_is_saved(&group);
+    // A store verifies its checksum of all IDs when it opens.
+    group.restart_node(0, None);
 }
 
 /// Returns an upgraded group that has `records` from epoch 1, and the ID of a later request with the same key.

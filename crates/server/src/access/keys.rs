@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 const FILE_NAME: &str = "api-keys.json";
 const UNREADABLE_FILE_PREFIX: &str = "api-keys.unreadable-";
 const CORRUPT_FILE_PREFIX: &str = "api-keys.corrupt-";
+const DISABLED_FILE_PREFIX: &str = "api-keys.disabled-";
 const READ_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(2);
 const LOCK_FILE_NAME: &str = "api-keys.lock";
 const KEY_PREFIX: &str = "sk-caldera-";
@@ -360,6 +361,17 @@ impl KeyFile {
         entries.map(|entry| entry.path()).collect()
     }
 
+    /// Renames the list and each unreadable one, so that no node reads them again.
+    pub fn disable_files(&self) -> Result<(), KeyError> {
+        let mut paths = self.list_unreadable_paths().into_iter().chain([self.get_path()]).filter(|path| path.exists());
+        paths.try_for_each(|path| self.rename_file(path, DISABLED_FILE_PREFIX))
+    }
+
+    fn rename_file(&self, path: PathBuf, prefix: &str) -> Result<(), KeyError> {
+        let result = std::fs::rename(&path, self.directory.join(format!("{prefix}{:016x}", rand::random::<u64>())));
+        result.and_then(|()| File::open(&self.directory)?.sync_all()).map_err(|source| KeyError::Io { path, source })
+    }
+
     /// Applies `change` under a file lock, and replaces the file atomically and durably if the list changed.
     pub fn update<T>(&self, change: impl FnOnce(&mut KeyList) -> Result<T, KeyError>) -> Result<T, KeyError> {
         self.update_list(|| self.read(), change)
@@ -389,11 +401,7 @@ impl KeyFile {
             Err(KeyError::Corrupt { path, .. }) => {
                 self.copy_corrupt_file().map(|()| KeyList::default()).map_err(|source| KeyError::Io { path, source })
             }
-            Ok(None) => {
-                let name = format!("{UNREADABLE_FILE_PREFIX}{:016x}", rand::random::<u64>());
-                let result = std::fs::rename(self.get_path(), self.directory.join(name));
-                result.map(|()| KeyList::default()).map_err(|source| KeyError::Io { path: self.get_path(), source })
-            }
+            Ok(None) => self.rename_file(self.get_path(), UNREADABLE_FILE_PREFIX).map(|()| KeyList::default()),
             result => result.map(Option::unwrap_or_default),
         };
         self.update_list(read_list, |list| {

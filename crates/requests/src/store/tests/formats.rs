@@ -190,16 +190,17 @@ fn key_of_a_call_of_format_3_stays_taken_until_its_last_choice_is_erased() {
     }
 }
 
+/// Format 3 saved the key only in choice 0.
 #[test]
-#[should_panic(expected = "the key is free")]
-fn known_issue_key_stays_taken_if_choice_0_was_erased_before_the_upgrade() {
+fn later_choice_stays_readable_and_its_key_free_if_choice_0_was_erased_before_the_upgrade() {
     let (directory, mut later_choice) = (tempdir().unwrap(), create_request(0, 3));
     let call_key = Idempotency::new(later_choice.owner, b"call", b"");
     later_choice.idempotency = Some(Idempotency::new(later_choice.owner, b"\n1 1", b""));
     later_choice.metadata.labels.insert(crate::FIRST_CHOICE_LABEL.into(), create_id(1).to_string());
     write_format_3_store(directory.path(), &create_record(create_id(2), later_choice, COMPLETED, 3));
-    let reply = execute_command(&mut open_worker(directory.path()), StoreCommand::FindKey(call_key.key_hash));
-    assert!(matches!(reply, StoreReply::Key(Some(_))), "the key is free");
+    let mut worker = open_worker(directory.path());
+    assert!(matches!(execute_command(&mut worker, StoreCommand::FindKey(call_key.key_hash)), StoreReply::Key(None)));
+    assert_eq!(read_one_record(&mut worker, 2).unwrap().unwrap().tokens.len(), 3);
 }
 
 /// The request is backdated, and has a marker in its body.
@@ -365,4 +366,45 @@ fn held_epoch_count_is_saved_under_its_name_and_survives_reopening() {
     execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![record.clone()]));
     assert_eq!(list_offsets(&get_files(directory.path()).get_database_path(), b"\xb0held_epoch_count\x06").len(), 1);
     assert!(is_same_record(&read_one_record(&mut open_worker(directory.path()), 0).unwrap().unwrap(), &record));
+}
+
+#[test]
+fn store_of_format_3_counts_as_legacy_until_its_first_merge() {
+    let directory = tempdir().unwrap();
+    write_format_3_store(directory.path(), &create_record(create_id(1), create_request(0, 3), COMPLETED, 3));
+    for _ in 0..3 {
+        assert!(crate::is_unmerged_legacy_store(directory.path()));
+        execute_command(&mut open_worker(directory.path()), StoreCommand::BeginEpoch { counter: 2 });
+    }
+    execute_command(&mut open_worker(directory.path()), StoreCommand::FinishMerge);
+    assert!(!crate::is_unmerged_legacy_store(directory.path()));
+}
+
+#[test]
+fn completion_of_the_upgrade_leaves_no_retry_hash_in_any_file() {
+    use crate::marker::{Marker, compute_retry_marker_id};
+    let directory = tempdir().unwrap();
+    let ids =
+        std::collections::BTreeSet::from_iter((0..1000u32).map(|index| compute_retry_marker_id(&index.to_le_bytes())));
+    let count_hashes = || {
+        let files =
+            std::fs::read_dir(directory.path()).unwrap().map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
+        let is_hash = |bytes: &&[u8]| ids.contains(&crate::RequestId((*bytes).try_into().unwrap()));
+        files.map(|bytes| bytes.windows(16).filter(is_hash).count()).sum::<usize>()
+    };
+    let state = crate::record::State::new(
+        Default::default(),
+        crate::record::Phase::Marker(Marker::DeletedRetry { epoch_id: 1 }),
+    );
+    let mut worker = open_worker(directory.path());
+    execute_command(
+        &mut worker,
+        StoreCommand::Write(ids.iter().map(|&id| Update::from_state(id, state.clone())).collect()),
+    );
+    assert!(count_hashes() >= ids.len());
+    execute_command(&mut worker, StoreCommand::CompleteUpgrade);
+    assert_eq!(count_hashes(), 0);
+    drop(worker);
+    assert!(crate::OfflineStore::open(directory.path(), Duration::MAX).unwrap().is_upgrade_complete());
+    assert!(get_files(directory.path()).list_quarantined_databases().unwrap().is_empty());
 }
