@@ -66,6 +66,40 @@ def test_group_serves_after_an_unreadable_block_on_one_node(
     assert "(INJECTED)" in trace_path.read_text()
 
 
+def test_deletion_gets_503_until_it_may_erase_an_unreadable_file(tmp_path: Path) -> None:
+    subprocess.run([BINARY, "generate-model", tmp_path / "model.gguf", "--shape=tiny"], check=True)
+    group = NodeGroup(BINARY, tmp_path / "model.gguf", tmp_path, {})
+    client = Client(group, io.StringIO())
+
+    async def delete_unknown_request() -> int:
+        async with client.send_request(1, "DELETE", "/v1/requests/req-" + "1" * 32) as response:
+            return response.status
+
+    async def restart_leader() -> None:
+        try:
+            await group.start("mesh")
+            await wait_for_health(client, 0, True)
+            await group.kill_nodes([0])
+            path = group.get_data_directory(0) / "requests.corrupt-0"
+            path.write_bytes(path.with_name("requests.sqlite3").read_bytes())
+            # This leaves 20 s of the read timeout.
+            Path(f"{path}.partial").write_text(json.dumps({"age": {"secs": 40, "nanos": 0}}))
+            options = ["--follow-forks", "--output=/dev/null", f"--trace-path={path}", "--inject=pread64:error=EIO"]
+            group.command_prefix = [*STRACE_COMMAND, *options]
+            group.start_nodes([0])
+            for rank in RANKS:
+                await wait_for_health(client, rank, True)
+            assert (await delete_unknown_request(), path.exists()) == (503, True)
+            async with asyncio.timeout(60):
+                while (status := await delete_unknown_request()) == 503:
+                    await asyncio.sleep(0.5)
+            assert (status, path.exists()) == (404, False)
+        finally:
+            await kill_processes(list(group.processes.values()))
+
+    asyncio.run(restart_leader())
+
+
 def test_key_file_is_merged_when_it_is_readable_again(tmp_path: Path) -> None:
     subprocess.run([BINARY, "generate-model", tmp_path / "model.gguf", "--shape=tiny"], check=True)
     group = NodeGroup(BINARY, tmp_path / "model.gguf", tmp_path, {})
