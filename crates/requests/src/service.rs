@@ -239,6 +239,7 @@ impl RequestService {
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count, retention };
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
+        worker.token_log.reserve_segments();
         let (token_log_wakeups, wakeup_receiver) = mpsc::channel();
         let mut node = RequestNode::new(settings);
         if worker.has_unmerged_loss() {

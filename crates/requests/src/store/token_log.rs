@@ -12,7 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
-use self::segment::{Segment, encode_frame, sync_file};
+use self::segment::{MIN_SEGMENT_BYTE_COUNT, Segment, encode_frame, sync_file};
 use super::files::StoreFiles;
 use super::worker::ReplyAddress;
 use super::{Database, Store, StoreReply, StoreResult};
@@ -109,6 +109,14 @@ impl TokenLog {
         self.unsaved.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Creates both segments, so that the first token waits for only one sync. After a failure, that token repeats it.
+    pub fn reserve_segments(&self) {
+        // On a nearly full disk, the store needs the space.
+        if self.files.get_free_byte_count().is_ok_and(|byte_count| byte_count >= self.files.min_free_byte_count) {
+            let _ = self.lock_segments().reserve_space(MIN_SEGMENT_BYTE_COUNT, &self.files);
+        }
+    }
+
     /// It does not block.
     pub fn queue_runs(&self, runs: &[TokenRun], address: Option<ReplyAddress>) {
         let mut unsaved = self.lock_unsaved();
@@ -201,12 +209,15 @@ impl TokenLog {
 }
 
 impl Segments {
+    /// Both grow together, so that a deletion can rotate on a full disk.
+    fn reserve_space(&mut self, byte_count: u64, files: &StoreFiles) -> io::Result<()> {
+        [&mut self.active, &mut self.spare].into_iter().try_for_each(|segment| segment.reserve_space(byte_count, files))
+    }
+
     /// If `is_rotation` is true, `frame` replaces all earlier frames.
     fn write_frame(&mut self, frame: &[u8], is_rotation: bool, files: &StoreFiles) -> io::Result<()> {
         let end_offset = frame.len() as u64 + if is_rotation { 0 } else { self.active.end_offset };
-        // Both grow together, so that a deletion can rotate on a full disk.
-        self.active.reserve_space(end_offset, files)?;
-        self.spare.reserve_space(end_offset, files)?;
+        self.reserve_space(end_offset, files)?;
         if !is_rotation {
             return self.active.append_frame(frame);
         }

@@ -18,8 +18,8 @@ use crate::store::files::{DamagedFileReader, StoreFiles, open_private_file};
 const CHECKSUM_CONTEXT: &str = "caldera token log 0.5.0";
 const CHECKSUM_BYTE_COUNT: usize = 16;
 
-/// The file grows by this many zeros. The sync of a frame then changes no metadata, so it waits for no journal commit.
-const GROWTH_BYTE_COUNT: u64 = 256 << 10;
+/// The file is filled with zeros in advance, so that the sync of a frame changes no metadata and needs no journal commit.
+pub(super) const MIN_SEGMENT_BYTE_COUNT: u64 = 256 << 10;
 
 fn compute_checksum(payload: &[u8]) -> [u8; CHECKSUM_BYTE_COUNT] {
     *blake3::derive_key(CHECKSUM_CONTEXT, payload).first_chunk().expect("a BLAKE3 hash has 32 bytes")
@@ -92,10 +92,12 @@ impl Segment {
             None => self.file.insert(Arc::new(open_private_file(&self.path)?)),
         };
         let offset = file.metadata()?.len();
-        let byte_count = byte_count.next_multiple_of(GROWTH_BYTE_COUNT).max(offset);
+        let byte_count = byte_count.next_power_of_two().max(MIN_SEGMENT_BYTE_COUNT).max(offset);
         file.write_all_at(&vec![0; (byte_count - offset) as usize], offset)?;
         sync_file(file)?;
-        store_files.sync_directory()?;
+        if self.reserved_byte_count == 0 {
+            store_files.sync_directory()?;
+        }
         self.reserved_byte_count = byte_count;
         Ok(())
     }
