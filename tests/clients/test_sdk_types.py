@@ -107,7 +107,7 @@ def test_every_unsupported_member_and_type_gets_status_400_with_its_path(random_
 def test_openai_replies_match_the_response_types(random_group: Group) -> None:
     client = openai.OpenAI(base_url=f"{random_group.get_url(1)}/v1", api_key="none", _strict_response_validation=True)
     function = {"name": "save", "parameters": SCHEMA, "strict": True}
-    chat_call = {"tools": [{"type": "function", "function": function}], "tool_choice": "required"}
+    chat_call: Any = {"tools": [{"type": "function", "function": function}], "tool_choice": "required"}
     response_call = {"tools": [{"type": "function", **function}], "tool_choice": "required"}
     common: dict[str, Any] = {"model": "caldera", "temperature": 0, "parallel_tool_calls": False}
     for options, max_token_count, expected_reason in [
@@ -136,7 +136,7 @@ def test_openai_replies_match_the_response_types(random_group: Group) -> None:
 
 def test_anthropic_replies_match_the_response_types(anthropic_client: anthropic.Anthropic) -> None:
     choice = {"type": "any", "disable_parallel_tool_use": True}
-    call = {"tools": [{"name": "save", "input_schema": SCHEMA}], "tool_choice": choice, "max_tokens": 999}
+    call: Any = {"tools": [{"name": "save", "input_schema": SCHEMA}], "tool_choice": choice, "max_tokens": 999}
     resources: list[Any] = [anthropic_client.messages, anthropic_client.beta.messages]
     for messages in resources:
         for options, expected_reason in [(call, "tool_use"), ({"max_tokens": 3}, "max_tokens")]:
