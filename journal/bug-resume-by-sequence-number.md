@@ -43,8 +43,7 @@ and the saved tokens, and neither was built:
 
 Neither could cover a request that 0.5.0 saved. The second would not help during an outage either, when the node can read
 no saved token. It would also need the leader to encode every Responses event before it releases a token, although only
-the client's node has that codec. So this remains a breach of guarantee 3, which the README lists and
-`known_issue_error_of_a_resume_beyond_the_saved_tokens_names_the_last_index` shows.
+the client's node has that codec. [errors-without-a-position.md](errors-without-a-position.md) has the verdict.
 A client that needs an index in every error resumes by `token_index`.
 
 ## Test

@@ -129,7 +129,7 @@ def test_openai_replies_match_the_response_types(random_group: Group) -> None:
         assert response.status == expected_status
         assert list(client.responses.create(**request, stream=True))[-1].type == f"response.{expected_status}"
         history = [*MESSAGES, *(item.model_dump() for item in response.output), *MESSAGES]
-        count = client.responses.input_tokens.count(input=history, tools=options.get("tools"))
+        count = client.responses.input_tokens.count(input=history, tools=request.get("tools"))
         assert count.input_tokens > response.usage.input_tokens
     assert client.completions.create(model="caldera", prompt="Hello", max_tokens=3, logprobs=2).choices[0].logprobs
 
