@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use caldera_system::get_monotonic_ns;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -47,19 +48,22 @@ impl LinkQuality {
         self.round_trips_us.iter().copied().min_by(f64::total_cmp)
     }
 
-    /// Returns whether to start a probe, whose result `record_probe` then takes.
-    fn record_tick(&mut self, round_trip_us: f64, formation_gbps: Option<f64>) -> bool {
+    fn record_tick(&mut self, round_trip_us: f64, formation_gbps: Option<f64>) {
         self.round_trips_us.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
         self.round_trips_us.push_front(round_trip_us);
         if std::mem::replace(&mut self.formation_gbps, formation_gbps) != formation_gbps && self.slow_probe_count == 0 {
             (self.probed_gbps, self.ticks_until_probe) = (None, 0);
         }
+        self.ticks_until_probe = self.ticks_until_probe.saturating_sub(1);
+    }
+
+    /// Returns whether a probe is due. `record_probe` must then get its result.
+    fn try_start_probe(&mut self) -> bool {
         // Heartbeats queue behind the data on a cable that has become slow since the formation.
         let delayed_count = self.round_trips_us.iter().filter(|&&sample| sample > MAX_HEALTHY_ROUND_TRIP_US).count();
         let is_suspect = self.slow_probe_count > 0
             || delayed_count > ROUND_TRIP_SAMPLE_COUNT / 2
-            || self.probed_gbps.or(formation_gbps).is_some_and(|gbps| gbps < MIN_HEALTHY_GBPS);
-        self.ticks_until_probe = self.ticks_until_probe.saturating_sub(1);
+            || self.probed_gbps.or(self.formation_gbps).is_some_and(|gbps| gbps < MIN_HEALTHY_GBPS);
         is_suspect && self.ticks_until_probe == 0 && !std::mem::replace(&mut self.is_probe_running, true)
     }
 
@@ -80,13 +84,16 @@ impl Membership {
     pub(super) fn update_link_qualities(self: &Arc<Self>, state: &mut State) {
         let State { formation, reports, link_qualities, .. } = state;
         let links = &mut reports[self.rank].get_or_insert_default().links;
+        // A probe would compete with a formation, for which all streams wait.
+        let is_group_formed = formation.is_serving(get_monotonic_ns()) || formation.find_epoch_without_self().is_some();
         for id in formation.list_channels() {
             let link = links.iter_mut().find(|link| ChannelId::for_cable(link.peer_rank) == id);
             let quality = link_qualities.entry(id).or_default();
             if let Some(round_trip_ns) = formation.get_round_trip_ns(id) {
                 let formation_gbps = link.as_ref().and_then(|link| link.bandwidth_gbps);
                 let is_dialed_cable = link.is_some() && id.peer_rank < self.rank;
-                if quality.record_tick(round_trip_ns as f64 / 1e3, formation_gbps) && is_dialed_cable {
+                quality.record_tick(round_trip_ns as f64 / 1e3, formation_gbps);
+                if is_dialed_cable && is_group_formed && quality.try_start_probe() {
                     self.spawn_task(Arc::clone(self).run_rate_probe(id));
                 }
             }
@@ -127,11 +134,16 @@ mod tests {
 
     const SLOW_GBPS: f64 = 0.001;
 
+    fn run_tick(quality: &mut LinkQuality, round_trip_us: f64, formation_gbps: Option<f64>) -> bool {
+        quality.record_tick(round_trip_us, formation_gbps);
+        quality.try_start_probe()
+    }
+
     /// Runs ticks until each of `results` has been requested by a probe, and returns `probed_gbps` after each.
     fn run_probes(quality: &mut LinkQuality, round_trip_us: f64, gbps: f64, results: &[f64]) -> Vec<Option<f64>> {
         let run_probe = |&result: &f64| {
-            assert!((0..PROBE_INTERVAL_TICK_COUNT).any(|_| quality.record_tick(round_trip_us, Some(gbps))));
-            assert!(!quality.record_tick(round_trip_us, Some(gbps)), "one probe runs at a time");
+            assert!((0..PROBE_INTERVAL_TICK_COUNT).any(|_| run_tick(quality, round_trip_us, Some(gbps))));
+            assert!(!run_tick(quality, round_trip_us, Some(gbps)), "one probe runs at a time");
             quality.record_probe(Some(result));
             quality.probed_gbps
         };
@@ -156,8 +168,8 @@ mod tests {
         let mut quality = LinkQuality::default();
         let verdicts = run_probes(&mut quality, 100.0, SLOW_GBPS, &[SLOW_GBPS, SLOW_GBPS, SLOW_GBPS, 5.0]);
         assert_eq!(verdicts, [None, None, None, Some(5.0)]);
-        assert!((0..1_000).all(|_| !quality.record_tick(100.0, Some(SLOW_GBPS))));
-        assert!(quality.record_tick(100.0, Some(2.0 * SLOW_GBPS)));
+        assert!((0..1_000).all(|_| !run_tick(&mut quality, 100.0, Some(SLOW_GBPS))));
+        assert!(run_tick(&mut quality, 100.0, Some(2.0 * SLOW_GBPS)));
     }
 
     #[test]
