@@ -13,9 +13,18 @@ use crate::vocabulary::MaskFactory;
 /// Returns false if `token` can be no part of an end tag or of a terminator.
 pub fn may_overlap_tag(token: &[u8]) -> bool {
     let tags = [GLM_TAGS, QWEN_CODER_TAGS].map(|tags| [tags.value_end, tags.key_start, tags.call_end]);
-    let contains_token = |tag: &&str| tag.as_bytes().windows(token.len()).any(|window| window == token);
     token.iter().any(|byte| b"<>=".contains(byte))
-        || !token.is_empty() && tags.as_flattened().iter().any(contains_token)
+        || tags.as_flattened().iter().any(|tag| contains_bytes(tag.as_bytes(), token))
+}
+
+/// Returns whether `token` has a whole end tag before another tag, so that it can be tentative anywhere in a string.
+pub fn spans_end_tag(token: &[u8]) -> bool {
+    let Some(length) = token.iter().rposition(|&byte| byte == b'<') else { return false };
+    [GLM_TAGS, QWEN_CODER_TAGS].iter().any(|tags| contains_bytes(&token[..length], tags.value_end.as_bytes()))
+}
+
+fn contains_bytes(text: &[u8], part: &[u8]) -> bool {
+    !part.is_empty() && text.windows(part.len()).any(|window| window == part)
 }
 
 /// The end of a reply, from the start of an end tag that no complete terminator or other text follows yet.
@@ -75,6 +84,9 @@ impl TagSuffix {
         allowed: &mut SimpleVob,
         substitutes: &mut Option<SimpleVob>,
     ) {
+        if self.bytes.is_empty() && !factory.has_token_spanning_end_tag {
+            return;
+        }
         let tentative = factory.select_tag_tokens(allowed, |token| self.is_tentative(recognizer, token));
         substitutes.iter_mut().chain([&mut *allowed]).for_each(|tokens| tokens.sub(&tentative));
         // A tentative token such as `></` may also complete the end tag.

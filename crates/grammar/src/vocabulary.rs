@@ -9,7 +9,7 @@ use llguidance::toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTr
 
 use crate::numbers::is_number_byte;
 use crate::recognizer::needs_value_check;
-use crate::terminators::may_overlap_tag;
+use crate::terminators::{may_overlap_tag, spans_end_tag};
 
 pub struct MaskFactory {
     pub parsers: ParserFactory,
@@ -28,6 +28,8 @@ pub struct MaskFactory {
     pub markup_tokens: SimpleVob,
     /// The tokens for which `may_overlap_tag` holds.
     tag_token_ids: Vec<u32>,
+    /// Whether `spans_end_tag` holds for any token.
+    pub has_token_spanning_end_tag: bool,
 }
 
 impl MaskFactory {
@@ -87,6 +89,7 @@ impl MaskFactory {
             number_continuation_tokens,
             markup_tokens,
             tag_token_ids,
+            has_token_spanning_end_tag: words.iter().any(|word| spans_end_tag(word)),
         })
     }
 
