@@ -327,7 +327,9 @@ fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_c
     let tokenize_text = |text| group.send_post(0, "/tokenize", &json!({"prompt": text})).json::<Value>().unwrap();
     let kv_token_capacity = tokenize_text("9")["max_model_len"].as_u64().unwrap() as u32;
     let mut body = create_body(2, kv_token_capacity - FREE_TOKEN_COUNT as u32, LONG_TOKEN_COUNT);
-    for (text, bias) in [("9", 100), ("[", 50), (",", 50), ("1", 25)] {
+    // The penalty ends each run with `x` after about 22 tokens, before the limit at which an undecided number fails.
+    body["frequency_penalty"] = json!(2);
+    for (text, bias) in [("9", 100), ("x", 57), ("[", 50), (",", 50), ("1", 25)] {
         body["logit_bias"][tokenize_text(text)["tokens"][0].to_string()] = json!(bias);
     }
     let schema = json!({"type": "array", "items": {"type": "number", "minimum": 1, "maximum": 5}, "minItems": 50});
