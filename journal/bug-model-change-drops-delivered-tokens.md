@@ -24,3 +24,5 @@ kill it is usually a false alarm, because the token log does not record whether 
 **Tests.** `delivered_tokens_survive_a_blocked_store_thread_a_kill_and_a_model_change`, in
 `crates/requests/src/tests/stalls.rs`, `request_reports_lost_tokens_only_if_a_crash_precedes_a_model_change`, and on real
 processes `errors_report_the_tokens_that_a_power_loss_and_a_model_change_have_lost`.
+
+**Later.** A token is now [synced before it leaves](token-sync.md), so only a lost disk loses one.

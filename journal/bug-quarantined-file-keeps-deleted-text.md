@@ -13,3 +13,5 @@ merge of each process overwrites the copied records in a file that has timed out
 
 **Tests.** `quarantined_log_without_its_database_is_erased` and
 `file_that_timed_out_just_before_a_crash_loses_the_text_of_its_copied_records`.
+
+**Later.** [One rule for damaged files](damaged-files.md) replaced this handling of kept files, and its tests.

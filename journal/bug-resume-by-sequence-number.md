@@ -50,3 +50,5 @@ A client that needs an index in every error resumes by `token_index`.
 
 `failed_resume_by_sequence_number_never_names_an_index_below_the_clients` got 255 instead of 19,999 before the fix.
 The three tests of a `resume_beyond_the_saved_tokens` in `crates/server/tests/http/protocols/errors.rs` cover the wait.
+
+**Later.** A token is now [synced before it leaves](token-sync.md), so only a lost disk loses one.

@@ -19,3 +19,5 @@ requests early. The expected failure is
 
 A model that tested the fix found that it missed formats 1 and 2. Without their metadata, the rows are now read twice too.
 `upgrade_of_format_1_without_metadata_keeps_the_age_of_an_earlier_request` failed without that.
+
+**Later.** The open case is a [stated limit](damaged-files.md#two-limits-of-damage-to-the-only-store) with an ordinary test.

@@ -19,3 +19,5 @@ marks the result, as it would in a join. `cancellation_from_a_join_survives_the_
 copy restores the cancellation. The only store cannot: the destroyed bytes were the sole record of the phase, and might as well
 have held an interruption or a new release limit. Cancelling on that guess would end requests that must resume. The test is
 `known_issue_cancellation_survives_the_loss_of_its_row_in_the_only_store`.
+
+**Later.** The open case is a [stated limit](damaged-files.md#two-limits-of-damage-to-the-only-store) with an ordinary test.

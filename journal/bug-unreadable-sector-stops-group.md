@@ -110,3 +110,5 @@ the loss that it ends was worse than the first case.
   deleted stop strings. Those of later formats had none.
 - Nothing binds `requests.epoch` to its database. If only the newer database is moved back, `EIO` for 8 s still erases 6 of 20
   requests. `known_issue_epoch_file_of_another_database_supersedes_no_file` shows that.
+
+**Later.** [One rule for damaged files](damaged-files.md) replaced this handling of kept files, and its tests.

@@ -46,3 +46,5 @@ That file stays for the retention, and if it is from 0.4.0, it keeps the text of
 `FinishMerge`. Doing so would count as the file's first merge, before the remaining nodes and further removed ones are compared,
 and a wrong erasure could lose the only copy. It was not attempted. The expected failure is
 `known_issue_import_of_an_intact_store_supersedes_a_damaged_file`.
+
+**Later.** [One rule for damaged files](damaged-files.md) replaced this handling of kept files, and its tests.
