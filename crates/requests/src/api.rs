@@ -377,12 +377,14 @@ pub trait RequestBackend: Send + Sync {
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;
 
-    /// Has every member remember the order of `listing`, which ends a page, also after that request is erased.
-    /// Returns once all members have it.
-    async fn record_page_end(&self, listing: &RequestListing) -> Result<(), RequestError>;
+    /// Returns `RequestListing::order`, also of an erased request. It reads this node's store, so call it after a listing.
+    async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError>;
 
-    /// Returns the order from a `record_page_end` on any node that preceded this node's latest `list_requests`.
-    fn find_page_end(&self, owner: Owner, id: RequestId) -> Option<(u64, u64)>;
+    /// `get_request`, which first saves that a running request is not interrupted when its streams close.
+    async fn run_in_background(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
+
+    /// Keeps restored disks from reviving the expired requests that match `filter`. Those have no labels.
+    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError>;
 
     /// Has the group cache `token_ids` in spare time, in the scope of the request and until that is deleted.
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError>;

@@ -91,7 +91,7 @@ pub(crate) fn list_missing_ranges(own_summaries: Vec<Summary>, summaries: Vec<Su
         Some(own) if own.includes(&summary) => None,
         own => Some(ReadRange {
             id: summary.id,
-            includes_body: own.is_none_or(|own| own.state.is_deleted()),
+            includes_body: own.is_none_or(|own| own.state.is_erased()),
             first_index: own.map_or(0, |own| own.token_count),
         }),
     };

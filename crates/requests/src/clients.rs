@@ -209,7 +209,8 @@ impl Clients {
                 may_have_lost_tokens: false,
                 excluded_duration: Duration::ZERO,
             });
-        let has_tokens = stream.is_some() || matches!(operation, Operation::Get | Operation::Cancel);
+        let has_tokens =
+            stream.is_some() || matches!(operation, Operation::Get | Operation::RunInBackground | Operation::Cancel);
         let client = ClientCall {
             request_id,
             owner,

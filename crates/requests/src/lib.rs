@@ -14,12 +14,13 @@ mod merge;
 mod message;
 mod node;
 mod options;
-mod page_ends;
 mod record;
+mod retention;
 mod service;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tombstone;
 mod usage;
 
 pub use api::*;

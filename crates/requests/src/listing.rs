@@ -64,7 +64,7 @@ pub struct RequestListing {
     pub metadata: ListedMetadata,
     /// Increases with the time of admission.
     pub order: (u64, u64),
-    /// `Failed(Deleted)` while an expired request awaits its tombstone.
+    /// `Failed(Deleted)` if store format 4 began its erasure.
     pub status: RequestStatus,
     pub prompt_token_count: u32,
     /// The tokens of a scored prompt, which both other counts include.
@@ -141,6 +141,11 @@ impl RequestFilter {
         Ok(())
     }
 
+    /// `matches_listing`, without the requests that may belong to another gateway.
+    pub(crate) fn matches_tombstone(&self, listing: &RequestListing) -> bool {
+        self.matches_listing(listing) && (self.has_every_gateway || self.matches_identity(listing))
+    }
+
     pub(crate) fn matches_listing(&self, listing: &RequestListing) -> bool {
         let RequestListing { id, owner, metadata, .. } = listing;
         let is_gateway_user = |owners: &Vec<Owner>| metadata.is_key_unknown() && !owners.contains(owner);
@@ -199,7 +204,10 @@ pub async fn apply_action(
         let running_filter = RequestFilter { is_running_only: true, ..filter.clone() };
         listings = apply_to_listed_requests(backend, action, running_filter).await?;
     }
-    listings.extend(apply_to_listed_requests(backend, action, filter).await?);
+    listings.extend(apply_to_listed_requests(backend, action, filter.clone()).await?);
+    if action == RequestAction::Delete && filter.labels.is_empty() {
+        backend.delete_expired_requests(filter).await?;
+    }
     listings.sort_by_key(|listing| (Reverse(listing.order), listing.id));
     listings.dedup_by_key(|listing| listing.id);
     Ok(listings)

@@ -2,7 +2,7 @@
 //!
 //! No deletion or expiry can reach such a submission, since no other node knows its ID. So a request is provisional in
 //! its first write. A second write clears that once every member has the first, and precedes the acknowledgement. Each
-//! epoch saves the epochs that precede it, in the write that clears the flag of every request that it has. A request
+//! epoch saves the epochs that precede it, once every member has cleared the flag of every request. A request
 //! that is still provisional after a later epoch was therefore never acknowledged, and that epoch lacked it.
 //! Restored disks can defeat that argument, so the tombstone of a rejection loses to an acknowledged copy.
 //!
@@ -26,7 +26,7 @@ pub(crate) type Condition = u64;
 /// The condition that every request meets.
 pub(crate) const ANY_REQUEST: Condition = 0;
 
-/// A marker is replicated like a tombstone. Only `Usage` and `DeletedRetry` ever change, and only `Deletion` and
+/// A marker is replicated like a tombstone. Only `Retention` and `DeletedRetry` ever change, and only `Deletion` and
 /// `DeletedRetry` are ever erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Marker {
@@ -36,7 +36,7 @@ pub(crate) enum Marker {
     /// and whose `Body::get_binding_counter` is below `binding_limit`. Only format 3 wrote it. Its hashes can confirm a
     /// guessed label, so the first full epoch erases it.
     Deletion { epoch_id: EpochId, conditions: Vec<Condition>, binding_limit: u64 },
-    /// The sum over the deleted requests of an account. See `crate::usage`.
+    /// The sum over the requests of an account that format 4 or earlier has erased. See `crate::usage`.
     Usage(Usage),
     /// Only format 3 wrote it. It has no effect, since it cannot tell whether a request was acknowledged.
     Unconfirmed { epoch_id: EpochId, epoch_counter: u64 },
@@ -45,6 +45,8 @@ pub(crate) enum Marker {
     DeletedRetry { epoch_id: EpochId },
     /// A full epoch has merged every store in format 5 or later. See `store::finalization`.
     UpgradeComplete,
+    /// A node's latest `RequestOptions::retention`, or `None` if it was removed. See `crate::retention`.
+    Retention { node_name: String, retention_ms: Option<u64> },
 }
 
 /// Has a tombstone if a store of this installation was upgraded, so that a disk of format 3 or earlier may exist.

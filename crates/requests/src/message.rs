@@ -9,7 +9,6 @@ use crate::api::{
     Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token,
 };
 use crate::listing::{ListingPage, RequestFilter};
-use crate::page_ends::PageEnd;
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
@@ -57,10 +56,12 @@ pub(crate) enum Operation {
     Close {
         last_delivered_index: i64,
     },
-    /// The leader's own `Delete`, if the record still has this version. There is no reply.
+    /// The leader's own call. It erases the request, if the record still has this version. There is no reply.
     Expire(Version),
-    /// Answered once every member has handled the leader's earlier messages. It ignores the call's request ID and owner.
-    Barrier,
+    /// Deletes the expired requests that the filter selects. It ignores the call's request ID and owner.
+    DeleteTombstones(Arc<RequestFilter>),
+    /// `Get`, after which a running request continues without a stream.
+    RunInBackground,
 }
 
 impl Operation {
@@ -82,7 +83,7 @@ pub(crate) struct Call {
     pub admission: Admission,
 }
 
-/// `Delete`, `Prefill` and `Barrier` return `None`. The tokens of a snapshot follow as `Event`s, and for a stream so does
+/// `Delete`, `Prefill` and `DeleteTombstones` return `None`. The tokens of a snapshot follow as `Event`s, and for a stream so does
 /// the final state.
 pub(crate) type Reply = Result<Option<RequestSnapshot>, RequestError>;
 
@@ -129,12 +130,8 @@ pub(crate) enum Message {
     Events(Vec<(CallId, Event)>),
     /// Tokens to keep in memory, and to write only if the epoch ends before the leader saves them.
     Backup(Vec<Update>),
-    /// To or from the leader. It has no reply.
-    PageEnds(Vec<PageEnd>),
     /// A deletion is confirmed.
     Deleted(RequestId),
-    /// Like `PageEnds`, for a page that a node has just returned.
-    LatestPageEnd(PageEnd),
 }
 
 /// A message that the protocol does not allow.

@@ -12,10 +12,13 @@ use crate::epoch::{RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::ServiceSettings;
-use crate::page_ends::{PageEnd, PageEnds};
 use crate::record::Update;
+use crate::retention::compute_expiry_interval;
 use crate::store::worker::{ReplyAddress, StoreJob};
 use crate::store::{ImageCommand, StoreCommand, StoreError, StoreReply};
+
+/// Of `StoreCommand::PrepareLocalExpiry`. No leader uses it.
+const LOCAL_EXPIRY_CORRELATION_ID: u64 = 1 << 63;
 
 pub(crate) enum Output {
     /// (destination rank, message), for the current epoch.
@@ -29,7 +32,6 @@ pub(crate) struct RequestNode {
     settings: Arc<ServiceSettings>,
     now: Duration,
     pub clients: Clients,
-    pub page_ends: PageEnds,
     /// `Some` during an epoch.
     rank: Option<usize>,
     epoch_index: u64,
@@ -40,8 +42,10 @@ pub(crate) struct RequestNode {
     is_caught_up: bool,
     /// `EpochIdentity::may_lack_writes` of the latest epoch.
     epoch_may_lack_writes: bool,
-    /// Since this time, the node has been caught up, and each merge that it completed had `may_lack_writes`.
-    unproven_since: Option<Duration>,
+    /// The latest merge that this process completed had `may_lack_writes`.
+    may_lack_writes: bool,
+    /// When the store next looks for expired requests, if the node is then in no epoch.
+    next_local_expiry_at: Duration,
     loss_count: u64,
     /// The `loss_count` on which formation relies for the next epoch.
     announced_loss_count: Option<u64>,
@@ -53,9 +57,9 @@ impl RequestNode {
     pub fn new(settings: ServiceSettings) -> Self {
         Self {
             clients: Clients::new(settings.options.grace_period, settings.window_token_count),
+            next_local_expiry_at: compute_expiry_interval(settings.options.retention),
             settings: Arc::new(settings),
             now: Duration::ZERO,
-            page_ends: PageEnds::default(),
             rank: None,
             epoch_index: 0,
             leader: None,
@@ -63,7 +67,7 @@ impl RequestNode {
             outputs: Vec::new(),
             is_caught_up: false,
             epoch_may_lack_writes: false,
-            unproven_since: None,
+            may_lack_writes: false,
             loss_count: 0,
             announced_loss_count: None,
             failure: None,
@@ -115,7 +119,6 @@ impl RequestNode {
     pub fn handle_store_error(&mut self, error: &StoreError) {
         if matches!(error, StoreError::Corrupt(_)) {
             (self.is_caught_up, self.loss_count) = (false, self.loss_count + 1);
-            self.unproven_since = None;
         }
         self.fail_epoch(RequestEpochEnd::Store(error.to_string()));
     }
@@ -126,6 +129,7 @@ impl RequestNode {
             return;
         }
         self.clients.stop_serving(self.now);
+        self.postpone_local_expiry();
         self.outputs.retain(|output| matches!(output, Output::Store(_)));
         let mut updates: Vec<_> = std::mem::take(&mut self.backups).into_values().collect();
         if let Some(leader) = self.leader.take() {
@@ -147,6 +151,23 @@ impl RequestNode {
         }
     }
 
+    /// Erases expired requests while this node is in no epoch. The caller repeats it, and most calls have no effect.
+    pub fn expire_requests_locally(&mut self) {
+        if self.rank.is_none() && self.now >= self.next_local_expiry_at {
+            self.start_local_expiry();
+        }
+    }
+
+    fn start_local_expiry(&mut self) {
+        self.postpone_local_expiry();
+        let retention_ms = self.settings.options.get_retention_ms();
+        self.queue_store_command(LOCAL_EXPIRY_CORRELATION_ID, StoreCommand::PrepareLocalExpiry { retention_ms });
+    }
+
+    fn postpone_local_expiry(&mut self) {
+        self.next_local_expiry_at = self.now + compute_expiry_interval(self.settings.options.retention);
+    }
+
     pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
         if let Some(leader) = &mut self.leader {
             leader.handle_generation_events(events);
@@ -154,12 +175,21 @@ impl RequestNode {
     }
 
     pub fn handle_store_reply(&mut self, address: ReplyAddress, mut reply: StoreReply) {
-        if let StoreReply::Digests { is_current, unproven_duration_ms, .. } = &mut reply {
-            *is_current = self.is_caught_up && self.unproven_since.is_none();
-            *unproven_duration_ms = self.unproven_since.map_or(0, |time| (self.now - time).as_millis() as u64);
+        if let StoreReply::Digests { is_current, retention_ms, .. } = &mut reply {
+            *is_current = self.is_caught_up && !self.may_lack_writes;
+            *retention_ms = self.settings.options.get_retention_ms();
         }
-        if address.epoch_index == self.epoch_index {
-            self.send_message(LEADER_RANK, Message::StoreReply { correlation_id: address.correlation_id, reply });
+        match reply {
+            _ if address.epoch_index != self.epoch_index => {}
+            // No epoch has started since the query, so this write precedes the next merge.
+            StoreReply::Records(tombstones) if address.correlation_id == LOCAL_EXPIRY_CORRELATION_ID => {
+                if !tombstones.is_empty() {
+                    self.outputs
+                        .push(Output::Store(StoreJob { command: StoreCommand::Write(tombstones), address: None }));
+                    self.start_local_expiry();
+                }
+            }
+            _ => self.send_message(LEADER_RANK, Message::StoreReply { correlation_id: address.correlation_id, reply }),
         }
     }
 
@@ -167,26 +197,6 @@ impl RequestNode {
         if self.rank.is_some() && self.apply_message(source_rank, message).is_err() {
             self.fail_epoch(RequestEpochEnd::Protocol { rank: source_rank });
         }
-    }
-
-    /// A listing waits for a reply of every member, so each node has `ends` before the result of any later listing.
-    fn share_page_ends(&mut self, ends: Vec<PageEnd>) {
-        if !ends.is_empty() {
-            self.share_message(Message::PageEnds(ends));
-        }
-    }
-
-    /// Sends `message` to the leader, or from the leader to every member.
-    fn share_message(&mut self, message: Message) {
-        match &mut self.leader {
-            Some(leader) => leader.broadcast_message(&message),
-            None => self.send_message(LEADER_RANK, message),
-        }
-    }
-
-    pub fn record_page_end(&mut self, end: PageEnd) {
-        self.page_ends.refresh_end(end);
-        self.share_message(Message::LatestPageEnd(end));
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
@@ -221,15 +231,6 @@ impl RequestNode {
                 }
                 self.queue_store_command(correlation_id, StoreCommand::Image(command));
             }
-            Message::PageEnds(_) | Message::LatestPageEnd(_) if self.rank == Some(source_rank) => {}
-            Message::LatestPageEnd(end) if self.leader.is_some() => self.record_page_end(end),
-            Message::LatestPageEnd(end) => self.page_ends.refresh_end(end),
-            Message::PageEnds(ends) => {
-                let new_ends = self.page_ends.insert_ends(ends);
-                if self.leader.is_some() {
-                    self.share_page_ends(new_ends);
-                }
-            }
             _ if source_rank != LEADER_RANK => return Err(ProtocolError),
             Message::Store { correlation_id, command } => {
                 if let StoreCommand::Write(updates) = &command {
@@ -239,16 +240,13 @@ impl RequestNode {
                 // The leader sends this once every store has synced the merge.
                 if let StoreCommand::FinishMerge = command {
                     self.is_caught_up = true;
-                    self.unproven_since = self.epoch_may_lack_writes.then(|| self.unproven_since.unwrap_or(self.now));
+                    self.may_lack_writes = self.epoch_may_lack_writes;
                 }
                 self.queue_store_command(correlation_id, command);
             }
             Message::Barrier => self.send_message(LEADER_RANK, Message::BarrierReply),
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
-            Message::Serve => {
-                self.clients.start_serving(self.now);
-                self.share_page_ends(self.page_ends.list_ends());
-            }
+            Message::Serve => self.clients.start_serving(self.now),
             Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
             Message::Usage { call_id, totals } => self.clients.handle_usage(call_id, totals),
             Message::Listing { call_id, page } => self.clients.handle_listing(call_id, page),

@@ -15,10 +15,16 @@ use crate::record::{Body, Fingerprint};
 pub struct RequestOptions {
     /// How long an open stream waits for the next epoch before it ends with `RequestError::Unavailable`.
     pub grace_period: Duration,
-    /// How long a request is kept after it stops running. Only the leader's value has an effect.
+    /// How long a request is kept after it stops running. A group uses the longest value of its nodes.
     pub retention: Duration,
     /// New requests are refused while less disk space is available.
     pub min_free_byte_count: u64,
+}
+
+impl RequestOptions {
+    pub(crate) fn get_retention_ms(&self) -> u64 {
+        u64::try_from(self.retention.as_millis()).unwrap_or(u64::MAX)
+    }
 }
 
 impl Default for RequestOptions {

@@ -1,7 +1,7 @@
 //! The replicated data: one record per request, and the order that decides between two copies of it.
 //!
-//! Copies form a join-semilattice (highest state, longest tokens), so a merge gives the same result in any order and
-//! never loses what one copy holds. `store::stored` defines how these types are saved.
+//! States form a join-semilattice, so a merge gives the same result in any order. Unless that is a tombstone, it keeps
+//! the longest tokens. `store::stored` defines how these types are saved. See journal/run-counts.md.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::marker::{EpochId, Marker};
 use crate::store::encode_tie_breaker;
-use crate::usage::Usage;
+use crate::tombstone::RequestHeader;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("postcard encodes every record and message type")
@@ -76,6 +76,7 @@ pub(crate) enum Phase {
     },
     Completed(FinishReason),
     Failed(RequestError),
+    /// The tombstone of a marker, or of a request in store format 4 or earlier.
     Deleted,
     /// The record is no request.
     Marker(Marker),
@@ -89,20 +90,20 @@ pub(crate) struct State {
     pub cached_token_count: Option<u32>,
     /// No client has received a token at this index or a later one, unless the record holds it. See `leader::release`.
     pub release_limit: u32,
-    /// The request is cancelled, and runs only to generate the tokens before `release_limit` again. A join keeps it.
+    /// The request is cancelled. If it runs, then only to generate the tokens before `release_limit` again. A join keeps it.
     pub is_cancelling: bool,
     /// Of the latest retry with the idempotency key, or 0. A join takes the maximum.
     pub retry_epoch_counter: u64,
-    /// The request is not yet acknowledged, or with `Phase::Deleted`, a merge has rejected it. Such a state loses to
-    /// every other. See `crate::marker`.
+    /// The request is not yet acknowledged, or in a tombstone, a merge has rejected it. Such a state loses to every
+    /// other. See `crate::marker`.
     pub is_provisional: bool,
     /// The tokens that a leader has released, or that this write releases. Every member has synced a release limit or
     /// tokens that cover them. A join takes the maximum.
     /// `None` means unknown, as in store format 3 or earlier, and a join keeps that.
     pub released_count: Option<u32>,
-    /// Another copy had completed, and has lost a join to this phase. See `get_visible_phase`.
+    /// Another copy had completed, and has lost a join to this phase. See `Update::get_visible_phase`.
     pub superseded_completion: Option<FinishReason>,
-    /// The runs whose first write every member has synced. A request of store format 4 or earlier has had at most one.
+    /// The runs whose first write every member has synced. Store format 4 and earlier imply 1. See `get_run_count`.
     pub run_count: u32,
     /// The content was erased after the run `run_count`. A later run replaces this tombstone.
     pub is_expired: bool,
@@ -110,6 +111,10 @@ pub(crate) struct State {
     pub is_completion_confirmed: bool,
     /// A retry has made this a background request. A join keeps it.
     pub is_background: bool,
+    /// The content is erased permanently. A join keeps it.
+    pub is_deleted: bool,
+    /// `Some` with `is_expired` or `is_deleted`, unless damage has destroyed it.
+    pub header: Option<Arc<RequestHeader>>,
 }
 
 impl State {
@@ -130,32 +135,47 @@ impl State {
             is_expired: false,
             is_completion_confirmed: false,
             is_background: false,
+            is_deleted: false,
+            header: None,
         }
     }
 
     pub fn is_running(&self) -> bool {
-        matches!(self.phase, Phase::Running(_))
+        matches!(self.phase, Phase::Running(_)) && !self.is_erased()
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.is_deleted || self.is_expired || matches!(self.phase, Phase::Deleted)
     }
 
     /// Returns whether the record has no content.
-    pub fn is_deleted(&self) -> bool {
-        matches!(self.phase, Phase::Deleted | Phase::Marker(_))
+    pub fn is_erased(&self) -> bool {
+        self.is_tombstone() || matches!(self.phase, Phase::Marker(_))
+    }
+
+    /// Returns whether this is a tombstone that a later run would replace.
+    pub fn is_revivable(&self) -> bool {
+        self.is_expired && !self.is_deleted
+    }
+
+    pub fn get_run_count(&self) -> u32 {
+        if self.is_provisional { 0 } else { self.run_count }
+    }
+
+    /// Also clears `is_provisional`.
+    pub fn set_run_count(&mut self, run_count: u32) {
+        (self.run_count, self.is_provisional) = (run_count, false);
     }
 
     /// Returns whether stale disks wrote this state. On current ones, `release_limit` is never below `released_count`.
-    pub fn is_from_stale_disks(&self) -> bool {
+    fn is_from_stale_disks(&self) -> bool {
         self.released_count > Some(self.release_limit)
     }
 
-    /// Returns the phase that clients see. A cancellation or failure on stale disks yields to the completion that those
-    /// disks lacked. So does an interruption, since the join has every token. Formation ends a pending cancellation.
-    pub fn get_visible_phase(&self) -> Phase {
-        let is_stale = match &self.phase {
-            Phase::Failed(error) => *error != RequestError::Deleted && self.is_from_stale_disks(),
-            Phase::Interrupted { .. } => !self.is_cancelling,
-            _ => false,
-        };
-        self.superseded_completion.filter(|_| is_stale).map_or_else(|| self.phase.clone(), Phase::Completed)
+    /// Returns whether a completion outranks a cancellation or failure, given that the record has the last token. Store
+    /// format 4 confirmed no completion, so for its records, only the token counts can show that.
+    pub fn has_final_completion(&self) -> bool {
+        self.is_completion_confirmed || self.superseded_completion.is_some() && self.is_from_stale_disks()
     }
 
     fn get_completion(&self) -> Option<FinishReason> {
@@ -165,7 +185,7 @@ impl State {
     /// Returns how many of a record's `token_count` tokens are its output. After a cancellation or failure, a merge can
     /// add tokens that an absent leader generated and never released.
     pub fn limit_token_count(&self, token_count: u32) -> u32 {
-        match (self.get_visible_phase(), self.released_count) {
+        match (&self.phase, self.released_count) {
             (Phase::Failed(_), Some(released_count)) => token_count.min(released_count.max(self.release_limit)),
             _ => token_count,
         }
@@ -177,7 +197,7 @@ impl State {
 
     /// Returns whether both states come from one write, so that they have one age. A join may have added to either.
     pub fn is_same_write(&self, other: &Self) -> bool {
-        self.version == other.version && self.phase == other.phase
+        (self.get_run_count(), self.version, &self.phase) == (other.get_run_count(), other.version, &other.phase)
     }
 
     /// Makes this state supersede its earlier value, even if `epoch_counter` has restarted.
@@ -186,26 +206,35 @@ impl State {
         self.version = Version { epoch_counter: epoch_counter.max(previous_counter), sequence: sequence + 1 };
     }
 
-    /// A tombstone wins, and then the higher version, even over a final state: a node that was absent may hold a final
+    /// The later run wins, and then the higher version, even over a final state: a node that was absent may hold a final
     /// state that was never confirmed, while the others went on. The encoding breaks ties between unrelated disks.
-    fn join_with(&self, other: &Self) -> Self {
+    ///
+    /// A tombstone of store format 4 or earlier absorbs every state, since a `Marker::Usage` already counts its request.
+    pub fn join_with(&self, other: &Self) -> Self {
         if self == other {
             return self.clone();
         }
         let get_key = |state: &Self| {
-            let tie_breaker = encode_tie_breaker(state);
-            (!state.is_provisional, state.phase == Phase::Deleted, state.is_deleted(), state.version, tie_breaker)
+            let (is_accepted, is_old_tombstone) = (!state.is_provisional, state.phase == Phase::Deleted);
+            (is_old_tombstone && is_accepted, state.get_run_count(), is_accepted, is_old_tombstone, state.version)
         };
-        let mut joined = if get_key(other) > get_key(self) { other.clone() } else { self.clone() };
-        if !joined.is_deleted() {
-            joined.retry_epoch_counter = self.retry_epoch_counter.max(other.retry_epoch_counter);
-            joined.released_count = self.released_count.zip(other.released_count).map(|(own, other)| own.max(other));
-            // Tokens are deterministic, so two completions have the same reason.
-            let completion = self.get_completion().or(other.get_completion());
-            joined.superseded_completion = completion.filter(|_| !matches!(joined.phase, Phase::Completed(_)));
-            joined.is_cancelling |= self.is_cancelling || other.is_cancelling;
-            joined.is_cancelling |= !joined.is_cancelled() && (self.is_cancelled() || other.is_cancelled());
+        let order = get_key(self).cmp(&get_key(other));
+        let order = order.then_with(|| encode_tie_breaker(self).cmp(&encode_tie_breaker(other)));
+        let (mut joined, other) = if order.is_lt() { (other.clone(), self) } else { (self.clone(), other) };
+        if matches!(joined.phase, Phase::Deleted | Phase::Marker(_)) {
+            return joined;
         }
+        joined.is_expired |= other.is_expired && other.get_run_count() == joined.get_run_count();
+        joined.is_deleted |= other.is_deleted;
+        joined.is_cancelling = joined.is_cancelled() || other.is_cancelled();
+        joined.is_completion_confirmed |= other.is_completion_confirmed;
+        joined.is_background |= other.is_background;
+        joined.retry_epoch_counter = joined.retry_epoch_counter.max(other.retry_epoch_counter);
+        joined.released_count = joined.released_count.zip(other.released_count).map(|(own, other)| own.max(other));
+        // Tokens are deterministic, so two completions have the same reason.
+        let completion = joined.get_completion().or(other.get_completion());
+        joined.superseded_completion = completion.filter(|_| !matches!(joined.phase, Phase::Completed(_)));
+        joined.header = joined.header.take().max(other.header.clone()).filter(|_| joined.is_tombstone());
         joined
     }
 }
@@ -224,9 +253,15 @@ impl Summary {
         self.clone().join_with(other) == *self
     }
 
+    /// Joins the states first, since a pairwise join drops the tokens at a tombstone that a later copy may replace.
+    pub fn join_all<'a>(copies: impl Iterator<Item = &'a Self> + Clone) -> Option<Self> {
+        let joined = copies.clone().cloned().reduce(|joined, copy| joined.join_with(&copy))?;
+        Some(joined.join_with(copies.max_by_key(|copy| copy.token_count)?))
+    }
+
     pub fn join_with(mut self, other: &Self) -> Self {
         self.state = self.state.join_with(&other.state);
-        self.token_count = if self.state.is_deleted() { 0 } else { self.token_count.max(other.token_count) };
+        self.token_count = if self.state.is_erased() { 0 } else { self.token_count.max(other.token_count) };
         self
     }
 }
@@ -238,32 +273,35 @@ pub(crate) struct Update {
     pub state: State,
     /// Monotonic time since the request stopped running. Stores exchange ages, since each has its own clock.
     pub age_ms: u64,
-    /// `Some` if the request has not run since the saved state. Each store then keeps its age, up to this limit, and
-    /// ignores `age_ms`.
-    pub max_kept_age_ms: Option<u64>,
+    /// The request has not run since the saved state, so each store keeps its age, and ignores `age_ms`.
+    pub keeps_age: bool,
     pub body: Option<Arc<Body>>,
     /// The index of `tokens[0]`.
     pub first_index: u32,
     pub tokens: Vec<Token>,
-    /// With a tombstone from the leader, what the request has used. A merge copies the usage marker instead.
-    pub deleted_usage: Option<Box<Usage>>,
 }
 
 impl Update {
     pub fn from_state(id: RequestId, state: State) -> Self {
-        Self {
-            id,
-            state,
-            age_ms: 0,
-            max_kept_age_ms: None,
-            body: None,
-            first_index: 0,
-            tokens: Vec::new(),
-            deleted_usage: None,
-        }
+        Self { id, state, age_ms: 0, keeps_age: false, body: None, first_index: 0, tokens: Vec::new() }
     }
 
     pub fn get_end_index(&self) -> u32 {
         self.first_index + self.tokens.len() as u32
+    }
+
+    /// Returns the phase that clients see. `tokens` must include the record's last one.
+    ///
+    /// A stop on restored disks yields to the completion that those lacked, unless an expiry has erased its tokens.
+    /// Formation ends a request that runs or has a pending cancellation.
+    pub fn get_visible_phase(&self) -> Phase {
+        let state = &self.state;
+        let is_superseded = match &state.phase {
+            Phase::Failed(error) => *error != RequestError::Deleted && state.has_final_completion(),
+            Phase::Interrupted { .. } => state.superseded_completion.is_some() && !state.is_cancelling,
+            _ => false,
+        };
+        let reason = self.tokens.last().and_then(|token| token.finish).filter(|_| is_superseded);
+        reason.map_or_else(|| state.phase.clone(), Phase::Completed)
     }
 }

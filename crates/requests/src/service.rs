@@ -26,12 +26,11 @@ use crate::listing::{RequestFilter, RequestListing};
 use crate::message::{CallId, Message, Operation};
 use crate::node::{Output, RequestNode};
 use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contain_panics};
-use crate::page_ends::PageEnd;
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::token_log::TokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
-use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
+use crate::store::{ReadRange, StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::usage::{Usage, UsageFilter};
 
 /// The `ReplyAddress::epoch_index` of a store command that belongs to no epoch.
@@ -42,6 +41,9 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
 /// tokio yields only after 128 ready inputs, so a backlog of large calls would look like a hung thread.
 const YIELD_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often a node checks whether it is in no epoch, and due to look for expired requests.
+const LOCAL_EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 type DirectReplySender = oneshot::Sender<Result<StoreReply, String>>;
 
@@ -288,6 +290,14 @@ impl RequestService {
                 );
             }
         })?;
+        let weak_shared = Arc::downgrade(&shared);
+        std::thread::Builder::new().name("local-expiry".into()).spawn(move || {
+            let _guard = PanicGuard::new();
+            while weak_shared.upgrade().map(|shared| shared.update_node(RequestNode::expire_requests_locally)).is_some()
+            {
+                std::thread::sleep(LOCAL_EXPIRY_POLL_INTERVAL);
+            }
+        })?;
         let thread_shared = Arc::clone(&shared);
         let thread = std::thread::Builder::new().name("request-store".into()).spawn(move || {
             let _guard = PanicGuard::new();
@@ -452,8 +462,9 @@ impl RequestService {
         if !self.is_serving() {
             return Err(RequestError::Unavailable);
         }
-        // The first listing of an epoch reads the whole store.
-        let reply_timeout = if matches!(operation, Operation::List { .. }) { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
+        // The first listing of an epoch reads the whole store, and so does a deletion by owner.
+        let reads_store = matches!(operation, Operation::List { .. } | Operation::DeleteTombstones(_));
+        let reply_timeout = if reads_store { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
         let call_id =
             self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after, admission))?;
         let call = OpenCall { shared: Arc::clone(&self.shared), call_id, grace_timer: None, is_ended: false };
@@ -559,14 +570,28 @@ impl RequestBackend for RequestService {
         }
     }
 
-    async fn record_page_end(&self, listing: &RequestListing) -> Result<(), RequestError> {
-        let &RequestListing { id, owner, order, .. } = listing;
-        self.shared.update_node(|node| node.record_page_end(PageEnd { id, owner, order }));
-        self.call_leader(id, owner, Operation::Barrier, None, Admission::Open).await.map(drop)
+    async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError> {
+        let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
+        let Ok(Ok(StoreReply::Records(records))) = timeout(REPLY_TIMEOUT, self.execute_store_command(command)).await
+        else {
+            return Err(RequestError::Unavailable);
+        };
+        let fields = records.first().and_then(|record| match &record.body {
+            Some(body) => Some((body.request.owner.0, body.order)),
+            None => record.state.header.as_ref().map(|header| (header.account.owner_hash, header.order)),
+        });
+        Ok(fields
+            .filter(|&(owner_hash, _)| owner_hash == owner.0)
+            .map(|(_, order)| (order.epoch_counter, order.sequence)))
     }
 
-    fn find_page_end(&self, owner: Owner, id: RequestId) -> Option<(u64, u64)> {
-        self.shared.lock_node().node.page_ends.find_order(owner, id)
+    async fn run_in_background(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
+        self.call_for_snapshot(id, owner, Operation::RunInBackground).await
+    }
+
+    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError> {
+        let operation = Operation::DeleteTombstones(Arc::new(filter));
+        self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
     }
 
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError> {

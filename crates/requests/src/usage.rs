@@ -1,7 +1,7 @@
 //! Tokens for each owner and day. See journal/usage.md.
 //!
-//! A total is the sum over the saved requests, plus one marker for the deleted ones. The write that deletes a request
-//! moves its counts into the marker, so no crash, retry or replay counts a token twice.
+//! A total is the sum over the saved requests and their tombstones. Each has one row, so no crash, retry or merge counts
+//! a token twice. A constant marker adds the requests that store format 4 or earlier has erased.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,11 +10,10 @@ use jiff::Span;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{NewRequest, Owner, RequestId};
-use crate::marker::Marker;
-use crate::record::{Phase, State, Update, Version};
+use crate::api::{NewRequest, Owner};
+use crate::record::State;
 
-const SECONDS_PER_DAY: u64 = 86_400;
+pub(crate) const SECONDS_PER_DAY: u64 = 86_400;
 
 /// Days since 1970-01-01, in UTC.
 pub type UnixDay = u32;
@@ -40,15 +39,10 @@ pub struct UsageAccount {
 }
 
 impl UsageAccount {
-    /// Returns `None` for a request of store format 1 or 2, which has no creation time.
-    pub(crate) fn from_request(request: &NewRequest) -> Option<Self> {
+    /// The day is 0 for a request of store format 1 or 2, which has no creation time.
+    pub(crate) fn from_request(request: &NewRequest) -> Self {
         let (day, key_name) = (request.metadata.created_unix_s / SECONDS_PER_DAY, request.metadata.key_name.clone());
-        (day > 0).then_some(Self { day: day as UnixDay, key_name, owner_hash: request.owner.0 })
-    }
-
-    pub(crate) fn get_marker_id(&self) -> RequestId {
-        let hash = blake3::keyed_hash(&self.owner_hash, &[&self.day.to_le_bytes(), self.key_name.as_bytes()].concat());
-        RequestId(*hash.as_bytes().first_chunk().expect("32 bytes hold 16"))
+        Self { day: day as UnixDay, key_name, owner_hash: request.owner.0 }
     }
 }
 
@@ -75,7 +69,7 @@ impl UsageCounts {
             request_count: 1,
             prompt_token_count: prompt_token_count.into(),
             cached_token_count: state.cached_token_count.filter(|_| counts_prompt).unwrap_or(0).into(),
-            output_token_count: state.limit_token_count(token_count).saturating_sub(forced_token_count).into(),
+            output_token_count: token_count.saturating_sub(forced_token_count).into(),
         }
     }
 
@@ -96,15 +90,6 @@ pub struct Usage {
     pub counts: UsageCounts,
 }
 
-impl Usage {
-    /// Returns the marker of an account's deleted requests. Its counts only grow, so they are its version.
-    pub(crate) fn into_marker_update(self) -> Update {
-        let UsageCounts { request_count, prompt_token_count, output_token_count, .. } = self.counts;
-        let version = Version { epoch_counter: request_count, sequence: prompt_token_count + output_token_count };
-        Update::from_state(self.account.get_marker_id(), State::new(version, Phase::Marker(Marker::Usage(self))))
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub struct UsageFilter {
     pub owner: Option<Owner>,
@@ -117,8 +102,11 @@ pub struct UsageFilter {
 pub(crate) struct UsageTotals(BTreeMap<UsageAccount, UsageCounts>);
 
 impl UsageTotals {
-    /// `operator` adds or subtracts.
+    /// `operator` adds or subtracts. A request without a creation time is not counted.
     pub fn update_total(&mut self, Usage { account, counts }: Usage, operator: fn(u64, u64) -> u64) {
+        if account.day == 0 {
+            return;
+        }
         let total = self.0.entry(account).or_default();
         *total = total.combine_with(counts, operator);
     }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use super::deletion::EXPIRED;
 use super::entry::Entry;
+use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, Idempotency, NewRequest, RequestError, RequestId};
 use crate::message::{Call, Message, Operation, ProtocolError, Reply};
 use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
 use crate::store::{ReadRange, StoreCommand};
+use crate::tombstone::Erasure;
 
 impl Leader {
     pub fn handle_call(&mut self, rank: usize, call: Call) -> Result<(), ProtocolError> {
@@ -41,7 +42,7 @@ impl Leader {
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::List { .. } => self.start_listing(call),
             Operation::Delete => self.start_deletion(call),
-            Operation::Barrier => self.send_reply(&call, Ok(None)),
+            Operation::DeleteTombstones(ref filter) => self.start_tombstone_deletion(Arc::clone(filter), call),
             _ => self.route_call(call),
         }
     }
@@ -118,7 +119,7 @@ impl Leader {
         let body = Body { request, fingerprint: self.settings.fingerprint, order, epoch_id: self.epoch.id };
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
-        entry.is_submission_confirmed = false;
+        entry.run_stage = RunStage::FirstWrite;
         entry.state.release_limit = entry.compute_release_limit(self.scheduler.get_limits().kv_token_capacity);
         record.state = entry.state.clone();
         self.entries.insert(id, entry);
@@ -144,22 +145,24 @@ impl Leader {
 
     pub(super) fn finish_load(&mut self, id: RequestId, record: Option<Update>) {
         let calls = self.loading_calls.remove(&id).unwrap_or_default();
-        let error = if record.is_some() { RequestError::NotFound } else { self.get_unknown_id_error() };
+        if let Some(tombstone) = record.as_ref().filter(|record| record.state.is_erased()) {
+            return calls.into_iter().for_each(|call| self.answer_from_tombstone(id, &tombstone.state, call));
+        }
         match record.and_then(Entry::from_record) {
             Some(entry) => {
                 self.entries.insert(id, entry);
                 self.execute_calls(id, calls);
             }
-            None => calls.into_iter().for_each(|call| self.reply_not_found(call, Some(error.clone()))),
+            None => calls.into_iter().for_each(|call| self.reply_not_found(call, Some(self.get_unknown_id_error()))),
         }
     }
 
     /// Also answers for another owner's request, which must look unknown.
-    fn get_unknown_id_error(&self) -> RequestError {
+    pub(super) fn get_unknown_id_error(&self) -> RequestError {
         if self.epoch.may_lack_writes { RequestError::Unavailable } else { RequestError::NotFound }
     }
 
-    /// `error` is `None` if the call waited for the tombstone's write, after its owner was checked.
+    /// `error` is `None` if the call waited for the write of a deletion, after its owner was checked.
     pub(super) fn reply_not_found(&mut self, call: RankCall, error: Option<RequestError>) {
         match call.call.operation {
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
@@ -208,8 +211,9 @@ impl Leader {
     fn start_preceding_write(&mut self, id: RequestId, operation: &Operation) -> bool {
         let counter = self.epoch.counter;
         let entry = self.get_entry(id);
-        if entry.state.phase == EXPIRED && entry.state.version.epoch_counter >= counter {
-            self.erase_request(id);
+        // Store format 4 erased a request in two writes, and this is the first.
+        if entry.state.phase == Phase::Failed(RequestError::Deleted) && !matches!(operation, Operation::Delete) {
+            self.erase_request(id, Erasure::Expiry);
             return true;
         }
         let is_first_retry =
@@ -218,12 +222,13 @@ impl Leader {
         let reads_state = !matches!(operation, Operation::Delete | Operation::Expire(_) | Operation::Close { .. });
         if is_first_retry {
             entry.state.retry_epoch_counter = counter;
+        } else if matches!(operation, Operation::RunInBackground) && !entry.is_background() && entry.state.is_running()
+        {
+            entry.state.is_background = true;
         } else if !reads_state || entry.state.version.epoch_counter >= counter {
             return false;
         }
-        let entry = &self.entries[&id];
-        let phase = entry.find_reached_end().unwrap_or_else(|| entry.state.phase.clone());
-        self.write_phase(id, phase);
+        self.write_phase(id, self.entries[&id].get_phase_to_rewrite());
         true
     }
 
@@ -247,17 +252,21 @@ impl Leader {
                     self.handle_closed_stream(id, *last_delivered_index);
                 }
             }
-            Operation::List { .. } | Operation::ListUsage(_) | Operation::ExtendWindow { .. } | Operation::Barrier => {
+            Operation::List { .. }
+            | Operation::ListUsage(_)
+            | Operation::ExtendWindow { .. }
+            | Operation::DeleteTombstones(_) => {
                 unreachable!("these calls have no request")
             }
             Operation::Expire(version) if *version != entry.state.version => {}
-            Operation::Expire(_) | Operation::Delete => self.write_phase(id, EXPIRED),
             Operation::Interrupt if entry.is_running_without_stream() => {
                 self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 })
             }
             Operation::Interrupt => {
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }))
             }
+            Operation::Expire(_) => self.erase_request(id, Erasure::Expiry),
+            Operation::Delete => self.erase_request(id, Erasure::Deletion),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }
@@ -279,7 +288,9 @@ impl Leader {
                 self.prefill_tokens(id, token_ids);
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
             }
-            Operation::Get | Operation::Cancel => self.send_snapshot(id, *rank, call.call_id),
+            Operation::Get | Operation::RunInBackground | Operation::Cancel => {
+                self.send_snapshot(id, *rank, call.call_id)
+            }
             Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_)
                 if is_resumable && is_drained =>
             {

@@ -1,23 +1,92 @@
 //! Deletion and expiry, which must also hold when an absent node returns with writes that were never confirmed.
 
+use std::sync::Arc;
+
 use super::{BACKGROUND_CORRELATION_ID, BACKUP_INTERVAL, Leader, Pending, RankCall};
 use crate::api::{RequestError, RequestId};
+use crate::listing::RequestFilter;
 use crate::marker::Marker;
+use crate::message::{Message, Operation};
 use crate::record::{Phase, State, Update, Version};
-use crate::store::StoreCommand;
+use crate::store::{BUCKET_COUNT, StoreCommand};
+use crate::tombstone::Erasure;
 
-/// The first of the two writes of a deletion, an expiry or the rejection of a provisional request. Any call that finds it
-/// writes the tombstone, and so does the next check for expired requests.
-///
-/// A tombstone wins every merge, so it is written only once every member would write it too. Otherwise one that reached
-/// only one node would end a request that the others have resumed, and their usage marker would not count that request.
-pub(super) const EXPIRED: Phase = Phase::Failed(RequestError::Deleted);
+/// Makes the expiry of the requests that `filter` selects permanent. A run on restored disks could otherwise revive them.
+pub(super) struct TombstoneDeletion {
+    pub call: RankCall,
+    pub filter: Arc<RequestFilter>,
+    pub next_bucket: usize,
+}
 
 impl Leader {
-    pub(super) fn erase_request(&mut self, id: RequestId) {
-        // The write cancels the generation first, since a purge skips the pages of a running one.
-        self.write_phases(vec![(id, Phase::Deleted)]);
+    pub(super) fn erase_request(&mut self, id: RequestId, erasure: Erasure) {
+        let update = self.apply_erasure(id, erasure);
+        self.start_write(vec![update], Vec::new());
+    }
+
+    /// Returns the update with the tombstone.
+    pub(super) fn apply_erasure(&mut self, id: RequestId, erasure: Erasure) -> Update {
+        let entry = self.get_entry(id);
+        let mut state = entry.take_unsaved_update().state;
+        state.convert_to_tombstone(erasure, &entry.body, entry.tokens.len() as u32);
+        (entry.state, entry.held_phase) = (state.clone(), None);
+        // A purge skips the pages of a running generation.
+        self.stop_generation(id);
+        self.end_quarantine(id);
         self.scheduler.purge_requests(vec![id.0]);
+        Update::from_state(id, state)
+    }
+
+    /// Every member has synced the tombstone of `id`.
+    pub(super) fn finish_erasure(&mut self, id: RequestId) {
+        self.broadcast_message(&Message::Deleted(id));
+        let entry = self.entries.remove(&id).expect("an entry stays in memory until its write is confirmed");
+        for call in entry.deferred_calls {
+            match entry.state.is_deleted {
+                true => self.reply_not_found(call, None),
+                false => self.answer_from_tombstone(id, &entry.state, call),
+            }
+        }
+    }
+
+    /// An absent node may have a later run of an expired request, so that counts as unknown until its deletion is confirmed.
+    pub(super) fn answer_from_tombstone(&mut self, id: RequestId, state: &State, call: RankCall) {
+        let owner = call.call.owner;
+        let is_owner = state.header.as_ref().is_some_and(|header| header.account.owner_hash == owner.0);
+        if state.is_expired && is_owner && matches!(call.call.operation, Operation::Delete) {
+            let filter = RequestFilter { ids: vec![id], owner: Some(owner), ..RequestFilter::default() };
+            return self.start_tombstone_deletion(Arc::new(filter), call);
+        }
+        let is_unconfirmed =
+            |pending: &Pending| matches!(pending, Pending::DeleteTombstones { ids, .. } if ids.contains(&id));
+        let is_unknown = state.is_revivable() || self.pending.values().any(is_unconfirmed);
+        self.reply_not_found(call, Some(if is_unknown { self.get_unknown_id_error() } else { RequestError::NotFound }));
+    }
+
+    pub(super) fn start_tombstone_deletion(&mut self, filter: Arc<RequestFilter>, call: RankCall) {
+        self.continue_tombstone_deletion(TombstoneDeletion { call, filter, next_bucket: 0 });
+    }
+
+    pub(super) fn continue_tombstone_deletion(&mut self, deletion: TombstoneDeletion) {
+        if deletion.next_bucket < BUCKET_COUNT {
+            let (filter, first_bucket) = (Arc::clone(&deletion.filter), deletion.next_bucket);
+            self.query_store(
+                Pending::FindTombstones(deletion),
+                StoreCommand::PrepareTombstoneDeletion { filter, first_bucket },
+            );
+        } else if matches!(deletion.call.call.operation, Operation::Delete) {
+            self.reply_not_found(deletion.call, Some(RequestError::NotFound));
+        } else {
+            self.send_reply(&deletion.call, Ok(None));
+        }
+    }
+
+    /// Stores execute commands in order, so even an empty write confirms what a concurrent deletion has marked.
+    pub(super) fn delete_tombstones(&mut self, deletion: TombstoneDeletion, updates: Vec<Update>) {
+        let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
+        let ids = updates.iter().map(|update| update.id).collect();
+        self.pending.insert(correlation_id, Pending::DeleteTombstones { deletion, ids, awaited_count });
+        self.broadcast_command(correlation_id, StoreCommand::Write(updates));
     }
 
     /// Each store executes commands in order, so no deletion of a full epoch saves a `Marker::DeletedRetry`.

@@ -26,8 +26,8 @@ pub(super) struct Directory {
     listings: BTreeMap<RequestId, RequestListing>,
     /// The first bucket whose rows were not requested yet.
     next_bucket: usize,
-    /// Rows whose bodies were not read yet.
-    unread_ids: Vec<RequestId>,
+    /// The body and the last token of each row that was not read yet.
+    unread_ranges: Vec<ReadRange>,
     has_pending_command: bool,
     waiting_calls: Vec<RankCall>,
     /// The first of `waiting_calls`, which arrived before the pending command was sent.
@@ -51,7 +51,7 @@ impl Directory {
     }
 
     pub fn update_listing(&mut self, id: RequestId, body: &Body, state: &State, token_count: u32) {
-        if state.is_deleted() {
+        if state.is_erased() {
             self.listings.remove(&id);
             return;
         }
@@ -90,13 +90,12 @@ impl Leader {
     fn request_directory_rows(&mut self) {
         let directory = self.directory.get_or_insert_default();
         (directory.has_pending_command, directory.covered_call_count) = (true, directory.waiting_calls.len());
-        let command = if directory.unread_ids.is_empty() {
+        let command = if directory.unread_ranges.is_empty() {
             let first_bucket = directory.next_bucket;
             directory.next_bucket = BUCKET_COUNT.min(first_bucket + BUCKETS_PER_COMMAND);
             StoreCommand::ListBuckets((first_bucket..directory.next_bucket).collect())
         } else {
-            let ids = directory.unread_ids.iter().rev().take(RECORDS_PER_COMMAND);
-            StoreCommand::Read(ids.map(|&id| ReadRange { id, includes_body: true, first_index: u32::MAX }).collect())
+            StoreCommand::Read(directory.unread_ranges.iter().rev().take(RECORDS_PER_COMMAND).cloned().collect())
         };
         self.query_store(Pending::Directory, command);
     }
@@ -105,15 +104,21 @@ impl Leader {
         let directory = self.directory.as_mut().ok_or(ProtocolError)?;
         match reply {
             StoreReply::Summaries(summaries) => {
-                let live_summaries = summaries.into_iter().filter(|summary| !summary.state.is_deleted());
-                directory.unread_ids.extend(live_summaries.map(|summary| summary.id));
+                let live_summaries = summaries.into_iter().filter(|summary| !summary.state.is_erased());
+                directory.unread_ranges.extend(live_summaries.map(|summary| ReadRange {
+                    id: summary.id,
+                    includes_body: true,
+                    first_index: summary.token_count.saturating_sub(1),
+                }));
             }
             StoreReply::Records(records) => {
-                // The reply covers a prefix of the requested IDs, which were taken from the end of `unread_ids`.
-                let last_index =
-                    records.last().and_then(|last| directory.unread_ids.iter().rposition(|id| *id == last.id));
-                directory.unread_ids.truncate(last_index.ok_or(ProtocolError)?);
-                for record in &records {
+                // The reply covers a prefix of the requested IDs, which were taken from the end of `unread_ranges`.
+                let last_index = records
+                    .last()
+                    .and_then(|last| directory.unread_ranges.iter().rposition(|range| range.id == last.id));
+                directory.unread_ranges.truncate(last_index.ok_or(ProtocolError)?);
+                for mut record in records {
+                    record.state.phase = record.get_visible_phase();
                     if let Some(body) = &record.body {
                         directory.update_listing(record.id, body, &record.state, record.get_end_index());
                     }
@@ -131,7 +136,7 @@ impl Leader {
 
     fn answer_listing_calls(&mut self) {
         let Some(directory) = &mut self.directory else { return };
-        let is_complete = directory.next_bucket == BUCKET_COUNT && directory.unread_ids.is_empty();
+        let is_complete = directory.next_bucket == BUCKET_COUNT && directory.unread_ranges.is_empty();
         let is_ready = |call: &mut RankCall| {
             is_complete || matches!(&call.call.operation, Operation::List { filter, .. } if filter.is_running_only)
         };

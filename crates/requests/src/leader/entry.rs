@@ -6,12 +6,12 @@ use std::time::Duration;
 use caldera_engine::{Generation, GenerationId, Refusal};
 
 use super::RankCall;
+use super::runs::RunStage;
 use super::subscription::Subscriber;
 use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
 use crate::message::CallId;
 use crate::options::{ServiceSettings, StopDetector};
 use crate::record::{Body, Phase, State, Update, Version};
-use crate::usage::{Usage, UsageAccount, UsageCounts};
 
 /// How a running request is treated in this epoch. See `isolation`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,24 +71,24 @@ pub(super) struct Entry {
     pub shortage_deadline: Option<Duration>,
     /// What the streams of an interrupted request end with, if it lacks KV memory.
     pub shortage_refusal: Option<Refusal>,
-    /// False until the first two writes of a new request are confirmed.
-    pub is_submission_confirmed: bool,
-    /// The end of a request that is not yet confirmed. It is written afterwards, so that a request that only some nodes
-    /// have is always running. Only those can be rejected by a merge.
+    pub run_stage: RunStage,
+    /// The end of a run that is not yet confirmed. It is written afterwards, so that both writes of a run say `Running`.
     pub held_phase: Option<Phase>,
 }
 
 impl Entry {
     /// Returns `None` for a tombstone.
     pub fn from_record(mut record: Update) -> Option<Self> {
+        record.state.phase = record.get_visible_phase();
         record.tokens.truncate(record.state.limit_token_count(record.get_end_index()) as usize);
-        record.state.phase = record.state.get_visible_phase();
+        // A merge can add tokens that no leader has released, and a cancellation on an absent node may exclude them.
+        let released_count = record.state.released_count.unwrap_or(u32::MAX).min(record.get_end_index()) as usize;
         Some(Self {
             id: record.id,
             body: record.body?,
             backup_version: record.state.version,
             saved_version: record.state.version,
-            released_count: record.tokens.len(),
+            released_count,
             synced_count: record.tokens.len(),
             confirmed_limit: record.state.release_limit,
             inherited_limit: record.state.release_limit,
@@ -109,7 +109,7 @@ impl Entry {
             isolation: Isolation::None,
             shortage_deadline: None,
             shortage_refusal: None,
-            is_submission_confirmed: true,
+            run_stage: RunStage::Confirmed,
             held_phase: None,
         })
     }
@@ -119,17 +119,21 @@ impl Entry {
     pub fn find_reached_end(&self) -> Option<Phase> {
         let is_unfinished = matches!(self.state.phase, Phase::Running(_) | Phase::Interrupted { .. });
         let reason = self.tokens.last()?.finish.filter(|_| is_unfinished)?;
-        let has_earlier_completion = self.state.superseded_completion.is_some() && self.state.is_from_stale_disks();
-        let is_cancelled = self.state.is_cancelling && !has_earlier_completion;
+        let is_cancelled = self.state.is_cancelling && !self.state.has_final_completion();
         Some(if is_cancelled { Phase::Failed(RequestError::Cancelled) } else { Phase::Completed(reason) })
     }
 
-    pub fn get_usage(&self) -> Option<Usage> {
-        let request = &self.body.request;
-        let prompt_count = request.count_usage_prompt_tokens();
-        let (forced_count, token_count) = (request.sampling.forced_token_ids.len() as u32, self.tokens.len() as u32);
-        let counts = UsageCounts::from_request(prompt_count, forced_count, &self.state, token_count);
-        UsageAccount::from_request(request).map(|account| Usage { account, counts })
+    pub fn get_phase_to_rewrite(&self) -> Phase {
+        self.find_reached_end().unwrap_or_else(|| self.state.phase.clone())
+    }
+
+    /// Returns the phase with which a running or interrupted request continues.
+    pub fn get_running_phase(&self) -> Phase {
+        if self.state.is_running() { self.state.phase.clone() } else { self.create_phase_without_crashes(0) }
+    }
+
+    pub fn is_background(&self) -> bool {
+        self.body.request.is_background || self.state.is_background
     }
 
     /// Returns the ID of choice 0 of this request's call.
@@ -210,7 +214,8 @@ impl Entry {
 }
 
 pub(super) fn get_status(state: &State) -> RequestStatus {
-    match state.get_visible_phase() {
+    match state.phase.clone() {
+        _ if state.is_tombstone() => RequestStatus::Failed(RequestError::Deleted),
         Phase::Running(_) | Phase::Interrupted { .. } if state.is_cancelling => RequestStatus::Cancelling,
         Phase::Running(_) => RequestStatus::Running,
         Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },

@@ -175,17 +175,17 @@ impl Leader {
         {
             token.finish = Some(FinishReason::Stop);
         }
-        let (finish, is_quarantined) = (token.finish, entry.is_quarantined());
+        let is_quarantined = entry.is_quarantined();
         entry.tokens.push(token);
-        let is_cancelled = entry.is_ready_to_cancel() || entry.state.is_cancelling && finish.is_some();
+        let (final_phase, is_cancelled) = (entry.find_reached_end(), entry.is_ready_to_cancel());
         self.release_tokens(id);
-        if finish.is_some() {
+        if final_phase.is_some() {
             // The final write needs every disk, and the last token only one.
             self.log_tokens();
         }
-        match finish {
-            _ if is_cancelled => self.write_phase(id, Phase::Failed(RequestError::Cancelled)),
-            Some(reason) => self.write_phase(id, Phase::Completed(reason)),
+        match final_phase {
+            Some(phase) => self.write_phase(id, phase),
+            None if is_cancelled => self.write_phase(id, Phase::Failed(RequestError::Cancelled)),
             None if is_quarantined => self.reset_crash_history(id),
             None => {}
         }

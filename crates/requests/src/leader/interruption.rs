@@ -42,9 +42,7 @@ impl Leader {
     }
 
     fn is_interruptible(&self, id: RequestId) -> bool {
-        self.entries
-            .get(&id)
-            .is_some_and(|entry| entry.is_running_without_stream() && !entry.body.request.is_background)
+        self.entries.get(&id).is_some_and(|entry| entry.is_running_without_stream() && !entry.is_background())
     }
 }
 

@@ -13,6 +13,7 @@ mod interruption;
 mod isolation;
 mod read_barrier;
 mod release;
+mod runs;
 mod saving;
 mod shortage;
 mod subscription;
@@ -25,23 +26,24 @@ use std::time::Duration;
 use caldera_engine::{GenerationId, SchedulerHandle};
 
 use self::damaged_files::{DamagedFiles, ERASURE_CORRELATION_ID};
+use self::deletion::TombstoneDeletion;
 use self::directory::Directory;
 use self::entry::Entry;
 use self::read_barrier::ReadBarrier;
+use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
 use crate::api::{Admission, Owner, RequestId};
 use crate::epoch::LeaderLoad;
-use crate::marker::{EpochId, Marker};
+use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
 use crate::options::ServiceSettings;
-use crate::record::{Phase, State, Update};
+use crate::record::{Phase, Update};
+use crate::retention::{NodeRetentions, compute_expiry_interval};
 use crate::store::{StoreCommand, StoreReply};
 
 /// Tokens are copied to the memory of the other nodes at this interval, which bounds the loss if the leader dies.
 const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
-
-const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
 const MERGE_CORRELATION_ID: u64 = 0;
 
@@ -72,6 +74,8 @@ enum Pending {
     ListDeletionMarkers,
     ListExpired,
     ListErased,
+    FindTombstones(TombstoneDeletion),
+    DeleteTombstones { deletion: TombstoneDeletion, ids: Vec<RequestId>, awaited_count: usize },
     Directory,
 }
 
@@ -103,8 +107,8 @@ pub(crate) struct Leader {
     merge: Option<Merge>,
     /// `Some` once the nodes serve.
     serving_since: Option<Duration>,
-    /// By rank, `unproven_duration_ms` of its latest `StoreReply::Digests`, or 0 if its store is damaged.
-    unproven_durations_ms: Vec<u64>,
+    formation: Formation,
+    retentions: NodeRetentions,
     entries: BTreeMap<RequestId, Entry>,
     generations: BTreeMap<GenerationId, RequestId>,
     barrier: ReadBarrier,
@@ -148,7 +152,8 @@ impl Leader {
             damaged_files: DamagedFiles::default(),
             token_sync: TokenSync::default(),
             rank_events: vec![Vec::new(); node_names.len()],
-            unproven_durations_ms: vec![0; node_names.len()],
+            formation: Formation::default(),
+            retentions: NodeRetentions::default(),
             node_names,
             scheduler,
             now,
@@ -243,8 +248,7 @@ impl Leader {
             self.outbox.extend((1..self.node_names.len()).map(|rank| (rank, Message::Backup(backups.clone()))));
         }
         if now >= self.next_expiry_at {
-            let retention = self.settings.options.retention;
-            self.next_expiry_at = now + (retention / 4).clamp(BACKUP_INTERVAL, MAX_EXPIRY_INTERVAL);
+            self.next_expiry_at = now + compute_expiry_interval(self.settings.options.retention);
             self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::SaveClock);
             self.query_expired_requests(LEADER_RANK);
             if self.epoch.is_full {
@@ -255,23 +259,9 @@ impl Leader {
 
     /// Each store's clock lacks the time in which that store was not open. So every age is a lower bound, and a request
     /// has expired as soon as one node says so.
-    ///
-    /// If the stores may lack writes, a request that they have as interrupted may have run until the last of those.
     fn query_expired_requests(&mut self, rank: usize) {
-        let retention_ms = u64::try_from(self.settings.options.retention.as_millis()).unwrap_or(u64::MAX);
-        let max_uncompleted_age_ms = self.compute_missing_write_age_ms();
-        self.query_rank(rank, Pending::ListExpired, StoreCommand::ListExpired { retention_ms, max_uncompleted_age_ms });
-    }
-
-    /// Returns a lower bound on the age of any confirmed write that the stores lack, or `None` if they lack none.
-    ///
-    /// Such a write precedes this epoch. Every group has one of any two nodes, so it also precedes the time since which
-    /// two members have been caught up.
-    fn compute_missing_write_age_ms(&self) -> Option<u64> {
-        let serving_since = self.serving_since.filter(|_| self.epoch.may_lack_writes)?;
-        let mut durations_ms = self.unproven_durations_ms.clone();
-        durations_ms.sort_unstable();
-        Some(durations_ms.into_iter().nth_back(1).unwrap_or(0) + (self.now - serving_since).as_millis() as u64)
+        let retention_ms = self.retentions.get_longest_ms();
+        self.query_rank(rank, Pending::ListExpired, StoreCommand::ListExpired { retention_ms });
     }
 
     pub fn handle_store_reply(
@@ -291,8 +281,8 @@ impl Leader {
             return self.handle_erasure_reply(reply);
         }
         if correlation_id == MERGE_CORRELATION_ID {
-            if let StoreReply::Digests { unproven_duration_ms, has_quarantined_file, .. } = reply {
-                self.unproven_durations_ms[rank] = unproven_duration_ms;
+            if let StoreReply::Digests { retention_ms, has_quarantined_file, .. } = reply {
+                self.formation.member_retentions_ms.insert(self.node_names[rank].clone(), retention_ms);
                 self.damaged_files.may_exist |= has_quarantined_file;
             }
             let action = self.merge.as_mut().ok_or(ProtocolError)?.handle_reply(rank, reply)?;
@@ -337,8 +327,21 @@ impl Leader {
             (Pending::ListUsage(RankCall { rank, call }), StoreReply::Usage(totals)) => {
                 self.outbox.push((rank, Message::Usage { call_id: call.call_id, totals }));
             }
-            (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids }) => {
-                self.confirm_running_requests(&deleted_ids, latest_epoch_ids);
+            (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids, retentions }) => {
+                self.retentions = retentions;
+                self.start_first_write(&deleted_ids, latest_epoch_ids);
+            }
+            (Pending::FindTombstones(deletion), StoreReply::Tombstones { updates, next_bucket }) => {
+                self.delete_tombstones(TombstoneDeletion { next_bucket, ..deletion }, updates);
+            }
+            (Pending::DeleteTombstones { deletion, awaited_count: 1, .. }, StoreReply::Done) => {
+                self.continue_tombstone_deletion(deletion);
+            }
+            (Pending::DeleteTombstones { deletion, ids, awaited_count }, StoreReply::Done) => {
+                self.pending.insert(
+                    correlation_id,
+                    Pending::DeleteTombstones { deletion, ids, awaited_count: awaited_count - 1 },
+                );
             }
             (Pending::ListDeletionMarkers, StoreReply::Ids(ids)) => self.replace_deletion_markers(ids),
             (Pending::ListExpired, StoreReply::Summaries(summaries)) => {
@@ -378,62 +381,20 @@ impl Leader {
             ),
             MergeAction::Finish(running_records) => {
                 self.merge = None;
-                let entries = running_records.into_iter().filter_map(Entry::from_record);
-                let entries = entries.filter(|entry| !self.is_cancellation_blocked(entry));
-                self.entries = entries.map(|entry| (entry.id, entry)).collect();
+                self.load_merged_records(running_records);
                 self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::FinishMerge);
                 self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }
     }
 
-    /// The first write of the epoch. It confirms the stalled epoch counts before a request can crash the group again.
-    fn confirm_running_requests(&mut self, deleted_ids: &[RequestId], parent_ids: Vec<EpochId>) {
-        let mut phases = self.assess_running_requests();
-        let mut provisional_counts = BTreeMap::<RequestId, u32>::new();
-        for entry in self.entries.values().filter(|entry| entry.state.is_provisional) {
-            *provisional_counts.entry(entry.get_call_id()).or_default() += 1;
-        }
-        for entry in self.entries.values().filter(|entry| !entry.state.is_provisional) {
-            provisional_counts.remove(&entry.get_call_id());
-        }
-        // An interrupted merge may have copied a part of an unacknowledged call, and a marker selects only its choice 0.
-        let is_deleted = |id: &RequestId| {
-            let (call_id, choice_count) =
-                (self.entries[id].get_call_id(), self.entries[id].body.request.metadata.choice_count);
-            let is_partial = provisional_counts.get(&call_id).is_some_and(|&count| count < choice_count);
-            is_partial || deleted_ids.contains(id) || deleted_ids.contains(&call_id)
-        };
-        phases.iter_mut().filter(|(id, _)| is_deleted(id)).for_each(|(_, phase)| *phase = deletion::EXPIRED);
-        phases.iter().for_each(|(id, phase)| self.get_entry(*id).state.is_provisional &= *phase == deletion::EXPIRED);
-        self.write_phases_and_markers(phases, vec![Marker::Epoch { id: self.epoch.id, parent_ids }.into_update()]);
-    }
-
-    /// Called when every member has synced a write of `ids`. Makes the new requests among them final, and erases those
-    /// that the first write of the epoch rejected. Returns whether it has started a write.
-    ///
-    /// It also saves the release of the tokens beyond the confirmed limit of a request that has stopped. If the first write
-    /// did that and reached only the leader's disk, its return would add them to a request that the others have cancelled.
-    fn start_second_write(&mut self, ids: &[RequestId]) -> bool {
-        let (is_serving, mut phases) = (self.serving_since.is_some(), Vec::new());
-        for &id in ids {
-            let entry = self.get_entry(id);
-            let has_unreleased_tokens = entry.unconfirmed_write_count == 1 && entry.raise_released_count();
-            let state = &mut entry.state;
-            if !is_serving && state.phase == deletion::EXPIRED {
-                phases.push((id, Phase::Deleted));
-            } else if has_unreleased_tokens || state.is_running() && std::mem::take(&mut state.is_provisional) {
-                phases.push((id, state.phase.clone()));
-            }
-        }
-        (!phases.is_empty()).then(|| self.write_phases(phases)).is_some()
-    }
-
     fn start_serving(&mut self) {
         self.serving_since = Some(self.now);
         self.complete_upgrade();
         self.update_generations();
+        self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::SetMerged);
         self.broadcast_message(&Message::Serve);
+        self.finish_stopped_requests();
         self.check_recovered_cache();
     }
 
@@ -481,50 +442,42 @@ impl Leader {
         self.broadcast_command(correlation_id, StoreCommand::Write(updates));
     }
 
+    /// Holds any phase but `Running` until the run is confirmed. A held phase then precedes the one that a call asks for.
     fn write_phase(&mut self, id: RequestId, phase: Phase) {
         let entry = self.get_entry(id);
-        if entry.is_submission_confirmed || matches!(phase, Phase::Running(_)) {
-            return self.write_phases(vec![(id, phase)]);
+        if entry.run_stage == RunStage::Confirmed {
+            let phase = entry.held_phase.take().unwrap_or(phase);
+            self.write_phases(vec![(id, phase)]);
+        } else if matches!(phase, Phase::Running(_)) {
+            self.write_phases(vec![(id, phase)]);
+        } else {
+            entry.held_phase.get_or_insert(phase);
+            self.stop_generation(id);
         }
-        entry.held_phase = Some(phase);
-        self.stop_generation(id);
     }
 
     fn write_phases(&mut self, phases: Vec<(RequestId, Phase)>) {
-        self.write_phases_and_markers(phases, Vec::new());
+        let updates = phases.into_iter().map(|(id, phase)| self.apply_phase(id, phase)).collect();
+        self.start_write(updates, Vec::new());
     }
 
-    /// Writes the new phases with all unsaved tokens, and stops the requests that no longer run.
-    fn write_phases_and_markers(&mut self, phases: Vec<(RequestId, Phase)>, markers: Vec<Update>) {
-        let (counter, mut updates) = (self.epoch.counter, Vec::new());
-        let kv_token_capacity = self.scheduler.get_limits().kv_token_capacity;
-        let missing_write_age_ms = self.compute_missing_write_age_ms();
-        for (id, phase) in phases {
-            let entry = self.get_entry(id);
-            let max_kept_age_ms = match entry.state.phase {
-                Phase::Running(_) => None,
-                Phase::Completed(_) => Some(u64::MAX),
-                // This write supersedes a completion that only an absent node has, so it must not be older than that.
-                _ => Some(missing_write_age_ms.unwrap_or(u64::MAX)),
-            };
-            let is_counted = !entry.state.is_provisional;
-            let deleted_usage =
-                (phase == Phase::Deleted && is_counted).then(|| entry.get_usage()).flatten().map(Box::new);
-            if phase == Phase::Deleted {
-                entry.state = State { is_provisional: entry.state.is_provisional, ..State::TOMBSTONE };
-                (entry.tokens, entry.saved_count, entry.released_count) = (Vec::new(), 0, 0);
-            } else {
-                entry.state.phase = phase;
-                entry.state.release_limit = entry.compute_release_limit(kv_token_capacity);
-                entry.state.increment_version(counter);
-            }
-            updates.push(Update { deleted_usage, max_kept_age_ms, ..entry.take_unsaved_update() });
-            if !entry.state.is_running() {
-                self.stop_generation(id);
-                self.end_quarantine(id);
-            }
+    /// Returns the update with the new phase and all unsaved tokens, and stops a request that no longer runs.
+    fn apply_phase(&mut self, id: RequestId, phase: Phase) -> Update {
+        let (counter, kv_token_capacity) = (self.epoch.counter, self.scheduler.get_limits().kv_token_capacity);
+        let entry = self.get_entry(id);
+        let was_stopped = !entry.state.is_running();
+        entry.state.phase = phase;
+        entry.state.is_cancelling = entry.state.is_cancelled();
+        entry.state.release_limit = entry.compute_release_limit(kv_token_capacity);
+        entry.state.increment_version(counter);
+        let update = Update { keeps_age: was_stopped, ..entry.take_unsaved_update() };
+        if !entry.state.is_running() {
+            self.stop_generation(id);
+            self.end_quarantine(id);
+        } else if was_stopped {
+            entry.run_stage = RunStage::FirstWrite;
         }
-        self.start_write(updates, markers);
+        update
     }
 
     fn confirm_write(&mut self, id: RequestId) {
@@ -533,13 +486,13 @@ impl Leader {
         if entry.unconfirmed_write_count > 0 {
             return;
         }
-        entry.confirmed_state = entry.state.clone();
+        (entry.confirmed_state, entry.run_stage) = (entry.state.clone(), RunStage::Confirmed);
         if self.trial_id == Some(id) {
             self.start_trial(id);
         }
         self.confirm_start(id);
         let entry = self.get_entry(id);
-        (entry.confirmed_limit, entry.is_submission_confirmed) = (entry.state.release_limit, true);
+        entry.confirmed_limit = entry.state.release_limit;
         let has_cancel_calls = !entry.cancel_calls.is_empty();
         self.release_tokens(id);
         if has_cancel_calls {
@@ -549,15 +502,12 @@ impl Leader {
             let entry = &self.entries[&id];
             directory.update_listing(id, &entry.body, &entry.state, entry.released_count as u32);
         }
-        if self.entries[&id].state.is_deleted() {
-            self.broadcast_message(&Message::Deleted(id));
-            let entry = self.entries.remove(&id).expect("the entry was just read");
-            return entry.deferred_calls.into_iter().for_each(|call| self.reply_not_found(call, None));
+        if self.entries[&id].state.is_erased() {
+            return self.finish_erasure(id);
         }
-        let entry = self.get_entry(id);
-        let (calls, held_phase) = (std::mem::take(&mut entry.deferred_calls), entry.held_phase.take());
+        let calls = std::mem::take(&mut self.get_entry(id).deferred_calls);
         self.execute_calls(id, calls);
-        if let Some(phase) = held_phase.filter(|_| self.entries[&id].state.is_running()) {
+        if let Some(phase) = self.entries.get_mut(&id).and_then(|entry| entry.held_phase.take()) {
             self.write_phase(id, phase);
         }
     }

@@ -96,6 +96,10 @@ impl Leader {
 
     /// If one request is near its limit, raises the limits of all that have unsaved tokens, so that one sync serves all.
     pub(super) fn raise_release_limits(&mut self) {
+        // The scheduler reports its cache during formation, whose two writes must be the first of the epoch.
+        if self.serving_since.is_none() {
+            return;
+        }
         let candidates = self.entries.values().filter(|entry| entry.can_raise_limit());
         let is_near_limit = |entry: &Entry| entry.is_near_limit(self.scheduler.get_limits().kv_token_capacity);
         if candidates.clone().any(is_near_limit) {
@@ -111,8 +115,7 @@ impl Leader {
         if !entry.may_lack_delivered_tokens() || self.check_fingerprint(entry).is_some() {
             return self.write_phase(id, Phase::Failed(RequestError::Cancelled));
         }
-        let phase =
-            if entry.state.is_running() { entry.state.phase.clone() } else { entry.create_phase_without_crashes(0) };
+        let phase = entry.get_running_phase();
         self.get_entry(id).state.is_cancelling = true;
         self.write_phase(id, phase);
         self.update_generations();

@@ -4,7 +4,6 @@
 //! length of the output, and a reader that stops holds at most one window on its node.
 
 use super::Leader;
-use super::deletion::EXPIRED;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId, RequestStatus};
 use crate::message::{CallId, Event, Message, TokenWindow};
@@ -100,7 +99,7 @@ impl Entry {
 
     /// Returns whether the subscription continues. `Message::Deleted` ends those of a deleted request.
     fn send_window(&self, subscriber: &mut Subscriber, rank_events: &mut [Vec<(CallId, Event)>]) -> bool {
-        if self.state.is_deleted() || self.state.phase == EXPIRED {
+        if self.state.is_erased() {
             return true;
         }
         let Subscriber { rank, call_id, window, snapshot_token_count } = subscriber;

@@ -47,7 +47,7 @@ enum Step {
 pub(crate) enum MergeAction {
     /// (rank, command). Empty while replies are outstanding.
     Send(Vec<(usize, StoreCommand)>),
-    /// Every store has synced the join of all stores, whose running and cancelling requests these are.
+    /// Every store has synced the join of all stores, and these are the records of `StoreCommand::ReadRunning`.
     Finish(Vec<Update>),
 }
 
@@ -211,22 +211,16 @@ impl Merge {
             }
         }
         for ((&id, summaries), copies) in listed.iter().zip(records) {
-            // The second pass adds the tokens that a rejection dropped before an acknowledged copy replaced it.
-            let joined = summaries
-                .values()
-                .chain(summaries.values())
-                .cloned()
-                .reduce(|joined, summary| joined.join_with(&summary));
-            let joined = joined.expect("an ID is listed with a summary");
+            let joined = Summary::join_all(summaries.values()).expect("an ID is listed with a summary");
             let target_ranks: Vec<_> = (0..self.rank_count).filter(|&rank| copies[rank] != Some(&joined)).collect();
             let stored_counts = target_ranks.iter().map(|&rank| {
-                copies[rank].filter(|summary| !summary.state.is_deleted()).map(|summary| summary.token_count)
+                copies[rank].filter(|summary| !summary.state.is_erased()).map(|summary| summary.token_count)
             });
             // `None`, a target without the content, is the minimum.
             let Some(min_stored_count) = stored_counts.min() else { continue };
             let (&source_rank, _) = summaries
                 .iter()
-                .filter(|(_, summary)| summary.state.is_deleted() == joined.state.is_deleted())
+                .filter(|(_, summary)| summary.state.is_erased() == joined.state.is_erased())
                 .min_by_key(|(_, summary)| (summary.token_count != joined.token_count, summary.state != joined.state))
                 .expect("one copy has the joined state");
             let range =

@@ -1,12 +1,16 @@
 //! The commands that a store executes, and its replies.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::token_log::TokenRun;
 use crate::api::{Owner, RequestId};
+use crate::listing::RequestFilter;
 use crate::marker::EpochId;
 use crate::record::{Summary, Update};
+use crate::retention::NodeRetentions;
 use crate::usage::{Usage, UsageFilter};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,7 +32,7 @@ pub(crate) enum StoreCommand {
     ListBuckets(Vec<usize>),
     /// Returns `Records` for a non-empty prefix of the ranges, leaving out unknown IDs.
     Read(Vec<ReadRange>),
-    /// Returns `Records` with the requests that run, or whose cancellation has not finished.
+    /// Returns `Records` with the requests that run, and the records of `Row::is_unfinished`.
     ReadRunning,
     /// Fails while a quarantined file has a block that has been unreadable for less than 60 s.
     RequireReadableFiles,
@@ -59,9 +63,18 @@ pub(crate) enum StoreCommand {
     /// Returns `Summaries`.
     ListExpired {
         retention_ms: u64,
-        /// A request that has not completed counts as at most this old.
-        max_uncompleted_age_ms: Option<u64>,
     },
+    /// Returns `Records` with the tombstones for one batch of expired requests. `retention_ms` is the node's own setting.
+    PrepareLocalExpiry {
+        retention_ms: u64,
+    },
+    /// Returns `Tombstones` for the expired requests that `filter` selects in some buckets from `first_bucket` on.
+    PrepareTombstoneDeletion {
+        filter: Arc<RequestFilter>,
+        first_bucket: usize,
+    },
+    /// Sets `Metadata::is_merged`.
+    SetMerged,
     /// Returns `Ids` with those that are deleted or unknown.
     ListErased(Vec<RequestId>),
     /// Returns `Usage`.
@@ -115,8 +128,8 @@ pub(crate) enum StoreReply {
         has_quarantined_file: bool,
         /// The node is caught up with an epoch that lacked no writes. The node sets this, not the store.
         is_current: bool,
-        /// For how long the node has been caught up only with epochs that may lack writes. The node sets this too.
-        unproven_duration_ms: u64,
+        /// `RequestOptions::retention`. The node sets this too.
+        retention_ms: u64,
     },
     /// If `is_erased` is false, `RequireReadableFiles` would fail, and the command had no effect.
     QuarantinedFiles {
@@ -138,6 +151,12 @@ pub(crate) enum StoreReply {
         deleted_ids: Vec<RequestId>,
         /// The epochs that no other follows.
         latest_epoch_ids: Vec<EpochId>,
+        retentions: NodeRetentions,
+    },
+    Tombstones {
+        updates: Vec<Update>,
+        /// `BUCKET_COUNT` at the end of the scan.
+        next_bucket: usize,
     },
     /// `bytes` is an LZ4 block. Small records shrink by almost half, and the control network limits a copy.
     ImagePart {

@@ -28,7 +28,7 @@ impl<D: Database> Store<D> {
 
     pub(super) fn find_duplicates(&mut self, id: RequestId, owner: Owner) -> StoreResult<StoreReply> {
         let (mut ids, mut marker_ids) = (Vec::new(), Vec::new());
-        if let Some(state) = self.read_row(id)?.map(|row| row.summary.state).filter(|state| !state.is_deleted())
+        if let Some(state) = self.read_row(id)?.map(|row| row.summary.state).filter(|state| !state.is_erased())
             && let body = self.database.read_body(id)?
             && body.request.owner == owner
             && body.request.metadata.get_first_choice_id().is_none()
@@ -71,5 +71,5 @@ impl<D: Database> Store<D> {
 }
 
 fn has_idempotency_key(row: &Row) -> bool {
-    !row.summary.state.is_deleted() && !row.lookup_keys.is_empty()
+    !row.summary.state.is_erased() && !row.lookup_keys.is_empty()
 }

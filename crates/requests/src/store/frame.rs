@@ -43,17 +43,19 @@ pub type PartKey = [u8; 28];
 pub enum FrameKind {
     Metadata = 1,
     Row = 2,
-    /// Tombstones are permanent, so they have no length field and half a checksum.
+    /// `State::TOMBSTONE`. It has no length field and half a checksum.
     Tombstone = 3,
     Part = 4,
     LastPart = 5,
     /// `LastPart` of a value from `escape_markers`.
     LastEscapedPart = 6,
+    /// Has the layout of `Tombstone`, and lies inside the row of a deleted request. A scan finds it if that row is damaged.
+    Deletion = 7,
 }
 
 impl FrameKind {
     fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Metadata, Self::Row, Self::Tombstone, Self::Part, Self::LastPart, Self::LastEscapedPart]
+        [Self::Metadata, Self::Row, Self::Tombstone, Self::Part, Self::LastPart, Self::LastEscapedPart, Self::Deletion]
             .into_iter()
             .find(|&kind| kind as u8 == byte)
     }
@@ -62,13 +64,17 @@ impl FrameKind {
         matches!(self, Self::Part | Self::LastPart | Self::LastEscapedPart)
     }
 
+    fn has_payload(self) -> bool {
+        !matches!(self, Self::Tombstone | Self::Deletion)
+    }
+
     fn get_key_byte_count(self) -> usize {
         if self.is_part() { size_of::<PartKey>() } else { size_of::<RequestId>() }
     }
 
     /// Returns the byte counts before and after the payload.
     pub fn get_overhead(self) -> (usize, usize) {
-        if self == Self::Tombstone { (MARKER.len() + 1, 4) } else { (MARKER.len() + 3, 8) }
+        if self.has_payload() { (MARKER.len() + 3, 8) } else { (MARKER.len() + 1, 4) }
     }
 }
 
@@ -122,8 +128,7 @@ fn unescape_markers(escaped: &[u8]) -> Vec<u8> {
 fn parse_header(bytes: &[u8]) -> Option<(FrameKind, usize)> {
     let (&kind, remainder) = bytes.strip_prefix(&MARKER)?.split_first()?;
     let kind = FrameKind::from_byte(kind)?;
-    let payload_byte_count =
-        if kind == FrameKind::Tombstone { 0 } else { u16::from_le_bytes(*remainder.first_chunk()?).into() };
+    let payload_byte_count = if kind.has_payload() { u16::from_le_bytes(*remainder.first_chunk()?).into() } else { 0 };
     let (header_byte_count, checksum_byte_count) = kind.get_overhead();
     (payload_byte_count <= MAX_PART_BYTE_COUNT)
         .then_some((kind, header_byte_count + payload_byte_count + checksum_byte_count))
@@ -133,7 +138,7 @@ impl<'a> Frame<'a> {
     /// Returns the `data` column.
     pub fn encode_data(&self) -> Vec<u8> {
         let mut data = [&MARKER[..], &[self.kind as u8]].concat();
-        if self.kind != FrameKind::Tombstone {
+        if self.kind.has_payload() {
             data.extend((self.payload.len() as u16).to_le_bytes());
             data.extend(self.payload);
         }
@@ -187,29 +192,35 @@ fn correct_bit(bytes: &mut [u8], offset: usize) -> bool {
 }
 
 /// Returns the key that matches `checksum` if at most `bit_count` bits of the two have flipped, from `first_bit_index` on.
-fn find_tombstone_key(key: [u8; 16], checksum: &[u8], first_bit_index: usize, bit_count: u32) -> Option<[u8; 16]> {
-    let data = Frame { kind: FrameKind::Tombstone, key: &key, payload: &[] }.encode_data();
+fn find_tombstone_key(
+    kind: FrameKind,
+    key: [u8; 16],
+    checksum: &[u8],
+    first_bit_index: usize,
+    bit_count: u32,
+) -> Option<[u8; 16]> {
+    let data = Frame { kind, key: &key, payload: &[] }.encode_data();
     if count_differing_bits(&data[data.len() - checksum.len()..], checksum) <= bit_count {
         return Some(key);
     }
     let remaining_bit_count = bit_count.checked_sub(1)?;
     (first_bit_index..key.len() * 8).find_map(|bit_index| {
         let key = (u128::from_le_bytes(key) ^ 1 << bit_index).to_le_bytes();
-        find_tombstone_key(key, checksum, bit_index + 1, remaining_bit_count)
+        find_tombstone_key(kind, key, checksum, bit_index + 1, remaining_bit_count)
     })
 }
 
 /// Repairs the tombstone at `offset` if it has two flipped bits, or if both of its headers are intact. A deleted request
 /// could return without it, whereas a tombstone with a damaged random ID selects nothing.
-fn correct_tombstone(bytes: &mut [u8], offset: usize) -> Option<()> {
+fn correct_tombstone(kind: FrameKind, bytes: &mut [u8], offset: usize) -> Option<()> {
     let (preceding_bytes, data) = bytes.split_at_mut(offset);
     let (preceding_bytes, key) = preceding_bytes.split_last_chunk_mut()?;
     let data = data.first_chunk_mut::<8>()?;
-    let distance = count_differing_bits(&[&MARKER[..], &[FrameKind::Tombstone as u8]].concat(), data);
+    let distance = count_differing_bits(&[&MARKER[..], &[kind as u8]].concat(), data);
     let has_intact_headers = distance == 0 && preceding_bytes.ends_with(&TOMBSTONE_CELL_HEADER);
-    *key =
-        find_tombstone_key(*key, &data[4..], 0, 2u32.checked_sub(distance)?).or(has_intact_headers.then_some(*key))?;
-    data.copy_from_slice(&Frame { kind: FrameKind::Tombstone, key, payload: &[] }.encode_data());
+    *key = find_tombstone_key(kind, *key, &data[4..], 0, 2u32.checked_sub(distance)?)
+        .or(has_intact_headers.then_some(*key))?;
+    data.copy_from_slice(&Frame { kind, key, payload: &[] }.encode_data());
     Some(())
 }
 
@@ -250,8 +261,10 @@ pub fn scan_frames(
                 is_corrected = correct_bit(&mut bytes, offset);
                 record_progress();
             }
-            is_corrected |=
-                Frame::parse_at(&bytes, offset).is_none() && correct_tombstone(&mut bytes, offset).is_some();
+            for kind in [FrameKind::Tombstone, FrameKind::Deletion] {
+                is_corrected |=
+                    Frame::parse_at(&bytes, offset).is_none() && correct_tombstone(kind, &mut bytes, offset).is_some();
+            }
             let Some((frame, frame_end)) = Frame::parse_at(&bytes, offset) else {
                 offset += 1;
                 continue;

@@ -21,8 +21,8 @@ pub(super) struct RowIndex {
     pub(super) digests: Vec<u128>,
     pub(super) lookup_digests: LookupDigests,
     pub(super) running_ids: BTreeSet<RequestId>,
-    /// The interrupted requests whose cancellation has not finished.
-    pub(super) cancelling_ids: BTreeSet<RequestId>,
+    /// See `Row::is_unfinished`.
+    pub(super) unfinished_ids: BTreeSet<RequestId>,
     pub(super) markers: MarkerIndex,
     pub(super) usage_totals: UsageTotals,
     /// By bucket.
@@ -38,11 +38,11 @@ impl RowIndex {
         if row.summary.state.is_running() {
             self.running_ids.insert(id);
         }
-        if row.summary.state.is_cancelling && matches!(row.summary.state.phase, Phase::Interrupted { .. }) {
-            self.cancelling_ids.insert(id);
+        if row.is_unfinished() {
+            self.unfinished_ids.insert(id);
         }
         if let Phase::Marker(marker) = &row.summary.state.phase {
-            self.markers.add_marker(id, marker);
+            self.markers.add_marker(id, row.summary.state.version, marker);
         }
         if let Some(times) = row.get_expiry_times() {
             let earliest = self.earliest_times.entry(bucket).or_insert(times);
@@ -54,7 +54,7 @@ impl RowIndex {
         self.digests[get_bucket(row.summary.id)] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
         self.running_ids.remove(&row.summary.id);
-        self.cancelling_ids.remove(&row.summary.id);
+        self.unfinished_ids.remove(&row.summary.id);
         self.markers.deletion_ids.remove(&row.summary.id);
         row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_sub));
     }

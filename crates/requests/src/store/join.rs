@@ -20,7 +20,7 @@ impl Store<SqliteDatabase> {
                     Ok(index) if own_rows[index].summary.includes(&row.summary) => {}
                     Ok(_) => store.apply_update(&read_record(&mut source.database, row, true, source_clock_ms)?)?,
                     Err(_) => {
-                        if !row.summary.state.is_deleted() {
+                        if !row.summary.state.is_erased() {
                             part_counts.insert(row.summary.id, row.part_count);
                         }
                         let age_ms = row.get_age_ms(source_clock_ms);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{BUCKET_BIT_COUNT, Row, StoreError, StoreResult};
 use crate::api::RequestId;
 use crate::marker::{Condition, Marker};
-use crate::record::{Body, Phase};
+use crate::record::{Body, Phase, State};
 
 /// The first byte is the kind of the key, and the others are a hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub(crate) struct LookupKey(#[serde(with = "serde_bytes")] pub [u8; 16]);
 const IDEMPOTENCY_KIND: u8 = 0;
 const DELETION_KIND: u8 = 1;
 const CALL_KIND: u8 = 2;
+const EXPIRED_CHOICE_KIND: u8 = 3;
 
 /// A lookup reads all keys with the same kind and the same leading bits of the hash.
 const PARTITION_SHIFT: u32 = 128 - 8 - BUCKET_BIT_COUNT;
@@ -45,6 +46,13 @@ impl LookupKey {
         Self(key)
     }
 
+    /// Returns the key of the expired later choices of the call `first_choice_id`.
+    pub fn from_first_choice(first_choice_id: RequestId) -> Self {
+        let mut key = first_choice_id.0;
+        key[0] = EXPIRED_CHOICE_KIND;
+        Self(key)
+    }
+
     fn get_partition(self) -> u32 {
         (u128::from_be_bytes(self.0) >> PARTITION_SHIFT) as u32
     }
@@ -62,12 +70,14 @@ pub(super) fn list_lookup_keys(body: &Body) -> Vec<LookupKey> {
     body.request.idempotency.iter().map(|key| LookupKey::from_idempotency_key(&key.key_hash)).chain(call_keys).collect()
 }
 
-pub(super) fn list_marker_keys(phase: &Phase) -> Vec<LookupKey> {
-    match phase {
+/// Returns the keys of a marker or a tombstone.
+pub(super) fn list_state_keys(state: &State) -> Vec<LookupKey> {
+    let header = state.header.as_ref().filter(|_| state.is_revivable());
+    match &state.phase {
         Phase::Marker(Marker::Deletion { conditions, .. }) => {
             Vec::from_iter(conditions.first().copied().map(LookupKey::from_condition))
         }
-        _ => Vec::new(),
+        _ => Vec::from_iter(header.and_then(|header| header.first_choice_id).map(LookupKey::from_first_choice)),
     }
 }
 

@@ -8,7 +8,8 @@ use crate::api::RequestId;
 use crate::marker::{
     EpochId, MAX_MARKER_LIST_LENGTH, Marker, UPGRADE_MARKER_ID, compute_retry_marker_id, list_met_conditions,
 };
-use crate::record::{Phase, State, Update};
+use crate::record::{Phase, State, Update, Version};
+use crate::retention::NodeRetentions;
 
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
@@ -20,16 +21,20 @@ pub(super) struct MarkerIndex {
     /// The records that hold a `Marker::DeletedRetry`.
     pub retry_ids: BTreeSet<RequestId>,
     pub is_upgrade_complete: bool,
+    pub retentions: NodeRetentions,
 }
 
 impl MarkerIndex {
-    pub fn add_marker(&mut self, record_id: RequestId, marker: &Marker) {
+    pub fn add_marker(&mut self, record_id: RequestId, version: Version, marker: &Marker) {
         match marker {
             Marker::Epoch { id, parent_ids } => drop(self.parent_ids.insert(*id, parent_ids.clone())),
             Marker::Deletion { .. } => self.deletion_ids.extend([record_id]),
             Marker::DeletedRetry { .. } => self.retry_ids.extend([record_id]),
             Marker::UpgradeComplete => self.is_upgrade_complete = true,
             Marker::Usage(_) | Marker::Unconfirmed { .. } => {}
+            Marker::Retention { node_name, retention_ms } => {
+                self.retentions.add_marker(node_name, version, *retention_ms)
+            }
         }
     }
 
@@ -72,7 +77,11 @@ impl<D: Database> Store<D> {
                 deleted_ids.push(id);
             }
         }
-        Ok(StoreReply::Markers { deleted_ids, latest_epoch_ids: self.index.markers.list_latest_epochs() })
+        Ok(StoreReply::Markers {
+            deleted_ids,
+            latest_epoch_ids: self.index.markers.list_latest_epochs(),
+            retentions: self.index.markers.retentions.clone(),
+        })
     }
 
     /// `later_epochs` caches `find_later_epochs`.

@@ -67,7 +67,7 @@ impl Database for MemoryDatabase {
         Ok(self.written.tokens.get(&id).cloned().unwrap_or_default())
     }
 
-    fn write_row(&mut self, row: &Row, _: bool) -> StoreResult<()> {
+    fn write_row(&mut self, row: &Row, _: &[LookupKey]) -> StoreResult<()> {
         self.written.rows.insert(row.summary.id, row.clone());
         Ok(())
     }

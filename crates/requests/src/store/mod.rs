@@ -3,6 +3,7 @@
 mod cells;
 mod command;
 mod duplicates;
+mod expiry;
 pub(crate) mod files;
 pub(crate) mod finalization;
 mod frame;
@@ -36,15 +37,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::command::{ImageCommand, ReadRange, StoreCommand, StoreReply};
 use self::index::RowIndex;
-use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_marker_keys};
+use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_state_keys};
 use self::markers::MarkerIndex;
-use self::row::ExpiryTimes;
 pub(crate) use self::row::Row;
 use self::stored::encode_summary;
 pub(crate) use self::stored::encode_tie_breaker;
 use crate::api::{RequestId, Token};
-use crate::record::{Body, Phase, State, Summary, Update};
-use crate::usage::{Usage, UsageTotals};
+use crate::record::{Body, State, Summary, Update};
+use crate::usage::UsageTotals;
 
 /// Records are grouped by the leading bits of their IDs, and formation lists only buckets whose digests differ.
 pub(crate) const BUCKET_BIT_COUNT: u32 = 10;
@@ -112,14 +112,14 @@ pub(crate) trait Database {
     ) -> StoreResult<()>;
     fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>>;
     fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>>;
-    /// Also adds the lookup entries of a row that is new, or replaces a rejection.
-    fn write_row(&mut self, row: &Row, is_new: bool) -> StoreResult<()>;
     /// Erases a row that has no lookup entry and no content.
     fn remove_row(&mut self, id: RequestId) -> StoreResult<()>;
+    /// Also replaces the lookup entries for `previous_keys` with those of `row`.
+    fn write_row(&mut self, row: &Row, previous_keys: &[LookupKey]) -> StoreResult<()>;
     /// Returns the number of parts that it wrote, as does `append_tokens`.
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32>;
     fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32>;
-    /// Erases the lookup entries, the body and the tokens. See also `SqliteDatabase::finish_erasure`.
+    /// Erases the body and the tokens. See also `SqliteDatabase::finish_erasure`.
     fn erase_content(&mut self, row: &Row) -> StoreResult<()>;
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()>;
     /// Returns the size of an image of this database.
@@ -170,7 +170,7 @@ impl<D: Database> Store<D> {
             digests: vec![0; BUCKET_COUNT],
             lookup_digests: LookupDigests::default(),
             running_ids: BTreeSet::new(),
-            cancelling_ids: BTreeSet::new(),
+            unfinished_ids: BTreeSet::new(),
             markers: MarkerIndex::default(),
             usage_totals: UsageTotals::default(),
             earliest_times: BTreeMap::new(),
@@ -227,33 +227,6 @@ impl<D: Database> Store<D> {
         Ok(row.summary.state)
     }
 
-    /// Returns up to `EXPIRY_BATCH_SIZE` requests whose age has reached `retention_ms` or their own retention.
-    fn list_ended(&mut self, retention_ms: u64, max_uncompleted_age_ms: Option<u64>) -> StoreResult<Vec<Summary>> {
-        let clock_ms = self.metadata.clock_ms;
-        let is_due = |times: ExpiryTimes| times.is_due(clock_ms, retention_ms);
-        let is_row_due = |row: &Row| {
-            let Some(times) = row.get_expiry_times() else { return false };
-            let max_age_ms = max_uncompleted_age_ms.filter(|_| !matches!(row.summary.state.phase, Phase::Completed(_)));
-            let is_due_at_age = |age_ms| times.is_due(times.ended_at_ms.saturating_add_unsigned(age_ms), retention_ms);
-            is_due(times) && max_age_ms.is_none_or(is_due_at_age)
-        };
-        let due_entries = self.index.earliest_times.iter().filter(|&(_, &times)| is_due(times));
-        let mut summaries = Vec::new();
-        for bucket in Vec::from_iter(due_entries.map(|(&bucket, _)| bucket)) {
-            let rows = self.list_bucket(bucket)?;
-            match rows.iter().filter_map(Row::get_expiry_times).reduce(ExpiryTimes::compute_minimum) {
-                Some(times) => self.index.earliest_times.insert(bucket, times),
-                None => self.index.earliest_times.remove(&bucket),
-            };
-            let due_rows = rows.into_iter().filter(is_row_due);
-            summaries.extend(due_rows.map(|row| row.summary).take(EXPIRY_BATCH_SIZE - summaries.len()));
-            if summaries.len() == EXPIRY_BATCH_SIZE {
-                break;
-            }
-        }
-        Ok(summaries)
-    }
-
     pub fn get_epoch_counter(&self) -> u64 {
         self.metadata.epoch_counter
     }
@@ -281,7 +254,7 @@ impl<D: Database> Store<D> {
             StoreCommand::GetDigests => {
                 let file_byte_count = self.database.get_file_byte_count()?;
                 return Ok(StoreReply::Digests {
-                    unproven_duration_ms: 0,
+                    retention_ms: 0,
                     digests: self.index.digests.clone(),
                     file_byte_count,
                     has_quarantined_file: false,
@@ -298,7 +271,7 @@ impl<D: Database> Store<D> {
             StoreCommand::Read(ranges) => return self.read_ranges(ranges).map(StoreReply::Records),
             StoreCommand::ReadRunning => {
                 let mut records = Vec::new();
-                for id in &self.index.running_ids | &self.index.cancelling_ids {
+                for id in &self.index.running_ids | &self.index.unfinished_ids {
                     let row = self.read_row(id)?.expect("a bucket that matches its digest has each running request");
                     records.push(read_record(&mut self.database, row, true, clock_ms)?);
                 }
@@ -312,13 +285,19 @@ impl<D: Database> Store<D> {
                     self.index.markers.deletion_ids.iter().take(EXPIRY_BATCH_SIZE).copied().collect(),
                 ));
             }
-            StoreCommand::ListExpired { retention_ms, max_uncompleted_age_ms } => {
-                return self.list_ended(*retention_ms, *max_uncompleted_age_ms).map(StoreReply::Summaries);
+            StoreCommand::ListExpired { retention_ms } => {
+                return self.list_expired(*retention_ms).map(StoreReply::Summaries);
+            }
+            StoreCommand::PrepareLocalExpiry { retention_ms } => {
+                return self.prepare_local_expiry(*retention_ms).map(StoreReply::Records);
+            }
+            StoreCommand::PrepareTombstoneDeletion { filter, first_bucket } => {
+                return self.prepare_tombstone_deletion(filter, *first_bucket);
             }
             StoreCommand::ListErased(ids) => {
                 let mut erased_ids = Vec::new();
                 for &id in ids {
-                    if self.read_row(id)?.is_none_or(|row| row.summary.state.is_deleted()) {
+                    if self.read_row(id)?.is_none_or(|row| row.summary.state.is_erased()) {
                         erased_ids.push(id);
                     }
                 }
@@ -336,6 +315,7 @@ impl<D: Database> Store<D> {
             StoreCommand::EraseQuarantinedFiles => return Ok(StoreReply::QuarantinedFiles { is_erased: true }),
             StoreCommand::FinishMerge => self.remove_retry_markers()?,
             StoreCommand::CompleteUpgrade => self.complete_upgrade()?,
+            StoreCommand::SetMerged => self.is_dirty |= !std::mem::replace(&mut self.metadata.is_merged, true),
             StoreCommand::SaveClock => self.is_dirty = true,
             StoreCommand::Image(_) => unreachable!("the worker executes image commands"),
             #[cfg(test)]
@@ -378,15 +358,16 @@ impl<D: Database> Store<D> {
             return Ok(());
         }
         let mut row = Row::from_summary(summary);
-        if row.summary.state.is_deleted() {
-            let unerased_row = previous.as_ref().filter(|previous| previous.summary.state.phase != Phase::Deleted);
+        if row.summary.state.is_erased() {
+            let is_erasure =
+                |previous: &&Row| row.summary.state.is_tombstone() && !previous.summary.state.is_tombstone();
+            let unerased_row = previous.as_ref().filter(is_erasure);
             unerased_row.into_iter().try_for_each(|row| self.database.erase_content(row))?;
-            row.lookup_keys = list_marker_keys(&row.summary.state.phase);
-            update.deleted_usage.iter().try_for_each(|usage| self.add_deleted_usage(usage))?;
+            row.lookup_keys = list_state_keys(&row.summary.state);
         } else {
-            // The earlier part is missing only if this store has just replaced a corrupt one, which ends the epoch.
+            // The earlier part is missing only after a salvage or a local expiry, and a merge follows both.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
-            match (previous.as_ref().filter(|previous| !previous.summary.state.is_deleted()), &update.body) {
+            match (previous.as_ref().filter(|previous| !previous.summary.state.is_erased()), &update.body) {
                 (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },
                 (None, Some(body)) => {
                     (row.part_count, row.lookup_keys) = (self.database.write_body(id, body)?, list_lookup_keys(body));
@@ -399,27 +380,17 @@ impl<D: Database> Store<D> {
                     self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
             }
         }
-        let kept_age_ms = previous
-            .as_ref()
-            .zip(update.max_kept_age_ms)
-            .map(|(row, max_age_ms)| row.get_age_ms(self.metadata.clock_ms).min(max_age_ms));
+        let kept_age_ms =
+            previous.as_ref().filter(|_| update.keeps_age).map(|row| row.get_age_ms(self.metadata.clock_ms));
         self.replace_row(previous.as_ref(), row, kept_age_ms.unwrap_or(update.age_ms))
-    }
-
-    /// All stores of an epoch are equal, so each computes the same marker.
-    fn add_deleted_usage(&mut self, usage: &Usage) -> StoreResult<()> {
-        let previous = self.read_row(usage.account.get_marker_id())?.and_then(|row| row.get_usage());
-        let counts =
-            previous.map_or(usage.counts, |previous| previous.counts.combine_with(usage.counts, u64::wrapping_add));
-        self.apply_update(&Usage { account: usage.account.clone(), counts }.into_marker_update())
     }
 
     /// Sets `row.ended_at_ms`, and updates the index.
     fn replace_row(&mut self, previous: Option<&Row>, mut row: Row, age_ms: u64) -> StoreResult<()> {
         let state = &row.summary.state;
         row.ended_at_ms = match previous {
+            _ if state.is_running() || state.is_erased() => None,
             Some(previous) if previous.summary.state.is_same_write(state) => previous.ended_at_ms,
-            _ if state.is_running() || state.is_deleted() => None,
             _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(age_ms)),
         };
         self.save_row(previous, &row)
@@ -432,7 +403,7 @@ impl<D: Database> Store<D> {
         }
         self.index.add_row(row);
         self.is_dirty = true;
-        self.database.write_row(row, previous.is_none_or(|previous| previous.summary.state.phase == Phase::Deleted))
+        self.database.write_row(row, previous.map_or(&[], |previous| &previous.lookup_keys))
     }
 }
 
@@ -440,7 +411,7 @@ fn read_record(database: &mut impl Database, row: Row, includes_body: bool, cloc
     let age_ms = row.get_age_ms(clock_ms);
     let Summary { id, state, token_count } = row.summary;
     let mut record = Update::from_state(id, state);
-    if !record.state.is_deleted() {
+    if !record.state.is_erased() {
         record.age_ms = age_ms;
         record.body = includes_body.then(|| database.read_body(id)).transpose()?;
         record.tokens = database.read_tokens(id)?;

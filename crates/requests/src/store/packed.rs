@@ -1,4 +1,4 @@
-//! The saved form of prompts and tokens: a postcard list inside a MessagePack binary value.
+//! The saved form of prompts, tokens and tombstone headers: postcard inside a MessagePack binary value.
 //!
 //! Format 3 saved MessagePack arrays, which are up to 1.7 times as large. Postcard saves fields by position, so the types
 //! here must never change.
@@ -60,6 +60,43 @@ pub mod token_ids {
     pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<u32>, D::Error> {
         let (SavedList::Packed(token_ids) | SavedList::Array(token_ids)) = SavedList::deserialize(deserializer)?;
         Ok(token_ids)
+    }
+}
+
+/// For `#[serde(with)]`. Tombstones are permanent, so their size matters.
+pub mod header {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::api::RequestId;
+    use crate::record::Version;
+    use crate::tombstone::RequestHeader;
+    use crate::usage::UsageAccount;
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(remote = "RequestHeader")]
+    struct Fields {
+        #[serde(with = "crate::store::stored::StoredUsageAccount")]
+        account: UsageAccount,
+        key_generation: u32,
+        #[serde(with = "crate::store::stored::StoredVersion")]
+        order: Version,
+        first_choice_id: Option<RequestId>,
+        prompt_token_count: u32,
+        forced_token_count: u32,
+        output_token_count: u32,
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct PackedHeader(#[serde(with = "Fields")] RequestHeader);
+
+    pub fn serialize<S: Serializer>(header: &Option<Arc<RequestHeader>>, serializer: S) -> Result<S::Ok, S::Error> {
+        header.as_deref().map(|header| ByteBuf::from(encode_value(&PackedHeader(header.clone())))).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<Arc<RequestHeader>>, D::Error> {
+        let bytes = ByteBuf::deserialize(deserializer)?;
+        postcard::from_bytes_exact(&bytes).map(|PackedHeader(header)| Some(Arc::new(header))).map_err(D::Error::custom)
     }
 }
 

@@ -36,7 +36,7 @@ impl Row {
     }
 
     pub(super) fn copy_request_fields(&mut self, request: &NewRequest) {
-        self.usage_account = UsageAccount::from_request(request).zip(Some(request.count_usage_prompt_tokens()));
+        self.usage_account = Some((UsageAccount::from_request(request), request.count_usage_prompt_tokens()));
         self.forced_token_count = request.sampling.forced_token_ids.len() as u32;
         self.max_retention_s = request.max_retention_s;
     }
@@ -44,7 +44,7 @@ impl Row {
     pub(super) fn get_expiry_times(&self) -> Option<ExpiryTimes> {
         let ended_at_ms = self.ended_at_ms?;
         let deadline_ms = match self.summary.state.phase {
-            // An epoch ended between the two writes of its erasure.
+            // Store format 4 erased a request in two writes, and this is the first.
             Phase::Failed(RequestError::Deleted) => i64::MIN,
             _ => self.max_retention_s.map_or(i64::MAX, |retention_s| ended_at_ms + 1000 * i64::from(retention_s)),
         };
@@ -55,16 +55,28 @@ impl Row {
         if let Phase::Marker(Marker::Usage(usage)) = &self.summary.state.phase {
             return Some(usage.clone());
         }
-        let (account, prompt_token_count) = self.usage_account.clone()?;
-        Some(Usage {
-            account,
-            counts: UsageCounts::from_request(
-                prompt_token_count,
-                self.forced_token_count,
-                &self.summary.state,
-                self.summary.token_count,
+        let state = Some(&self.summary.state).filter(|state| state.get_run_count() > 0)?;
+        let ((account, prompt_count), forced_count, token_count) = match &state.header {
+            Some(header) => (
+                (header.account.clone(), header.prompt_token_count),
+                header.forced_token_count,
+                header.output_token_count,
             ),
-        })
+            None => (self.usage_account.clone()?, self.forced_token_count, self.summary.token_count),
+        };
+        let released_count = state.released_count.unwrap_or(token_count);
+        Some(Usage { account, counts: UsageCounts::from_request(prompt_count, forced_count, state, released_count) })
+    }
+
+    /// Returns whether the next formation must write this record, although it does not run.
+    pub(super) fn is_unfinished(&self) -> bool {
+        let Summary { state, token_count, .. } = &self.summary;
+        match state.phase {
+            Phase::Running(_) => state.is_revivable(),
+            _ if state.is_erased() => false,
+            Phase::Interrupted { .. } if state.is_cancelling => true,
+            _ => state.released_count.is_some_and(|count| count < state.limit_token_count(*token_count)),
+        }
     }
 
     pub(super) fn get_age_ms(&self, clock_ms: i64) -> u64 {

@@ -2,9 +2,6 @@
 //!
 //! It scans the bytes of the database and of its write-ahead log for frames, so damage costs only the frames that it
 //! touches. The scan also finds older and uncommitted rows. Those are harmless, since a record's copies are joined.
-//!
-//! The exception is a torn deletion, whose tombstone and usage marker are valid only together. Both are omitted, and the
-//! leader repeats them. That undoes no confirmed deletion, since its checkpoint precedes the confirmation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -19,9 +16,8 @@ use super::frame::{BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_CO
 use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
 use super::stored::{decode_body, decode_metadata, decode_row, decode_tokens};
 use super::{Database, Metadata, Row, Store, StoreCommand, StoreResult, legacy, wal};
-use crate::api::{RequestError, RequestId, Token};
-use crate::marker::Marker;
-use crate::record::{Body, Phase, State, Summary, Update};
+use crate::api::{RequestId, Token};
+use crate::record::{Body, State, Summary, Update};
 
 /// Bounds the size of the write-ahead log, so that the disk need not hold the new store twice.
 const COMMIT_BYTE_COUNT: usize = 2 << 20;
@@ -64,7 +60,7 @@ impl SalvagedContent {
     /// A running request can generate its tokens again.
     fn suffices_for_row(&self, Row { summary, .. }: &Row) -> bool {
         let has_tokens = summary.state.is_running() || summary.token_count as usize <= self.tokens.len();
-        summary.state.is_deleted() || (self.body.is_some() && has_tokens)
+        summary.state.is_erased() || (self.body.is_some() && has_tokens)
     }
 
     /// Call it in the order of `first_index`.
@@ -96,15 +92,13 @@ impl Salvage<'_> {
     }
 
     /// Writes the highest state of `rows` that `content` suffices for.
-    pub fn add_record(&mut self, id: RequestId, rows: Vec<Row>, mut content: SalvagedContent) -> StoreResult<()> {
-        let join_rows = |left: Row, right: Row| {
-            let summary = left.summary.clone().join_with(&right.summary);
-            Row { summary: summary.clone(), ..if summary.state == left.summary.state { left } else { right } }
-        };
+    pub fn add_record(&mut self, id: RequestId, mut rows: Vec<Row>, mut content: SalvagedContent) -> StoreResult<()> {
         let latest_state = find_latest_row(&rows).map(|row| row.summary.state.clone());
         // A join adds a cancellation without raising the version.
         let is_cancelled = rows.iter().any(|row| row.summary.state.is_cancelled());
-        let Some(mut row) = rows.into_iter().filter(|row| content.suffices_for_row(row)).reduce(join_rows) else {
+        rows.retain(|row| content.suffices_for_row(row));
+        let joined = Summary::join_all(rows.iter().map(|row| &row.summary)).zip(find_latest_row(&rows));
+        let Some(mut row) = joined.map(|(summary, latest_row)| Row { summary, ..latest_row.clone() }) else {
             if self.store.database.read_row(id)?.is_none() {
                 tracing::error!(request = %id, "cannot salvage this request; another node may have a copy");
                 self.report.lost_ids.push(id);
@@ -112,19 +106,17 @@ impl Salvage<'_> {
             return Ok(());
         };
         let state = &mut row.summary.state;
-        if let Some(lost_state) = latest_state.filter(|latest| !state.is_deleted() && latest.version > state.version) {
+        if let Some(lost_state) =
+            latest_state.filter(|latest| !state.is_erased() && get_write_order(latest) > get_write_order(state))
+        {
             tracing::warn!(request = %id, "cannot salvage the last tokens of this request; restoring an earlier state");
             // The request generates only its lost tokens again.
             if lost_state.is_cancelled() {
                 (state.is_cancelling, state.release_limit) = (true, lost_state.release_limit);
             }
         }
-        state.is_cancelling |= is_cancelled && !state.is_cancelled() && !state.is_deleted();
+        state.is_cancelling |= is_cancelled && !state.is_cancelled() && !state.is_erased();
         let SalvagedContent { body, tokens } = &mut content;
-        if tokens.len() < row.summary.token_count as usize {
-            // It implies that the record has every token. A join with an intact copy restores both.
-            state.superseded_completion = None;
-        }
         tokens.truncate(row.summary.token_count as usize);
         let retention = self.store.database.files.retention;
         let age_ms = body.as_ref().map_or(0, |body| row.compute_true_age_ms(&body.request, self.clock_ms, retention));
@@ -233,43 +225,24 @@ fn sum_id_hashes<'a>(ids: impl IntoIterator<Item = &'a RequestId>) -> u64 {
     ids.into_iter().fold(0, |sum, &id| super::hash_id(id).wrapping_add(sum))
 }
 
-fn find_latest_row(rows: &[Row]) -> Option<&Row> {
-    rows.iter().max_by_key(|row| row.summary.state.version)
+fn get_write_order(state: &State) -> impl Ord + use<> {
+    (state.get_run_count(), state.version)
 }
 
-/// Returns whether the latest of `rows` is the first write of a deletion, which the leader completes with a tombstone.
-fn is_deletion_pending(rows: &[Row], content: &SalvagedContent) -> bool {
-    find_latest_row(rows).is_some_and(|row| {
-        row.summary.state.phase == Phase::Failed(RequestError::Deleted) && content.suffices_for_row(row)
-    })
+fn find_latest_row(rows: &[Row]) -> Option<&Row> {
+    rows.iter().max_by_key(|row| get_write_order(&row.summary.state))
 }
 
 /// Returns `SalvageReport::has_found_all_ids`.
 fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &dyn Fn()) -> StoreResult<bool> {
     let (mut metadata_payloads, mut corrected_count) = (Vec::new(), 0);
-    let mut torn_tombstone_ids = BTreeSet::new();
     let mut record_frames = BTreeMap::<RequestId, Vec<FoundFrame>>::new();
     for (file_index, file) in files.iter().enumerate() {
         let mut reader = DamagedFileReader::new(file, file.metadata()?.len());
         let embedded_starts = find_embedded_frames(files, file_index, record_progress)?;
-        let synced_byte_count = match file_index {
-            0 => None,
-            _ => wal::count_synced_bytes(DamagedFileReader::new(file, file.metadata()?.len()))?,
-        };
         scan_frames(&mut reader, record_progress, |frame @ Frame { kind, key, payload }, location| {
             if embedded_starts.contains(&location.range.start) {
                 return;
-            }
-            if synced_byte_count.is_some_and(|byte_count| location.range.start >= byte_count) {
-                if kind == FrameKind::Tombstone {
-                    torn_tombstone_ids.insert(frame.get_id());
-                    record_frames.entry(frame.get_id()).or_default();
-                    return;
-                }
-                let is_usage_marker = |row: Row| matches!(row.summary.state.phase, Phase::Marker(Marker::Usage(_)));
-                if kind == FrameKind::Row && decode_row(frame).is_ok_and(is_usage_marker) {
-                    return;
-                }
             }
             if kind == FrameKind::Row
                 && let Ok(row) = decode_row(frame)
@@ -314,14 +287,11 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             match assembler.add_part(frame) {
                 Some((BODY_INDEX, value)) => content.body = Some(decode_body(id, value)?),
                 Some((first_index, value)) => content.add_tokens(first_index, decode_tokens(id, value)?),
-                None if matches!(kind, FrameKind::Row | FrameKind::Tombstone) => rows.push(decode_row(frame)?),
+                None if !kind.is_part() => rows.push(decode_row(frame)?),
                 None => {}
             }
         }
-        if torn_tombstone_ids.contains(&id) && !is_deletion_pending(&rows, &content) {
-            rows.push(Row::from_summary(Summary { id, state: State::TOMBSTONE, token_count: 0 }));
-        }
-        if rows.iter().all(|row| row.summary.state.is_provisional && !row.summary.state.is_deleted()) {
+        if rows.iter().all(|row| row.summary.state.is_provisional && !row.summary.state.is_erased()) {
             unconfirmed_ids.push(id);
             rowless_ids.extend(rows.is_empty().then_some(id));
         }
@@ -392,7 +362,10 @@ pub fn erase_deleted_frames(
         })?;
         for (id, range) in frames {
             if deleted_ids.contains(&id)
-                || store.database.read_row(id)?.is_some_and(|row| row.summary.state.is_deleted())
+                || store
+                    .database
+                    .read_row(id)?
+                    .is_some_and(|row| row.summary.state.is_erased() && !row.summary.state.is_revivable())
             {
                 deleted_ids.insert(id);
                 file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start)?;

@@ -2,13 +2,14 @@
 //!
 //! | Table | One row for | Content |
 //! |---|---|---|
-//! | `requests` | A request, a tombstone, or the marker of a deletion or an epoch | State, version, token count, end time on the store's clock, own retention, release limit, lookup keys. A tombstone has no payload |
+//! | `requests` | A request, a tombstone, or a marker | State, version, token count, end time on the store's clock, own retention, release limit, lookup keys. A tombstone adds a `RequestHeader` |
 //! | `chunks` | Up to 4,000 bytes of a request's body, or of a run of its tokens | The only client text |
-//! | `lookup_keys` | An idempotency key of a request, or a condition of a deletion marker | A hash and the request ID |
+//! | `lookup_keys` | An idempotency key of a request, choice 0 of an expired one, or a condition of a deletion marker | A hash and the request ID |
 //! | `metadata` | The store | The last epoch counter, the clock, and a checksum of all request IDs |
 //!
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
-//! row's key and all of that. A tombstone has no length, and 4 bytes of checksum. A frame fits in one page, so a scan
+//! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.
+//! A frame fits in one page, so a scan
 //! of the file finds it without SQLite. Payloads are MessagePack with the field names of `stored.rs`. An absent field
 //! has its default. A value with a valid checksum and an unknown field is reported as written by a newer program, and
 //! never as corrupt.
@@ -264,10 +265,6 @@ impl SqliteDatabase {
         values.iter().map(|(first_index, value)| self.write_value(id, *first_index, value).map(Some)).sum()
     }
 
-    pub fn insert_lookup_entry(&mut self, key: LookupKey, id: RequestId) -> StoreResult<()> {
-        self.execute_statement("INSERT INTO lookup_keys VALUES (?, ?)", [key.0, id.0]).map(drop)
-    }
-
     /// Returns an error if a commit has gone to a file that no later process would find.
     pub fn verify_file_ids(&self) -> StoreResult<()> {
         let file_ids = get_file_ids(&self.path)?;
@@ -284,7 +281,7 @@ impl SqliteDatabase {
     /// Finds the erasures that a crash or an error interrupted, for `finish_erasure`.
     pub fn find_unerased_records(&mut self) -> StoreResult<()> {
         let statement = "SELECT key, data FROM requests WHERE key IN (SELECT substr(key, 1, 16) FROM chunks)";
-        let get_deleted_id = |frame: Frame| Ok(decode_row(frame)?.summary.state.is_deleted().then(|| frame.get_id()));
+        let get_deleted_id = |frame: Frame| Ok(decode_row(frame)?.summary.state.is_erased().then(|| frame.get_id()));
         self.unerased_ids = self.query_frames(statement, [], get_deleted_id)?.into_iter().flatten().collect();
         Ok(())
     }
@@ -540,10 +537,18 @@ impl Database for SqliteDatabase {
         Ok(tokens)
     }
 
-    fn write_row(&mut self, row: &Row, is_new: bool) -> StoreResult<()> {
+    fn write_row(&mut self, row: &Row, previous_keys: &[LookupKey]) -> StoreResult<()> {
         let id = row.summary.id;
         self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?)", params![id.0, encode_row(row)])?;
-        row.lookup_keys.iter().filter(|_| is_new).try_for_each(|&key| self.insert_lookup_entry(key, id))
+        for key in previous_keys.iter().filter(|key| !row.lookup_keys.contains(key)) {
+            if self.execute_statement("DELETE FROM lookup_keys WHERE key = ? AND id = ?", [key.0, id.0])? != 1 {
+                return Err(StoreError::Corrupt(format!("the table lookup_keys lacks a key of {id}")));
+            }
+        }
+        for key in row.lookup_keys.iter().filter(|key| !previous_keys.contains(key)) {
+            self.execute_statement("INSERT INTO lookup_keys VALUES (?, ?)", [key.0, id.0])?;
+        }
+        Ok(())
     }
 
     fn remove_row(&mut self, id: RequestId) -> StoreResult<()> {
@@ -552,7 +557,7 @@ impl Database for SqliteDatabase {
     }
 
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
-        // An acknowledged copy replaces a rejected one, whose parts may be left.
+        // A later run replaces a tombstone, whose parts may be left.
         if let Some(index) = self.unerased_ids.iter().position(|&unerased_id| unerased_id == id) {
             self.unerased_ids.swap_remove(index);
             self.execute_statement(DELETE_PARTS, get_key_bounds(id, [0, BODY_INDEX]))?;
@@ -572,14 +577,8 @@ impl Database for SqliteDatabase {
             Ok(())
         })?;
         self.unerased_ids.push(id);
-        let mut erased_count = part_count as usize;
-        for key in &row.lookup_keys {
-            erased_count +=
-                self.execute_statement("DELETE FROM lookup_keys WHERE key = ? AND id = ?", [key.0, id.0])?;
-        }
-        let expected_count = row.part_count as usize + row.lookup_keys.len();
-        if (part_count, erased_count) != (row.part_count, expected_count) {
-            return Err(StoreError::Corrupt(format!("{id} has {erased_count} of {expected_count} parts and keys")));
+        if part_count != row.part_count {
+            return Err(StoreError::Corrupt(format!("{id} has {part_count} of {} parts", row.part_count)));
         }
         Ok(())
     }

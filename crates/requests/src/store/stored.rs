@@ -28,6 +28,7 @@ use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, Token};
 use crate::marker::{Condition, EpochId, Marker};
 use crate::record::{Body, CrashHistory, Fingerprint, Phase, State, Summary, Version};
+use crate::tombstone::RequestHeader;
 use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -197,9 +198,10 @@ struct StoredFingerprint {
     tokenizer: [u8; 32],
 }
 
+/// `packed` saves these fields by position.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Version", deny_unknown_fields)]
-struct StoredVersion {
+pub(super) struct StoredVersion {
     #[serde(rename = "e", alias = "epoch_counter")]
     epoch_counter: u64,
     #[serde(rename = "s", alias = "sequence")]
@@ -323,6 +325,7 @@ enum StoredMarker {
     Unconfirmed { epoch_id: EpochId, epoch_counter: u64 },
     DeletedRetry { epoch_id: EpochId },
     UpgradeComplete,
+    Retention { node_name: String, retention_ms: Option<u64> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -334,9 +337,10 @@ struct StoredUsage {
     counts: UsageCounts,
 }
 
+/// `packed` saves these fields by position.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "UsageAccount", deny_unknown_fields)]
-struct StoredUsageAccount {
+pub(super) struct StoredUsageAccount {
     #[serde(rename = "d", alias = "day")]
     day: UnixDay,
     #[serde(rename = "k", alias = "key_name")]
@@ -388,6 +392,10 @@ struct StoredState {
     is_completion_confirmed: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     is_background: bool,
+    #[serde(rename = "d", default, skip_serializing_if = "is_default")]
+    is_deleted: bool,
+    #[serde(rename = "h", with = "super::packed::header", default, skip_serializing_if = "is_default")]
+    header: Option<Arc<RequestHeader>>,
 }
 
 fn get_default_run_count() -> u32 {
@@ -439,6 +447,9 @@ struct StoredRow<'a> {
     forced_token_count: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     max_retention_s: Option<u32>,
+    /// The ID and a frame of `FrameKind::Deletion`.
+    #[serde(rename = "d", with = "serde_bytes", default, skip_serializing_if = "is_default")]
+    deletion_frame: Option<Vec<u8>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -516,6 +527,9 @@ pub fn encode_row(
         prompt_token_count: prompt_token_count.unwrap_or(0),
         forced_token_count: *forced_token_count,
         max_retention_s: *max_retention_s,
+        deletion_frame: state.is_deleted.then(|| {
+            [&id.0[..], &Frame { kind: FrameKind::Deletion, key: &id.0, payload: &[] }.encode_data()].concat()
+        }),
     });
     debug_assert!(payload.len() <= MAX_ROW_BYTE_COUNT, "a scan cannot find a row of {} bytes", payload.len());
     Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }.encode_data()
@@ -525,6 +539,12 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
     let id = frame.get_id();
     match frame.kind {
         FrameKind::Tombstone => Ok(Row::from_summary(Summary { id, state: State::TOMBSTONE, token_count: 0 })),
+        FrameKind::Deletion => {
+            // A join takes every other field from an intact copy.
+            let state = State::new(Version::default(), Phase::Failed(RequestError::Deleted));
+            let state = State { is_deleted: true, run_count: 0, released_count: Some(0), ..state };
+            Ok(Row::from_summary(Summary { id, state, token_count: 0 }))
+        }
         FrameKind::Row => {
             let StoredRow {
                 state,
@@ -536,6 +556,7 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
                 prompt_token_count,
                 forced_token_count,
                 max_retention_s,
+                deletion_frame: _,
             } = decode_named(frame.payload, || format!("the state of {id}"))?;
             let summary = Summary { id, state, token_count };
             Ok(Row {

@@ -183,7 +183,7 @@ impl TokenLog {
 
     /// Erases the runs that the committed `updates` supersede. A deletion's are off the disk when it returns.
     pub(super) fn erase_saved_runs(&self, updates: &[Update]) -> io::Result<()> {
-        let has_deletion = updates.iter().any(|update| update.state.is_deleted());
+        let has_deletion = updates.iter().any(|update| update.state.is_tombstone());
         self.erase_runs(|run| updates.iter().any(|update| run.is_superseded_by(update)), has_deletion)
     }
 

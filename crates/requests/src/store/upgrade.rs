@@ -42,7 +42,7 @@ impl Store<SqliteDatabase> {
         let NewRequest { idempotency, metadata, .. } = &*body.request;
         let lacks_key = idempotency.is_some() && metadata.call_idempotency.is_none();
         let Some(first_id) = metadata.get_first_choice_id().filter(|_| lacks_key) else { return Ok(None) };
-        if self.read_row(first_id)?.is_none_or(|row| row.summary.state.is_deleted()) {
+        if self.read_row(first_id)?.is_none_or(|row| row.summary.state.is_erased()) {
             return Ok(None);
         }
         let (first_request, mut request) =
@@ -66,7 +66,7 @@ impl Store<SqliteDatabase> {
     fn upgrade_format_3(&mut self) -> StoreResult<()> {
         let mut changed_row_count = 0usize;
         for bucket in 0..BUCKET_COUNT {
-            for previous in self.list_bucket(bucket)?.into_iter().filter(|row| !row.summary.state.is_deleted()) {
+            for previous in self.list_bucket(bucket)?.into_iter().filter(|row| !row.summary.state.is_erased()) {
                 let (id, mut row) = (previous.summary.id, previous.clone());
                 let body = self.database.read_body(id)?;
                 row.copy_request_fields(&body.request);
@@ -76,7 +76,6 @@ impl Store<SqliteDatabase> {
                 let new_body = self.add_call_idempotency(&body)?;
                 for key in new_body.iter().flat_map(list_lookup_keys).filter(|key| !previous.lookup_keys.contains(key))
                 {
-                    self.database.insert_lookup_entry(key, id)?;
                     row.lookup_keys.push(key);
                 }
                 let new_part_count = self.database.rewrite_values(id, new_body.as_ref())?;

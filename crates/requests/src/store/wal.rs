@@ -61,7 +61,7 @@ pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
     if database_path.metadata()?.len() < PAGE_BYTE_COUNT as u64 {
         return Err(StoreError::Corrupt("it has a write-ahead log, but its database file has no page".into()));
     }
-    match scan_wal(header, reader)?.damaged_index {
+    match scan_wal(header, reader)? {
         Some(index) => {
             Err(StoreError::Corrupt(format!("frame {index} of its write-ahead log does not match its checksum")))
         }
@@ -69,25 +69,8 @@ pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
     }
 }
 
-/// Returns `WalScan::synced_byte_count` of the log in `reader`, or `None` if its header is damaged or missing.
-pub fn count_synced_bytes(mut reader: impl Read) -> StoreResult<Option<u64>> {
-    let mut header = [0; HEADER_BYTE_COUNT];
-    fill_buffer(&mut reader, &mut header)?;
-    match scan_wal(header, reader) {
-        Err(StoreError::Corrupt(_)) => Ok(None),
-        result => result.map(|scan| Some(scan.synced_byte_count)),
-    }
-}
-
-struct WalScan {
-    /// The first invalid frame, if it may belong to a confirmed commit.
-    damaged_index: Option<usize>,
-    /// The end of the last commit that is valid or precedes another frame. A power loss can tear only what follows.
-    synced_byte_count: u64,
-}
-
-/// `reader` starts after `header`.
-fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResult<WalScan> {
+/// Returns the index of the first invalid frame, if it may belong to a confirmed commit. `reader` starts after `header`.
+fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResult<Option<usize>> {
     let mut frame = [0; FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT];
     let is_big_endian = header[3] & 1 == 1;
     let mut sums = extend_checksum([0; 2], &header[..24], is_big_endian);
@@ -96,7 +79,6 @@ fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResu
         return Err(StoreError::Corrupt("the header of its write-ahead log does not match its checksum".into()));
     }
     let (mut first_invalid_index, mut last_index, mut has_later_commit) = (None, 0, false);
-    let (mut committed_count, mut synced_count) = (0, 0);
     for frame_index in 0.. {
         if !fill_buffer(&mut reader, &mut frame)? {
             break;
@@ -110,19 +92,9 @@ fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResu
         if salt_distance == 1 || sums != [16, 20].map(|offset| read_integer(&frame, offset)) {
             first_invalid_index.get_or_insert(frame_index);
         }
-        synced_count = committed_count;
-        if read_integer(&frame, 4) != 0 {
-            committed_count = frame_index + 1;
-            match first_invalid_index {
-                Some(_) => has_later_commit = true,
-                None => synced_count = committed_count,
-            }
-        }
+        has_later_commit |= first_invalid_index.is_some() && read_integer(&frame, 4) != 0;
         last_index = frame_index;
     }
-    Ok(WalScan {
-        // The damage in a last frame may be in the field that marks it as a commit.
-        damaged_index: first_invalid_index.filter(|&index| has_later_commit || index == last_index),
-        synced_byte_count: (HEADER_BYTE_COUNT + synced_count * frame.len()) as u64,
-    })
+    // The damage in a last frame may be in the field that marks it as a commit.
+    Ok(first_invalid_index.filter(|&index| has_later_commit || index == last_index))
 }

@@ -13,7 +13,6 @@ use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::{TokenLog, replay_runs};
 use super::verification::Verification;
 use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
-use crate::record::Phase;
 
 /// A crash sets the store's clock back by at most this time, which delays the expiry of its requests.
 const CLOCK_SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -231,7 +230,7 @@ impl StoreWorker {
                     }
                     reply = StoreReply::QuarantinedFiles { is_erased: self.quarantine.is_empty() };
                 }
-                StoreCommand::Write(updates) if updates.iter().any(|update| update.state.phase == Phase::Deleted) => {
+                StoreCommand::Write(updates) if updates.iter().any(|update| update.state.is_tombstone()) => {
                     self.quarantine.request_erasure(record_progress)?;
                     reply = store.execute_command(command)?;
                 }
@@ -242,7 +241,7 @@ impl StoreWorker {
                     self.quarantine.finish_merge(&mut store, record_progress)?;
                     self.discard_image()?;
                 }
-                StoreCommand::ListExpired { retention_ms, .. } => {
+                StoreCommand::ListExpired { retention_ms } => {
                     self.quarantine.erase_expired_files(Duration::from_millis(*retention_ms), record_progress)?;
                     reply = store.execute_command(command)?;
                 }

@@ -36,13 +36,10 @@ fn first_listing_has_a_request_whose_tombstone_is_not_confirmed() {
     let mut group = Group::start(2);
     let (id, _) = group.submit_request(0, create_request(1, 2)).unwrap();
     group.run_steps(5);
-    group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
-    while !group.machines[0].node.get_leader().unwrap().has_unconfirmed_write() {
-        run_store_round(&mut group);
-    }
-    // Its check of the disks shares a round with the first write of the deletion.
+    // The listing passes its check of the disks, and the deletion then overtakes its scan.
     let call = start_listing(&mut group, RequestFilter::default(), None);
     run_store_round(&mut group);
+    group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
     group.deliver_all_except(1);
     assert_eq!([0, 1].map(|rank| group.get_disk(rank).bodies.len()), [0, 1]);
     assert_eq!(take_page(&mut group, call).unwrap().listings.len(), 1);

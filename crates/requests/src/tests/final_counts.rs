@@ -6,8 +6,18 @@ use super::group::Group;
 use super::scenarios::{COMPLETED, read_stream, restart_all_nodes};
 use crate::api::*;
 use crate::message::Operation;
+use crate::store::memory::Disk;
 use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{UsageCounts, UsageFilter};
+
+/// Removes the fields that store format `format_version` lacks.
+pub(super) fn convert_to_format(disk: &mut Disk, format_version: u32) {
+    disk.metadata.is_merged &= format_version >= 5;
+    for state in disk.rows.values_mut().map(|row| &mut row.summary.state).filter(|_| format_version < 5) {
+        (state.run_count, state.is_completion_confirmed) = (1, false);
+        state.released_count.take_if(|_| format_version < 4);
+    }
+}
 
 fn cancel_request(group: &mut Group, id: RequestId) -> usize {
     group.start_call(0, id, OWNER, Operation::Cancel, None).unwrap();
@@ -23,21 +33,24 @@ fn count_cancelled_tokens(group: &mut Group, id: RequestId) -> usize {
 
 #[test]
 fn cancelled_request_gains_no_token_that_the_absent_leader_never_released() {
-    assert_cancelled_output_is_final(2000, false);
+    assert_eq!(count_cancelled_tokens_after_merge(2000, 5), 256);
 }
 
 #[test]
 fn cancelled_request_gains_no_token_of_an_unconfirmed_completion() {
-    [100, 256, 300].into_iter().for_each(|max_token_count| assert_cancelled_output_is_final(max_token_count, false));
+    assert_eq!(
+        [100, 256, 300].map(|max_token_count| count_cancelled_tokens_after_merge(max_token_count, 5)),
+        [100, 256, 256]
+    );
 }
 
+/// Format 3 did not save which tokens were released, so hiding them could hide delivered ones.
 #[test]
-#[should_panic(expected = "the cancelled output grew")]
-fn known_issue_cancelled_request_of_format_3_gains_no_token() {
-    assert_cancelled_output_is_final(2000, true);
+fn cancelled_request_keeps_every_token_of_an_absent_leader_of_format_3() {
+    assert_eq!(count_cancelled_tokens_after_merge(2000, 3), 400);
 }
 
-fn assert_cancelled_output_is_final(max_token_count: u32, is_format_3: bool) {
+fn count_cancelled_tokens_after_merge(max_token_count: u32, format_version: u32) -> usize {
     let mut group = Group::start(3);
     let (id, _) = group.submit_request(0, create_request(1, max_token_count)).unwrap();
     for _ in 0..400 {
@@ -47,20 +60,20 @@ fn assert_cancelled_output_is_final(max_token_count: u32, is_format_3: bool) {
     group.end_epoch();
     group.deliver_all();
     let mut disk = group.get_disk(0).clone();
-    disk.rows.get_mut(&id).unwrap().summary.state.released_count.take_if(|_| is_format_3);
+    convert_to_format(&mut disk, format_version);
     group.restart_node(0, Some(disk));
     form_without(&mut group, 0);
     let expected_count = max_token_count.min(256) as usize;
     assert_eq!(cancel_request(&mut group, id), expected_count);
     group.readmit_node();
     group.form_epoch();
-    assert_eq!(count_cancelled_tokens(&mut group, id), expected_count, "the cancelled output grew");
+    count_cancelled_tokens(&mut group, id)
 }
 
 #[test]
 fn cancellation_on_a_restored_disk_yields_to_a_completion_beyond_its_release_limit() {
     for has_stalled_disk in [false, true] {
-        assert_eq!(merge_completed_with_cancelled_copy(600, has_stalled_disk, false), COMPLETED);
+        assert_eq!(merge_completed_with_cancelled_copy(600, has_stalled_disk, 4), COMPLETED);
     }
 }
 
@@ -109,8 +122,7 @@ fn read_on_restored_disks_keeps_a_cancellation_that_has_the_last_token() {
 
 /// See journal/bug-merge-changes-final-output.md.
 #[test]
-#[should_panic(expected = "the completion became Failed(ModelChanged)")]
-fn known_issue_model_change_on_restored_disks_keeps_a_completion_within_their_release_limit() {
+fn model_change_on_restored_disks_keeps_a_completion_within_their_release_limit() {
     let mut group = Group::start(2);
     let (id, _call) = group.submit_request(0, create_request(1, 200)).unwrap();
     let old_disk = group.get_disk(0).clone();
@@ -128,17 +140,22 @@ fn known_issue_model_change_on_restored_disks_keeps_a_completion_within_their_re
 
 #[test]
 fn cancellation_on_a_restored_disk_hides_no_token_of_a_newer_disk_of_format_3() {
-    assert_eq!(merge_completed_with_cancelled_copy(600, false, true), RequestStatus::Failed(RequestError::Cancelled));
+    assert_eq!(merge_completed_with_cancelled_copy(600, false, 3), RequestStatus::Failed(RequestError::Cancelled));
 }
 
 #[test]
-#[should_panic(expected = "the final state changed")]
-fn known_issue_short_request_stays_completed_after_a_cancellation_on_a_restored_disk() {
-    assert_eq!(merge_completed_with_cancelled_copy(100, false, false), COMPLETED, "the final state changed");
+fn short_request_stays_completed_after_a_cancellation_on_a_restored_disk() {
+    assert_eq!(merge_completed_with_cancelled_copy(100, false, 5), COMPLETED, "the final state changed");
+}
+
+/// An unconfirmed completion on an absent leader of format 4 has the same bytes, and must not revise a cancellation.
+#[test]
+fn cancellation_on_a_restored_disk_hides_no_token_of_a_short_request_of_format_4() {
+    assert_eq!(merge_completed_with_cancelled_copy(100, false, 4), RequestStatus::Failed(RequestError::Cancelled));
 }
 
 /// Asserts that the merged request has all its tokens, and one status in listings, reads and a later epoch.
-fn merge_completed_with_cancelled_copy(token_count: u32, has_stalled_disk: bool, is_format_3: bool) -> RequestStatus {
+fn merge_completed_with_cancelled_copy(token_count: u32, has_stalled_disk: bool, format_version: u32) -> RequestStatus {
     let mut group = Group::start(2);
     let (id, call) = group.submit_request(0, create_request(1, token_count)).unwrap();
     let old_disk = group.get_disk(0).clone();
@@ -151,7 +168,7 @@ fn merge_completed_with_cancelled_copy(token_count: u32, has_stalled_disk: bool,
     let (delivered_tokens, end) = read_stream(&mut group, call);
     assert!(delivered_tokens.len() == token_count as usize && matches!(end, Some(Ok(_))));
     let mut new_disk = group.get_disk(0).clone();
-    new_disk.rows.get_mut(&id).unwrap().summary.state.released_count.take_if(|_| is_format_3);
+    convert_to_format(&mut new_disk, format_version);
     (0..2).for_each(|rank| group.restart_node(rank, Some(old_disk.clone())));
     group.form_epoch();
     assert_eq!(cancel_request(&mut group, id), delivered_tokens.len().min(256));
@@ -214,16 +231,13 @@ pub(super) fn read_usage_counts(group: &mut Group) -> UsageCounts {
 
 #[test]
 fn usage_is_exact_after_a_deletion_that_only_the_absent_leader_saved() {
-    for (has_tombstone, is_repeated) in [(false, false), (false, true), (true, false), (true, true)] {
+    for is_repeated in [false, true] {
         let mut group = Group::start(3);
         let ids = [10, 20].map(|token_count| group.submit_request(0, create_counted_request(token_count)).unwrap().0);
         group.run_steps(30);
         group.start_call(0, ids[0], OWNER, Operation::Delete, None).unwrap();
-        while has_tombstone && group.get_disk(0).bodies.len() == 2 {
-            assert!(group.deliver_next_except(usize::MAX));
-        }
         sync_only_on(&mut group, 0);
-        assert_eq!(group.get_disk(1).bodies.len(), 2);
+        assert_eq!([0, 1].map(|rank| group.get_disk(rank).bodies.len()), [1, 2]);
         form_without(&mut group, 0);
         for &id in &ids[usize::from(!is_repeated)..] {
             assert!(matches!(group.call_operation(id, Operation::Delete), Ok(None) | Err(RequestError::NotFound)));

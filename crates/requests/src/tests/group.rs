@@ -173,7 +173,8 @@ impl Group {
     pub fn start_epoch(&mut self) {
         self.end_epoch();
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
-        let node_names: Vec<_> = (0..self.machines.len()).map(|rank| format!("node-{rank}")).collect();
+        let indexes = (0..).filter(|index| self.absent_machine.iter().all(|(absent_index, _)| absent_index != index));
+        let node_names: Vec<_> = indexes.take(self.machines.len()).map(|index| format!("node-{index}")).collect();
         self.epoch_count += 1;
         let epoch = EpochIdentity {
             counter,
@@ -284,6 +285,7 @@ impl Group {
     pub fn advance_clock(&mut self, duration: Duration) {
         self.now += duration;
         self.machines.iter_mut().for_each(|machine| machine.store.advance_clock(duration.as_millis() as u64));
+        (0..self.machines.len()).for_each(|rank| self.update_node(rank, RequestNode::expire_requests_locally));
         let deadline = self.machines[0].node.get_leader().and_then(|leader| leader.get_deadline());
         if deadline.is_some_and(|deadline| deadline <= self.now) {
             self.update_node(0, RequestNode::handle_timeout);

@@ -11,7 +11,6 @@ mod load;
 mod model;
 mod old_disks;
 mod open_faults;
-mod page_ends;
 mod random_schedules;
 mod release;
 mod retention;
@@ -26,6 +25,7 @@ use std::sync::Arc;
 pub(crate) use self::engine::{compute_token, create_request};
 use crate::api::{NewRequest, RequestId};
 use crate::record::{Body, Fingerprint, Phase, State, Update, Version};
+use crate::tombstone::Erasure;
 
 /// Returns a whole record with the first `token_count` tokens of `request`.
 pub(crate) fn create_record(id: RequestId, request: NewRequest, phase: Phase, token_count: u32) -> Update {
@@ -34,6 +34,13 @@ pub(crate) fn create_record(id: RequestId, request: NewRequest, phase: Phase, to
     let body = Body { request: Arc::new(request), fingerprint: Fingerprint::default(), order: version, epoch_id: 0 };
     let state = State::new(version, phase);
     Update { body: Some(Arc::new(body)), tokens, ..Update::from_state(id, state) }
+}
+
+/// `record` is whole.
+pub(crate) fn create_tombstone(record: &Update, erasure: Erasure) -> Update {
+    let mut state = record.state.clone();
+    state.convert_to_tombstone(erasure, record.body.as_ref().unwrap(), record.get_end_index());
+    Update::from_state(record.id, state)
 }
 
 /// Returns IDs that spread over the buckets.

@@ -233,7 +233,7 @@ impl Model for StoreModel {
                         return true;
                     };
                     let is_complete = matches!(summary.state.phase, Phase::Completed(_));
-                    disk.bodies.is_empty() == summary.state.is_deleted()
+                    disk.bodies.is_empty() == summary.state.is_erased()
                         && disk.tokens.values().map(Vec::len).sum::<usize>() == summary.token_count as usize
                         && (!is_complete || summary.token_count == TOKEN_COUNT)
                 })

@@ -94,10 +94,11 @@ fn deletion_in_an_upgraded_installation_saves_no_hash() {
 
 fn assert_no_hash_is_saved(group: &Group) {
     for row in group.get_disk(0).rows.values() {
-        let has_no_hash = matches!(
-            row.summary.state.phase,
-            Phase::Deleted | Phase::Marker(Marker::Epoch { .. } | Marker::UpgradeComplete)
-        );
+        let has_no_hash = row.summary.state.is_tombstone()
+            || matches!(
+                row.summary.state.phase,
+                Phase::Marker(Marker::Epoch { .. } | Marker::Retention { .. } | Marker::UpgradeComplete)
+            );
         assert!(has_no_hash, "the deletion saved a hash");
     }
 }

@@ -11,8 +11,7 @@ use crate::message::Operation;
 use crate::node::RequestNode;
 
 #[test]
-#[should_panic(expected = "the usage lacks a request")]
-fn known_issue_usage_adds_the_erased_requests_of_restored_disks_and_a_newer_one() {
+fn usage_adds_the_erased_requests_of_restored_disks_and_a_newer_one() {
     let mut group = Group::start(2);
     let mut other_disk = group.get_disk(1).clone();
     for restored_ranks in [0..2, 1..2] {
@@ -40,11 +39,11 @@ fn count_requests_after_interrupted_merge(merge_step_count: usize) -> usize {
     for id in ids {
         group.start_call(0, id, OWNER, Operation::Delete, None).unwrap();
     }
-    // Rank 2 confirms the first write of each deletion last, and then only the leader receives messages.
-    group.deliver_all_except(2);
-    group.commit_jobs(2, usize::MAX);
-    while group.deliver_store_reply(2) || group.deliver_message(2, 0) {}
-    while group.deliver_message(0, 0) || group.commit_jobs(0, usize::MAX) || group.deliver_store_reply(0) {}
+    // The others pass the read barrier, and sync nothing.
+    while (1..3).any(|rank| group.deliver_message(0, rank) || group.deliver_message(rank, 0))
+        || group.commit_jobs(0, usize::MAX)
+        || group.deliver_store_reply(0)
+    {}
     let body_counts = [0, 1, 2].map(|rank| group.get_disk(rank).bodies.len());
     assert_eq!(body_counts, [0, DELETED_REQUEST_COUNT, DELETED_REQUEST_COUNT]);
     group.restart_node(0, None);
@@ -62,8 +61,7 @@ fn count_requests_after_interrupted_merge(merge_step_count: usize) -> usize {
 
 /// See journal/bug-interrupted-merge-changes-usage.md.
 #[test]
-#[should_panic(expected = "an interrupted merge changed the usage")]
-fn known_issue_usage_is_exact_after_an_interrupted_merge_of_tombstones() {
+fn usage_is_exact_after_an_interrupted_merge_of_tombstones() {
     // A crash before or after the merge changes nothing.
     assert_eq!([0, 1000].map(count_requests_after_interrupted_merge), [DELETED_REQUEST_COUNT; 2]);
     let request_counts: BTreeSet<_> = (0..80).step_by(4).map(count_requests_after_interrupted_merge).collect();
@@ -72,8 +70,7 @@ fn known_issue_usage_is_exact_after_an_interrupted_merge_of_tombstones() {
 
 /// See journal/bug-narrowed-promises.md.
 #[test]
-#[should_panic(expected = "the request did not expire during the outage")]
-fn known_issue_request_expires_while_no_group_serves() {
+fn request_expires_while_no_group_serves() {
     let count_bodies = |group: &Group| [0, 1].map(|rank| group.get_disk(rank).bodies.len());
     let mut group = Group::start(2);
     group.submit_request(0, create_request(1, 2)).unwrap();

@@ -145,9 +145,9 @@ impl Simulation {
 
     fn check_disks(&self, id: RequestId, is_expected: impl Fn(&Phase) -> bool) -> CheckResult {
         for rank in (0..self.are_disks_current.len()).filter(|&rank| self.are_disks_current[rank]) {
-            let phase = self.group.get_disk(rank).rows.get(&id).map(|row| &row.summary.state.phase);
-            let is_synced = phase.is_some_and(|phase| *phase == Phase::Deleted || is_expected(phase));
-            check!(is_synced, "promise 3: rank {rank} has {phase:?} for {id} after the confirmation");
+            let state = self.group.get_disk(rank).rows.get(&id).map(|row| &row.summary.state);
+            let is_synced = state.is_some_and(|state| state.is_deleted || is_expected(&state.phase));
+            check!(is_synced, "promise 3: rank {rank} has {state:?} for {id} after the confirmation");
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::absences::form_without;
 use super::engine::{OWNER, create_request};
 use super::group::Group;
+use super::scenarios::COMPLETED;
 use crate::api::*;
 use crate::message::Operation;
 use crate::record::Phase;
@@ -40,37 +41,81 @@ fn own_retention_does_not_depend_on_a_change_of_the_setting() {
 }
 
 #[test]
-fn group_that_may_lack_writes_starts_the_retention_of_an_interrupted_request_again() {
-    for is_cancelled in [false, true] {
+fn expiry_in_a_group_that_may_lack_writes_gives_503_and_keeps_the_run_of_the_absent_node() {
+    for (is_cancelled, restarted_count) in [(false, 0), (true, 0), (false, 1), (true, 2)] {
         let mut group = Group::start(3);
-        group.submit_request(0, create_request(2, 1)).unwrap();
         let id = submit_interrupted_request(&mut group);
-        assert_eq!(count_requests_after(&mut group, RETENTION_S - 100), 2);
+        assert_eq!(count_requests_after(&mut group, RETENTION_S - 100), 1);
+        let old_disk = group.get_disk(0).clone();
+        group.open_stream(0, id, None).unwrap();
+        group.run_steps(20);
+        (0..2).for_each(|rank| group.restart_node(rank, Some(old_disk.clone())));
         group.may_lack_writes = true;
         form_without(&mut group, 2);
         is_cancelled.then(|| group.call_operation(id, Operation::Cancel).unwrap());
-        assert_eq!([200, RETENTION_S - 300].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 1]);
-        assert!(group.get_snapshot(id).is_ok());
         assert_eq!(count_requests_after(&mut group, 200), 0);
+        (0..restarted_count).for_each(|rank| group.restart_node(rank, None));
+        group.form_epoch();
+        assert_eq!(group.get_snapshot(id).err(), Some(RequestError::Unavailable));
+        group.may_lack_writes = false;
+        group.readmit_node();
+        group.form_epoch();
+        let RequestSnapshot { status, token_count, .. } = group.get_snapshot(id).unwrap();
+        assert_eq!((status, token_count), (COMPLETED, 10));
+        assert_eq!([RETENTION_S - 100, 200].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 0]);
+    }
+}
+
+fn restart_with_retention(group: &mut Group, rank: usize, retention_s: u64) {
+    group.options.retention = Duration::from_secs(retention_s);
+    group.restart_node(rank, None);
+}
+
+/// Node 0 has the default retention, and the others 100 s. The group has one completed request.
+fn start_group_with_one_long_retention() -> Group {
+    let mut group = Group::start(3);
+    (1..3).for_each(|rank| restart_with_retention(&mut group, rank, 100));
+    group.form_epoch();
+    group.submit_request(0, create_request(1, 2)).unwrap();
+    group.run_steps(10);
+    group
+}
+
+#[test]
+fn longest_retention_holds_while_its_node_is_absent_and_while_no_group_serves() {
+    for is_serving in [true, false] {
+        let mut group = start_group_with_one_long_retention();
+        (1..3).for_each(|rank| restart_with_retention(&mut group, rank, 100));
+        group.exclude_node(0);
+        is_serving.then(|| group.form_epoch());
+        assert_eq!([RETENTION_S - 100, 200].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 0]);
     }
 }
 
 #[test]
-fn later_epoch_that_may_lack_writes_restarts_the_retention_only_without_two_running_members() {
-    for (restarted_count, expected_count) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
-        let mut group = Group::start(4);
+fn retention_becomes_shorter_once_every_node_has_the_shorter_setting_or_is_removed() {
+    for is_removed in [false, true] {
+        let mut group = Group::start(3);
+        (0..2).for_each(|rank| restart_with_retention(&mut group, rank, 100));
+        group.form_epoch();
         submit_interrupted_request(&mut group);
-        assert_eq!(count_requests_after(&mut group, RETENTION_S - 100), 1);
-        group.may_lack_writes = true;
-        form_without(&mut group, 3);
-        assert_eq!(count_requests_after(&mut group, RETENTION_S / 2), 1);
+        assert_eq!(count_requests_after(&mut group, 200), 1);
+        if is_removed {
+            group.machines.pop();
+        } else {
+            restart_with_retention(&mut group, 2, 100);
+        }
         group.form_epoch();
-        assert_eq!(count_requests_after(&mut group, RETENTION_S / 2 - 200), 1);
-        (0..restarted_count).for_each(|rank| group.restart_node(rank, None));
-        group.form_epoch();
-        let counts = [100, 200].map(|duration_s| count_requests_after(&mut group, duration_s));
-        assert_eq!(counts, [1, expected_count], "{restarted_count} members restarted");
+        assert_eq!(count_requests_after(&mut group, 0), 0);
     }
+}
+
+#[test]
+fn node_with_a_raised_setting_expires_nothing_by_the_saved_one() {
+    let mut group = start_group_with_one_long_retention();
+    group.end_epoch();
+    restart_with_retention(&mut group, 0, 2 * RETENTION_S);
+    assert_eq!([RETENTION_S + 100, RETENTION_S].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 0]);
 }
 
 #[test]
@@ -89,15 +134,14 @@ fn call_on_restored_disks_does_not_shorten_the_retention_of_a_completion_that_th
         group.may_lack_writes = false;
         group.readmit_node();
         group.form_epoch();
-        let listed_phase = group.get_disk(0).rows[&id].summary.state.get_visible_phase();
-        assert!(is_cancelled || matches!(listed_phase, Phase::Completed(_)), "{listed_phase:?}");
+        let phase = &group.get_disk(0).rows[&id].summary.state.phase;
+        assert!(matches!(phase, Phase::Completed(_)), "{phase:?}");
         assert_eq!([RETENTION_S - 100, 200].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 0]);
     }
 }
 
 #[test]
-#[should_panic(expected = "the completed request expired early")]
-fn known_issue_full_group_on_restored_disks_expires_no_resumed_request_early() {
+fn full_group_on_restored_disks_expires_no_resumed_request_early() {
     let mut group = Group::start(2);
     let id = submit_interrupted_request(&mut group);
     assert_eq!(count_requests_after(&mut group, RETENTION_S - 100), 1);

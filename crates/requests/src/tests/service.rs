@@ -486,7 +486,7 @@ async fn node_outside_the_group_copies_requests_and_deletions_while_the_group_se
         ids.push(stream.info.id);
     }
     let copy_records = async || services[2].copy_records(1, &mut services[1].clone()).await.unwrap();
-    assert_eq!(copy_records().await, 22, "the requests, and the markers of the epoch and the upgrade");
+    assert_eq!(copy_records().await, 24, "the requests, and the markers of the epoch, the upgrade and two retentions");
     services[0].delete_request(OWNER, ids[0]).await.unwrap();
     assert_eq!([copy_records().await, copy_records().await], [1, 0]);
     assert!(!services[2].announce_store_state().is_caught_up);

@@ -74,11 +74,11 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     let listings = apply_action(backend, RequestAction::List, selection.filter).await?;
     let first_index = match after {
         Some(cursor) => {
-            let find_order = |id| {
-                let listed_order = listings.iter().find(|listing| listing.id == id).map(|listing| listing.order);
-                listed_order.or_else(|| backend.find_page_end(selection.account.owner, id))
+            let (order, id) = parse_cursor(&cursor).ok_or_else(create_cursor_error)?;
+            let order = match order {
+                Some(order) => order,
+                None => backend.find_order(selection.account.owner, id).await?.ok_or_else(create_cursor_error)?,
             };
-            let (order, id) = parse_cursor(&cursor, find_order).ok_or_else(create_cursor_error)?;
             // Requests from unrelated disks can have equal orders, and are then listed by ID.
             listings.partition_point(|listing| (listing.order, id) >= (order, listing.id))
         }
@@ -86,9 +86,6 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     };
     let has_more = first_index + page_size < listings.len();
     let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
-    if let Some(listing) = page.last() {
-        backend.record_page_end(listing).await?;
-    }
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
     state.render_json(selection.account, is_small, move |_| Ok(render_page(&page, has_more))).await
 }
@@ -110,16 +107,13 @@ fn render_page(page: &[RequestListing], has_more: bool) -> Box<RawValue> {
     encode_json(&Page { object: "list", data, last_id, next_after, has_more })
 }
 
-/// `cursor` is an ID with its order, or an ID whose order `find_order` returns.
-fn parse_cursor(
-    cursor: &str,
-    find_order: impl Fn(RequestId) -> Option<AdmissionOrder>,
-) -> Option<(AdmissionOrder, RequestId)> {
+/// `cursor` is an ID, optionally with its order.
+fn parse_cursor(cursor: &str) -> Option<(Option<AdmissionOrder>, RequestId)> {
     let mut parts = cursor.trim().splitn(3, '.');
     let id: RequestId = parts.next()?.parse().ok()?;
     let order = match parts.next() {
-        Some(epoch_counter) => (epoch_counter.parse().ok()?, parts.next()?.parse().ok()?),
-        None => find_order(id)?,
+        Some(epoch_counter) => Some((epoch_counter.parse().ok()?, parts.next()?.parse().ok()?)),
+        None => None,
     };
     Some((order, id))
 }

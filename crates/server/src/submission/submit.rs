@@ -108,7 +108,7 @@ pub async fn create_request(
         streams.insert(0, stream);
     }
     let create_source = |stream: RequestStream| {
-        // The call that an early response joins may not be a background one, whose request stops without a reader.
+        // A request that outlives its call keeps a reader, which writes its log line.
         let continues_in_background = responds_early || is_background && stream.is_new;
         let mut source = OutputSource::new(&state, &caller, start.clone(), stream)?;
         source.continues_in_background = continues_in_background;
@@ -143,7 +143,7 @@ pub async fn create_request(
             cached_token_count: 0,
             may_have_lost_tokens: false,
         },
-        false => state.get_services()?.backend.get_request(owner, first_info.id).await?,
+        false => state.get_services()?.backend.run_in_background(owner, first_info.id).await?,
     };
     match is_accepted {
         true => {

@@ -139,8 +139,7 @@ async fn respond_async_retry_reports_the_saved_state_and_keeps_the_request_runni
 
 /// See journal/bug-async-retry-is-interrupted.md.
 #[tokio::test]
-#[should_panic(expected = "the accepted request became \"interrupted\"")]
-async fn known_issue_respond_async_retry_keeps_the_request_running_after_a_key_rotation() {
+async fn respond_async_retry_keeps_the_request_running_after_a_key_rotation() {
     let server = start_stalled_server(Setup::new(&["a", "b"]), 1).await;
     let old_key = server.create_key("alice", None);
     let build_request = || server.post(COMPLETIONS, json!({})).bearer_auth(&old_key).header("Idempotency-Key", "1");

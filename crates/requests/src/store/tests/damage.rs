@@ -79,7 +79,7 @@ fn list_lost_indexes(worker: &mut StoreWorker, case: &str) -> Vec<u32> {
         match records.first() {
             None => lost_indexes.push(index),
             Some(record) if is_deleted(index) => {
-                assert!(record.state.is_deleted() && key_id.is_none(), "{case}: {index}")
+                assert!(record.state.is_erased() && key_id.is_none(), "{case}: {index}")
             }
             // It generates the lost tokens again.
             Some(record) if record.state.is_running() && record.tokens.is_empty() => lost_indexes.push(index),
@@ -94,9 +94,7 @@ fn assert_no_loss(worker: &mut StoreWorker, directory: &TempDir, case: &str) {
     let live_indexes = Vec::from_iter((0..RECORD_COUNT).filter(|&index| !is_deleted(index)));
     let running_count = live_indexes.iter().filter(|index| index.is_multiple_of(7)).count();
     let StoreReply::Records(running) = retry_command(worker, StoreCommand::ReadRunning) else { panic!() };
-    let StoreReply::Summaries(ended) =
-        retry_command(worker, StoreCommand::ListExpired { retention_ms: 0, max_uncompleted_age_ms: None })
-    else {
+    let StoreReply::Summaries(ended) = retry_command(worker, StoreCommand::ListExpired { retention_ms: 0 }) else {
         panic!()
     };
     assert_eq!((running.len(), ended.len()), (running_count, live_indexes.len() - running_count), "{case}");

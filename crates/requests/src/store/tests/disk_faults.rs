@@ -166,7 +166,7 @@ fn deletion_on_a_nearly_full_disk_releases_no_space_and_survives_a_crash() {
                 fs::copy(&path, copy.path().join(path.file_name().unwrap())).unwrap();
             }
             let record = read_one_record(&mut open_worker(copy.path()), index).unwrap().unwrap();
-            assert_eq!(record.state.is_deleted(), is_deleted);
+            assert_eq!(record.state.is_erased(), is_deleted);
             assert!(get_files(copy.path()).list_quarantined_databases().unwrap().is_empty());
         }
     }
@@ -271,17 +271,18 @@ fn deletion_that_a_power_loss_tears_counts_its_request_once() {
         let StoreReply::Usage(totals) = execute_command(worker, command) else { panic!("expected usage") };
         totals
     };
-    let create_expired_record =
-        |index| create_record(create_id(index), request.clone(), Phase::Failed(RequestError::Deleted), 3);
+    let create_completed_record = |index| create_record(create_id(index), request.clone(), COMPLETED, 3);
     let (path, mut worker) = (get_files(source.path()).get_database_path(), open_worker(source.path()));
-    execute_command(&mut worker, StoreCommand::Write(vec![create_expired_record(0)]));
-    let deleted_usage = list_usage(&mut worker).pop().map(Box::new);
-    let deletions = [0, 1].map(|index| {
-        let tombstone = Update::from_state(create_id(index), State::TOMBSTONE);
-        StoreCommand::Write(vec![Update { deleted_usage: deleted_usage.clone(), ..tombstone }])
-    });
+    execute_command(&mut worker, StoreCommand::Write(vec![create_completed_record(0)]));
+    let tombstones = [0, 1].map(|index| create_tombstone(&create_completed_record(index), Erasure::Deletion));
+    let deletions = tombstones.clone().map(|tombstone| StoreCommand::Write(vec![tombstone]));
+    let tombstone_bytes = stored::encode_row(&Row::from_summary(Summary {
+        id: create_id(1),
+        state: tombstones[1].state.clone(),
+        token_count: 0,
+    }));
     worker
-        .execute_batch(&[StoreCommand::Write((1..60).map(create_expired_record).collect()), deletions[0].clone()])
+        .execute_batch(&[StoreCommand::Write((1..60).map(create_completed_record).collect()), deletions[0].clone()])
         .unwrap();
     let expected_usage = list_usage(&mut worker);
     drop(worker);
@@ -290,7 +291,7 @@ fn deletion_that_a_power_loss_tears_counts_its_request_once() {
     let mut store = Store::open(database).unwrap();
     store.execute_command(&deletions[1]).and_then(|_| store.commit_commands()).unwrap();
     let wal_bytes = fs::read(get_wal_path(&path)).unwrap();
-    assert!(!list_offsets(&get_wal_path(&path), &salvage::encode_tombstone(1)).is_empty());
+    assert!(!list_offsets(&get_wal_path(&path), &tombstone_bytes).is_empty());
 
     // Indexed by whether the tombstone is intact.
     let mut salvage_counts = [0; 2];
@@ -300,11 +301,11 @@ fn deletion_that_a_power_loss_tears_counts_its_request_once() {
         torn_bytes[offset.max(wal::HEADER_BYTE_COUNT)..wal_bytes.len().min(offset + SECTOR_BYTE_COUNT)].fill(0);
         fs::copy(&path, &torn_path).unwrap();
         fs::write(get_wal_path(&torn_path), torn_bytes).unwrap();
-        let has_tombstone = !list_offsets(&get_wal_path(&torn_path), &salvage::encode_tombstone(1)).is_empty();
+        let has_tombstone = !list_offsets(&get_wal_path(&torn_path), &tombstone_bytes).is_empty();
         let mut worker = open_worker(directory.path());
         salvage_counts[usize::from(has_tombstone)] +=
             get_files(directory.path()).list_quarantined_databases().unwrap().len();
-        assert!(read_one_record(&mut worker, 0).unwrap().unwrap().state.is_deleted());
+        assert!(read_one_record(&mut worker, 0).unwrap().unwrap().state.is_erased());
         execute_command(&mut worker, deletions[1].clone());
         assert_eq!(list_usage(&mut worker), expected_usage, "the sector at offset {offset} was lost");
     }

@@ -32,7 +32,8 @@ use super::worker::StoreWorker;
 use super::*;
 use crate::api::{Idempotency, NewRequest, RequestError};
 use crate::record::{CrashHistory, Phase, State, encode_value};
-use crate::tests::{create_id, create_record, create_request};
+use crate::tests::{create_id, create_record, create_request, create_tombstone};
+use crate::tombstone::Erasure;
 
 const COMPLETED: Phase = Phase::Completed(FinishReason::Length);
 const CANARY_PREFIX: &[u8] = b"canary";

@@ -139,6 +139,31 @@ fn tombstone_with_two_flipped_bits_is_salvaged() {
     }
 }
 
+#[test]
+fn deletion_survives_any_two_flipped_bits_in_its_row() {
+    let (template, record) = (tempdir().unwrap(), create_canary_record(1, 3));
+    let tombstone = create_tombstone(&record, Erasure::Deletion);
+    let data = stored::encode_row(&Row::from_summary(Summary {
+        id: record.id,
+        state: tombstone.state.clone(),
+        token_count: 0,
+    }));
+    execute_command(&mut open_worker(template.path()), StoreCommand::Write(vec![tombstone.clone()]));
+    let template_path = get_files(template.path()).get_database_path();
+    let data_offset = list_offsets(&template_path, &data)[0];
+    for seed in 0..60 {
+        let (mut random, directory) = (ChaCha8Rng::seed_from_u64(seed), tempdir().unwrap());
+        let path = get_files(directory.path()).get_database_path();
+        fs::copy(&template_path, &path).unwrap();
+        let offsets = data_offset - size_of::<RequestId>()..data_offset + data.len();
+        (0..2).for_each(|bit_index| flip_bit(&path, random.random_range(offsets.clone()), bit_index));
+        let mut worker = open_worker(directory.path());
+        assert!(read_one_record(&mut worker, 1).unwrap().is_some_and(|record| record.state.is_deleted), "seed {seed}");
+        execute_command(&mut worker, StoreCommand::Write(vec![record.clone(), tombstone.clone()]));
+        assert_eq!(read_one_record(&mut worker, 1).unwrap().unwrap().state, tombstone.state, "seed {seed}");
+    }
+}
+
 fn create_provisional_record(index: u32) -> Update {
     let mut record = create_canary_record(index, 3);
     (record.state.phase, record.state.is_provisional) = (Phase::Running(CrashHistory::default()), true);
@@ -180,7 +205,7 @@ fn source_with_an_unsalvaged_request_is_erased_after_the_retention() {
     let mut worker = open_worker(directory.path());
     run_merge(&mut worker, Vec::new());
     for (retention_ms, expected_count) in [(u64::MAX, 1), (0, 0)] {
-        execute_command(&mut worker, StoreCommand::ListExpired { retention_ms, max_uncompleted_age_ms: None });
+        execute_command(&mut worker, StoreCommand::ListExpired { retention_ms });
         assert_eq!(find_canaries(directory.path()).len(), expected_count);
     }
 }
@@ -247,8 +272,9 @@ fn request_that_lost_its_last_tokens_is_not_completed_by_an_interruption() {
     running_record.state.increment_version(2);
     let completed_record = create_record(create_id(1), create_request(1, 9), COMPLETED, 9);
     let state = salvage_without_later_tokens(running_record, completed_record);
-    let phase = create_interrupted_record(2).state.phase;
-    assert_eq!(State { phase: phase.clone(), ..state }.get_visible_phase(), phase);
+    let record = create_interrupted_record(2);
+    let phase = record.state.phase.clone();
+    assert_eq!(Update { state: State { phase: phase.clone(), ..state }, ..record }.get_visible_phase(), phase);
 }
 
 #[test]

@@ -1,0 +1,71 @@
+//! Finds the requests whose retention has ended, and the expired ones that a deletion selects.
+
+use super::lookup::LookupKey;
+use super::row::ExpiryTimes;
+use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, Row, Store, StoreReply, StoreResult};
+use crate::listing::RequestFilter;
+use crate::record::{State, Summary, Update};
+use crate::tombstone::Erasure;
+
+/// A scan for tombstones stops after the bucket in which it reaches this many rows, so that no write waits long.
+const SCANNED_ROW_LIMIT: usize = 2048;
+
+impl<D: Database> Store<D> {
+    /// Returns up to `EXPIRY_BATCH_SIZE` requests whose age has reached `retention_ms` or their own retention.
+    pub(super) fn list_expired(&mut self, retention_ms: u64) -> StoreResult<Vec<Summary>> {
+        let clock_ms = self.metadata.clock_ms;
+        let is_due = |times: ExpiryTimes| times.is_due(clock_ms, retention_ms);
+        let due_entries = self.index.earliest_times.iter().filter(|&(_, &times)| is_due(times));
+        let mut summaries = Vec::new();
+        for bucket in Vec::from_iter(due_entries.map(|(&bucket, _)| bucket)) {
+            let rows = self.list_bucket(bucket)?;
+            match rows.iter().filter_map(Row::get_expiry_times).reduce(ExpiryTimes::compute_minimum) {
+                Some(times) => self.index.earliest_times.insert(bucket, times),
+                None => self.index.earliest_times.remove(&bucket),
+            };
+            let due_rows = rows.into_iter().filter(|row| row.get_expiry_times().is_some_and(is_due));
+            summaries.extend(due_rows.map(|row| row.summary).take(EXPIRY_BATCH_SIZE - summaries.len()));
+            if summaries.len() == EXPIRY_BATCH_SIZE {
+                break;
+            }
+        }
+        Ok(summaries)
+    }
+
+    /// Store format 4 counted no runs, so before its first merge, a store's tombstone could erase a later run.
+    pub(super) fn prepare_local_expiry(&mut self, own_retention_ms: u64) -> StoreResult<Vec<Update>> {
+        if !self.metadata.is_merged {
+            return Ok(Vec::new());
+        }
+        let summaries = self.list_expired(own_retention_ms.max(self.index.markers.retentions.get_longest_ms()))?;
+        let create_tombstone = |Summary { id, mut state, token_count }| {
+            state.convert_to_tombstone(Erasure::Expiry, &*self.database.read_body(id)?, token_count);
+            Ok(Update::from_state(id, state))
+        };
+        summaries.into_iter().map(create_tombstone).collect()
+    }
+
+    pub(super) fn prepare_tombstone_deletion(
+        &mut self,
+        filter: &RequestFilter,
+        first_bucket: usize,
+    ) -> StoreResult<StoreReply> {
+        let (mut rows, mut next_bucket) = (Vec::new(), if filter.ids.is_empty() { first_bucket } else { BUCKET_COUNT });
+        for &id in &filter.ids {
+            for choice_id in self.find_requests(Some(LookupKey::from_first_choice(id)))?.into_iter().chain([id]) {
+                rows.extend(self.read_row(choice_id)?);
+            }
+        }
+        let create_deletion = |Row { summary: Summary { id, state, .. }, .. }| {
+            let listing = state.is_revivable().then(|| state.create_tombstone_listing(id))??;
+            filter.matches_tombstone(&listing).then(|| Update::from_state(id, State { is_deleted: true, ..state }))
+        };
+        let (mut updates, mut row_count) = (Vec::from_iter(rows.into_iter().filter_map(create_deletion)), 0);
+        while next_bucket < BUCKET_COUNT && row_count < SCANNED_ROW_LIMIT {
+            let rows = self.list_bucket(next_bucket)?;
+            (next_bucket, row_count) = (next_bucket + 1, row_count + rows.len());
+            updates.extend(rows.into_iter().filter_map(create_deletion));
+        }
+        Ok(StoreReply::Tombstones { updates, next_bucket })
+    }
+}
