@@ -1,6 +1,6 @@
 //! The kinds of attention, and what each stores and reads.
 
-use caldera_kernels::{KvLayer, KvShape, KvType, MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout, TokenMajorShape};
+use caldera_kernels::{MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout};
 
 use crate::architecture::Architecture;
 use crate::config::{ModelConfig, validate_dimension, validate_factor};
@@ -106,35 +106,6 @@ impl ModelConfig {
         }
     }
 
-    pub fn get_kv_layer(&self, layer_index: usize) -> KvLayer {
-        match &self.attention {
-            AttentionKind::Grouped { .. } => KvLayer::Grouped { head_size: self.head_size },
-            AttentionKind::Windowed(_) => KvLayer::TokenMajor(TokenMajorShape {
-                head_count: self.get_layer_kv_head_count(layer_index) / self.kv_head_count,
-                key_size: self.head_size,
-                value_size: self.value_size,
-                is_value_in_key: false,
-                index_key_size: 0,
-            }),
-            AttentionKind::Latent(latent) => KvLayer::TokenMajor(TokenMajorShape {
-                head_count: 1,
-                key_size: latent.rope_size,
-                value_size: latent.latent_size,
-                is_value_in_key: true,
-                index_key_size: latent.get_layer_indexer(layer_index).map_or(0, |indexer| indexer.head_size),
-            }),
-        }
-    }
-
-    /// Returns the shape of a cache that holds `kv_head_count` of the model's KV heads.
-    pub fn get_kv_shape(&self, kv_type: KvType, kv_head_count: usize) -> KvShape {
-        KvShape {
-            kv_type,
-            kv_head_count,
-            layers: (0..self.layer_count).map(|index| self.get_kv_layer(index)).collect(),
-        }
-    }
-
     /// Returns the most tokens that a query of layer `layer_index` attends to, or `None` if it attends to all.
     pub fn get_attended_token_limit(&self, layer_index: usize) -> Option<usize> {
         match &self.attention {
@@ -153,34 +124,6 @@ impl ModelConfig {
     pub fn count_index_products(&self, layer_index: usize) -> usize {
         let indexer = self.get_latent().and_then(|latent| latent.get_layer_indexer(layer_index));
         indexer.map_or(0, |indexer| indexer.head_count * indexer.head_size)
-    }
-
-    /// Returns what one more token of context adds to one row in all layers: the cached values that it reads, and its
-    /// multiply-adds. Layers that attend to a bounded number of tokens add only their indexer.
-    pub fn count_context_work(&self) -> (usize, usize) {
-        let add_layer = |(value_count, product_count), layer_index| {
-            let is_dense = usize::from(self.get_attended_token_limit(layer_index).is_none());
-            let layer_value_count = match self.get_kv_layer(layer_index) {
-                KvLayer::Grouped { head_size } => 2 * head_size,
-                KvLayer::TokenMajor(shape) => {
-                    is_dense * shape.head_count * (shape.key_size + shape.value_size) + shape.index_key_size
-                }
-            };
-            let layer_product_count =
-                is_dense * self.head_count * self.count_head_products() + self.count_index_products(layer_index);
-            (value_count + self.kv_head_count * layer_value_count, product_count + layer_product_count)
-        };
-        (0..self.layer_count).fold((0, 0), add_layer)
-    }
-
-    /// Returns about how many weights the attention matrices of one layer have.
-    pub fn count_attention_weights(&self) -> usize {
-        let Self { hidden_size, head_count, head_size, value_size, .. } = *self;
-        let Some(latent) = self.get_latent() else {
-            return hidden_size * (head_count + self.kv_head_count) * (head_size + value_size);
-        };
-        let query_rank = latent.query_rank.unwrap_or(hidden_size);
-        head_count * (head_size * (query_rank + latent.latent_size) + value_size * (hidden_size + latent.latent_size))
     }
 
     pub(crate) fn validate_attention(&self) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Predicts the duration of a step from its load, with coefficients fitted to the measured steps.
 
 use caldera_checkpoint::ModelConfig;
+use caldera_model::cost::{LayerWork, MachineRates, ModelWork, ProjectionShare, RoutingModel, Work};
 
 const FEATURE_COUNT: usize = 6;
 /// The weight that the fit keeps per step, which gives it a memory of about 1,000 steps.
@@ -11,9 +12,6 @@ const CORRECTION_SMOOTHING: f64 = 0.2;
 const OUTLIER_RATIO: f64 = 2.0;
 /// Consecutive outliers beyond this count are no longer ignored: the fit starts again from them.
 const MAX_OUTLIER_COUNT: u32 = 2;
-/// No core is faster than these rates, so they bound the coefficients from below.
-const PEAK_MULTIPLICATIONS_PER_NS: f64 = 400.0;
-const PEAK_BYTES_PER_NS: f64 = 60.0;
 /// The initial coefficients, as a multiple of their lower bounds.
 const INITIAL_SLOWDOWN: f64 = 6.0;
 
@@ -61,33 +59,41 @@ pub struct CostModel {
     /// For steps without and with prefill.
     corrections: [f64; 2],
     outlier_count: u32,
-    /// The share of the experts that one row activates, or 0 for a dense model.
-    active_expert_share: f64,
+    /// `None` for a dense model.
+    routing: Option<RoutingModel>,
+}
+
+/// Returns the matrix products of one row.
+fn get_row_work(layer: &LayerWork) -> Work {
+    let share = ProjectionShare { read_heads: 1.0, computed_heads: 1.0, kv_heads: 1.0, indexed_rows: 1.0 };
+    let experts =
+        layer.experts.into_iter().flat_map(|experts| std::iter::repeat_n(experts.expert, experts.active_count));
+    layer.get_projection_work(share, 1, 1) + experts.chain(layer.dense).map(|mlp| mlp.matrices).sum()
+}
+
+/// Returns what one more token of a long context adds to one row.
+fn get_context_work(layer: &LayerWork) -> Work {
+    if layer.attended_token_limit.is_finite() { layer.indexing } else { layer.attention }
 }
 
 impl CostModel {
     /// `core_count` is the number of compute threads in the group.
-    pub fn new(config: &ModelConfig, core_count: usize) -> Self {
-        let (layer_count, hidden_size) = (config.layer_count as f64, config.hidden_size as f64);
-        let (context_value_count, context_product_count) = config.count_context_work();
-        let (active_channel_count, expert_channel_count) = match &config.experts {
-            Some(experts) => (experts.active_count * experts.ffn_size, experts.expert_count * experts.ffn_size),
-            None => (config.ffn_size, 0),
-        };
-        let row_weight_count =
-            config.count_attention_weights() as f64 + hidden_size * 3.0 * active_channel_count as f64;
+    pub fn new(config: &ModelConfig, work: &ModelWork, core_count: usize) -> Self {
+        let sum_layers = |get_work: fn(&LayerWork) -> Work| work.layers.iter().map(get_work).sum();
+        let (row_work, context_work) = (sum_layers(get_row_work), sum_layers(get_context_work));
+        let expert_work = sum_layers(|layer| layer.experts.map(|experts| experts.expert.matrices).unwrap_or_default());
+        let rates = MachineRates::PEAK_THREAD.scale(core_count as f64);
         let lower_bounds = [
-            layer_count * row_weight_count / 2.0 / PEAK_BYTES_PER_NS,
-            layer_count * row_weight_count / PEAK_MULTIPLICATIONS_PER_NS,
-            hidden_size * config.vocabulary_size as f64 / PEAK_MULTIPLICATIONS_PER_NS,
-            context_value_count as f64 / PEAK_BYTES_PER_NS,
-            context_product_count as f64 / PEAK_MULTIPLICATIONS_PER_NS,
-            layer_count * 1.5 * hidden_size * expert_channel_count as f64 / PEAK_BYTES_PER_NS,
-        ]
-        .map(|single_core_ns| single_core_ns / core_count as f64);
+            rates.get_read_ns(row_work),
+            rates.get_arithmetic_ns(row_work),
+            rates.get_arithmetic_ns(work.output_head),
+            rates.get_read_ns(context_work),
+            rates.get_arithmetic_ns(context_work),
+            rates.get_read_ns(expert_work) * config.experts.as_ref().map_or(0, |experts| experts.expert_count) as f64,
+        ];
         let mut coefficients = lower_bounds.map(|bound| INITIAL_SLOWDOWN * bound);
         // Two collectives per layer, of about 50 us each.
-        coefficients[0] += layer_count * 100e3;
+        coefficients[0] += config.layer_count as f64 * 100e3;
         Self {
             coefficients,
             lower_bounds,
@@ -96,15 +102,13 @@ impl CostModel {
             corrections: [1.0; 2],
             // The initial coefficients are a guess, so the first step is never ignored.
             outlier_count: MAX_OUTLIER_COUNT,
-            active_expert_share: config
-                .experts
-                .as_ref()
-                .map_or(0.0, |experts| experts.active_count as f64 / experts.expert_count as f64),
+            routing: config.experts.as_ref().map(|experts| RoutingModel::new(experts, 0.0)),
         }
     }
 
     fn compute_features(&self, load: &StepLoad) -> [f64; FEATURE_COUNT] {
-        let touched_expert_share = 1.0 - libm::pow(1.0 - self.active_expert_share, load.row_count as f64);
+        let touched_expert_share =
+            self.routing.as_ref().map_or(0.0, |routing| routing.get_selected_fraction(load.row_count));
         let StepLoad { row_count, sampled_row_count, kv_token_count, score_count, .. } = *load;
         [
             1.0,

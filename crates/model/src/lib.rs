@@ -1,5 +1,6 @@
 //! One rank's part of a model: which slices it owns, and their weights.
 
+pub mod cost;
 mod error;
 mod forward;
 mod layers;

@@ -59,7 +59,7 @@ impl InProcessGroup {
                 progress: &|_, _| {},
             };
             let weights = RankWeights::load(checkpoint, &share, options)?;
-            Ok(ModelShard { config: checkpoint.get_config().clone(), share, weights, kernels, numerics })
+            Ok(ModelShard::new(checkpoint, share, weights, kernels, numerics))
         };
         Ok(Self { shards: (0..rank_count).map(load_shard).collect::<Result<_, ModelError>>()?, threads_per_rank })
     }

@@ -1,8 +1,9 @@
 //! One rank's part of a model.
 
-use caldera_checkpoint::ModelConfig;
+use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_kernels::{ActivationForms, Kernels, KvShape};
 
+use crate::cost::ModelWork;
 use crate::{Numerics, RankShare, RankWeights, get_kv_shape};
 
 /// The immutable part of one rank's model.
@@ -12,9 +13,22 @@ pub struct ModelShard {
     pub weights: RankWeights,
     pub kernels: Kernels,
     pub numerics: Numerics,
+    pub work: ModelWork,
 }
 
 impl ModelShard {
+    /// `weights` are those of `share` in `checkpoint`.
+    pub fn new(
+        checkpoint: &Checkpoint,
+        share: RankShare,
+        weights: RankWeights,
+        kernels: Kernels,
+        numerics: Numerics,
+    ) -> Self {
+        let (config, work) = (checkpoint.get_config().clone(), ModelWork::new(checkpoint, numerics));
+        Self { config, share, weights, kernels, numerics, work }
+    }
+
     pub fn get_activation_forms(&self) -> ActivationForms {
         self.numerics.precision.extend_forms(self.weights.get_activation_forms())
     }

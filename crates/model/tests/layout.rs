@@ -2,29 +2,31 @@
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig};
 use caldera_collective::{AllReduceEstimator, LinkModel, Topology};
+use caldera_model::cost::ModelWork;
 use caldera_model::{BatchLayout, LayoutEstimate};
 
-fn get_config(preset_name: &str) -> ModelConfig {
-    Checkpoint::from_shape(&GeneratedShape::from_name(preset_name).unwrap()).unwrap().get_config().clone()
+fn describe_model(preset_name: &str) -> (ModelConfig, ModelWork) {
+    let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name(preset_name).unwrap()).unwrap();
+    (checkpoint.get_config().clone(), ModelWork::new(&checkpoint, Default::default()))
 }
 
 /// Returns the split row, and whether the layout has row owners and joint experts.
 fn choose_layout(
-    config: &ModelConfig,
+    (config, work): &(ModelConfig, ModelWork),
     rank_count: usize,
     model: LinkModel,
     segment_lengths: &[usize],
 ) -> (Option<usize>, bool, bool) {
     let estimator = AllReduceEstimator::new(&Topology::mesh(rank_count).unwrap(), model);
     let BatchLayout { split_row, has_row_owners, has_joint_experts } =
-        LayoutEstimate::choose_fastest(config, &estimator, segment_lengths).layout;
+        LayoutEstimate::choose_fastest(config, work, &estimator, segment_lengths).layout;
     (split_row, has_row_owners, has_joint_experts)
 }
 
 #[test]
 fn slow_links_are_hidden_and_large_batches_have_row_owners() {
     let (config, model) = (
-        get_config("full-width"),
+        describe_model("full-width"),
         LinkModel { latency_us: 1200.0, gbps: 3.333, thread_count: 3, ..LinkModel::default() },
     );
     assert_eq!(choose_layout(&config, 8, model, &[4]), (None, false, false));
@@ -41,7 +43,7 @@ fn decode_on_fast_links_has_one_micro_batch() {
     for (preset_name, rank_count, thread_count) in [("narrow-96", 8, 3), ("rank-pair", 2, 14)] {
         let model = LinkModel { thread_count, ..LinkModel::default() };
         assert_eq!(
-            choose_layout(&get_config(preset_name), rank_count, model, &[1; 16]),
+            choose_layout(&describe_model(preset_name), rank_count, model, &[1; 16]),
             (None, false, false),
             "{preset_name}"
         );
@@ -50,6 +52,7 @@ fn decode_on_fast_links_has_one_micro_batch() {
 
 #[test]
 fn a_chunk_that_exceeds_one_reduction_is_split_even_on_one_rank() {
-    let config = ModelConfig { hidden_size: 16_384, ..get_config("narrow-96") };
+    let mut config = describe_model("narrow-96");
+    config.0.hidden_size = 16_384;
     assert_eq!(choose_layout(&config, 1, LinkModel::default(), &[2048]).0, Some(1024));
 }

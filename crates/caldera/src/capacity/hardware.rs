@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use caldera_collective::{LinkEmulation, LinkModel, Topology, connect_local_group};
 use caldera_kernels::{Activations, Kernels, Matrix, MatrixLayout, MatrixSource, Projection, WeightType, pack_matrix};
+use caldera_model::cost::MachineRates;
 use caldera_system::{HugeBuffer, PoolOptions, ThreadPool, WaitPolicy};
 use serde::Serialize;
 
@@ -28,36 +29,26 @@ pub fn get_zen5_link_costs() -> LinkModel {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Hardware {
     pub memory_byte_count: u64,
-    pub memory_gb_per_s: f64,
-    /// Multiply-adds of 4-bit weights and 8-bit activations.
-    pub int8_gmac_per_s: f64,
+    #[serde(flatten)]
+    pub rates: MachineRates,
     pub disk_gb_per_s: f64,
     /// Includes the rank's thread count.
     pub link: LinkModel,
 }
 
-/// The total rates of one machine.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct MachineRates {
-    pub memory_gb_per_s: f64,
-    pub int8_gmac_per_s: f64,
-}
-
-impl MachineRates {
-    /// Multiplies Q4_0 matrices from memory on `thread_count` threads at once, first by one row and then by many.
-    pub fn measure(kernels: Kernels, thread_count: usize) -> Result<Self> {
-        let matrix_sets = (0..thread_count).map(|_| HugeBuffer::new(PROBE_BYTE_COUNT));
-        let (buffers, barrier) = (matrix_sets.collect::<Result<Vec<_>, _>>()?, &Barrier::new(thread_count));
-        Ok(std::thread::scope(|scope| {
-            let spawn_thread = |buffer| scope.spawn(move || measure_thread_rates(kernels, buffer, barrier));
-            let threads: Vec<_> = buffers.into_iter().map(spawn_thread).collect();
-            let rates = threads.into_iter().map(|thread| thread.join().expect("a probe thread panicked"));
-            rates.fold(Self::default(), |total, rates| Self {
-                memory_gb_per_s: total.memory_gb_per_s + rates.memory_gb_per_s,
-                int8_gmac_per_s: total.int8_gmac_per_s + rates.int8_gmac_per_s,
-            })
-        }))
-    }
+/// Multiplies Q4_0 matrices from memory on `thread_count` threads at once, first by one row and then by many.
+pub fn measure_machine_rates(kernels: Kernels, thread_count: usize) -> Result<MachineRates> {
+    let matrix_sets = (0..thread_count).map(|_| HugeBuffer::new(PROBE_BYTE_COUNT));
+    let (buffers, barrier) = (matrix_sets.collect::<Result<Vec<_>, _>>()?, &Barrier::new(thread_count));
+    Ok(std::thread::scope(|scope| {
+        let spawn_thread = |buffer| scope.spawn(move || measure_thread_rates(kernels, buffer, barrier));
+        let threads: Vec<_> = buffers.into_iter().map(spawn_thread).collect();
+        let rates = threads.into_iter().map(|thread| thread.join().expect("a probe thread panicked"));
+        rates.fold(MachineRates::default(), |total, rates| MachineRates {
+            memory_gb_per_s: total.memory_gb_per_s + rates.memory_gb_per_s,
+            int8_gmac_per_s: total.int8_gmac_per_s + rates.int8_gmac_per_s,
+        })
+    }))
 }
 
 fn create_single_thread_pool() -> ThreadPool {

@@ -2,10 +2,9 @@
 
 mod hardware;
 mod prediction;
-mod routing;
 mod step;
 #[cfg(test)]
 mod tests;
 
-pub use hardware::{Hardware, MachineRates, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs, measure_link_costs};
+pub use hardware::{Hardware, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs, measure_link_costs, measure_machine_rates};
 pub use prediction::{Drafting, Limit, Planner, Prediction, Target};

@@ -1,35 +1,20 @@
 //! The duration of one step. `journal/capacity-model.md` says which measurements each constant was fitted to.
 
-use std::ops::Add;
-
 use anyhow::Result;
-use caldera_checkpoint::{Checkpoint, LayerTensors, MatrixRole, MlpTensors, ModelConfig, Tensor};
+use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_collective::{AllReduceEstimator, Topology};
-use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvLayer, PAGE_TOKEN_COUNT, TokenMajorShape};
+use caldera_model::cost::{
+    ACTIVATION_VALUE_NS, ExpertWork, LOGIT_NS, LayerWork, MlpWork, ModelWork, ProjectionShare, RoutingModel, Work,
+};
 use caldera_model::{BatchLayout, LayoutEstimate, Numerics, Partition, RankShare};
 use serde::Serialize;
 
 use super::hardware::Hardware;
-use super::routing::RoutingModel;
 
-/// The share of the probed bandwidth and int8 rate that a step reaches. Its matrices are smaller than the probe's, its
-/// threads wait for each other, and row-parallel products also round each slice.
-pub(super) const KERNEL_EFFICIENCY: f64 = 0.9;
-/// The rates of float matrices and of attention's 16-bit products, relative to the int8 rate.
-const FLOAT_RATE_RATIO: f64 = 0.4;
-const ATTENTION_RATE_RATIO: f64 = 0.75;
-/// The softmax of one score costs as much as this many more channels of the head.
-const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
-/// The kernel calls that latent attention has in addition to those of grouped attention.
-const LATENT_CALL_COUNT: f64 = 8.0;
 /// The fork, the join and the first cache misses of one kernel call.
 const CALL_NS: f64 = 2000.0;
 /// A call's time for each channel of the hidden size, which more threads do not shorten.
 const SERIAL_CHANNEL_NS: f64 = 2.5;
-/// One thread's time for one activation value that a kernel call writes and the next call reads.
-const ACTIVATION_VALUE_NS: f64 = 1.6;
-/// One thread's time to sample from one logit.
-const LOGIT_NS: f64 = 2.0;
 /// The weights that each thread loads into its L2 cache during the all-reduce before a stage.
 const PREFETCH_BYTE_COUNT: f64 = (256 << 10) as f64;
 /// A link with less latency leaves time for a proportional part of those loads.
@@ -74,54 +59,12 @@ impl StepParts {
     }
 }
 
-/// Bytes read from memory, and multiply-adds scaled to the int8 rate.
-#[derive(Clone, Copy, Default)]
-struct Work {
-    byte_count: f64,
-    mac_count: f64,
-}
-
-impl Add for Work {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { byte_count: self.byte_count + other.byte_count, mac_count: self.mac_count + other.mac_count }
-    }
-}
-
-impl StepModel<'_> {
-    /// Returns the work of multiplying the whole of `tensor` by one row.
-    fn get_tensor_work(&self, tensor: &Tensor) -> Work {
-        let rate_ratio = match self.numerics.precision.extend_forms(tensor.weight_type.get_activation_forms()) {
-            ActivationForms { float: true, .. } => FLOAT_RATE_RATIO,
-            ActivationForms { remainder: true, .. } => 0.5,
-            _ => 1.0,
-        };
-        Work {
-            byte_count: (tensor.row_count * tensor.get_row_byte_count()) as f64,
-            mac_count: (tensor.row_count * tensor.column_count) as f64 / rate_ratio,
-        }
-    }
-
-    /// Returns the work of multiplying the channels that `share` owns of `mlp` by one row.
-    fn get_mlp_work(&self, mlp: &MlpTensors, share: &RankShare) -> Work {
-        let owned_share = share.get_ffn_channels(mlp.gate.row_count).len() as f64 / mlp.gate.row_count as f64;
-        let whole = self.get_tensor_work(&mlp.gate) + self.get_tensor_work(&mlp.up) + self.get_tensor_work(&mlp.down);
-        whole.scale(owned_share, owned_share)
-    }
-}
-
-impl Work {
-    fn scale(self, byte_factor: f64, mac_factor: f64) -> Self {
-        Self { byte_count: self.byte_count * byte_factor, mac_count: self.mac_count * mac_factor }
-    }
-}
-
 pub struct StepModel<'a> {
     pub checkpoint: &'a Checkpoint,
     pub partition: Partition,
     pub hardware: Hardware,
     pub numerics: Numerics,
+    work: ModelWork,
     all_reduces: AllReduceEstimator,
     /// `None` for a dense model.
     routing: Option<RoutingModel>,
@@ -147,7 +90,8 @@ impl<'a> StepModel<'a> {
         });
         let all_reduces = AllReduceEstimator::new(topology, hardware.link);
         let routing = config.experts.as_ref().map(|experts| RoutingModel::new(experts, routing_skew));
-        Ok(Self { routing, checkpoint, partition, hardware, numerics, all_reduces, distinct_ranks })
+        let work = ModelWork::new(checkpoint, numerics);
+        Ok(Self { work, routing, checkpoint, partition, hardware, numerics, all_reduces, distinct_ranks })
     }
 
     pub fn get_config(&self) -> &ModelConfig {
@@ -166,14 +110,8 @@ impl<'a> StepModel<'a> {
         std::cmp::min_by(get_parts(0), get_parts(load.session_count / replica_count), compare_totals)
     }
 
-    /// Reading and arithmetic overlap only in part, so the duration is the Euclidean norm of their durations.
-    fn predict_work_ns(&self, work: Work) -> f64 {
-        let Hardware { memory_gb_per_s, int8_gmac_per_s, .. } = self.hardware;
-        libm::hypot(work.byte_count / memory_gb_per_s, work.mac_count / int8_gmac_per_s) / KERNEL_EFFICIENCY
-    }
-
     pub fn predict_read_ns(&self, byte_count: f64) -> f64 {
-        self.predict_work_ns(Work { byte_count, mac_count: 0.0 })
+        self.hardware.rates.predict_ns(Work { byte_count, mac_count: 0.0 })
     }
 
     /// Returns the duration of a stage's matrix products, whose first weights the preceding all-reduce prefetched.
@@ -181,7 +119,7 @@ impl<'a> StepModel<'a> {
         let has_all_reduce = self.partition.get_rank_count() > 1;
         let thread_count = if has_all_reduce { self.hardware.link.thread_count as f64 } else { 0.0 };
         let prefetch_share = (self.hardware.link.latency_us / PREFETCH_LATENCY_US).min(1.0);
-        self.predict_work_ns(Work {
+        self.hardware.rates.predict_ns(Work {
             byte_count: (work.byte_count - prefetch_share * thread_count * PREFETCH_BYTE_COUNT).max(0.0),
             ..work
         })
@@ -208,22 +146,22 @@ impl<'a> StepModel<'a> {
 
     /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
     fn predict_rank_step(&self, share: &RankShare, load: PlannedLoad, assigned_count: usize) -> StepParts {
-        let (config, tensors) = (self.get_config(), self.checkpoint.get_tensors());
+        let config = self.get_config();
         let mut segment_lengths = vec![1 + load.draft_count; load.session_count];
         segment_lengths.extend(Some(load.prefill_row_count).filter(|&row_count| row_count > 0));
         // The engine's own choice, with its own estimate of the collectives that computation does not hide.
         let LayoutEstimate { layout, wait_us, .. } =
-            LayoutEstimate::choose_fastest(config, &self.all_reduces, &segment_lengths);
+            LayoutEstimate::choose_fastest(config, &self.work, &self.all_reduces, &segment_lengths);
         let (row_count, output_row_count) = (segment_lengths.iter().sum::<usize>(), load.count_decode_rows().max(1));
         let micro_batch_count = 1 + usize::from(layout.split_row.is_some());
         let owner_count = if layout.has_row_owners { share.rank_count } else { 1 };
         let mut parts = StepParts::default();
-        for (layer_index, layer) in tensors.layers.iter().enumerate() {
+        for (layer_index, layer) in self.work.layers.iter().enumerate() {
             // After its last KV is stored, a row without logits is dropped.
             let is_last = layer_index + 1 == config.layer_count;
             let kept_row_count = if is_last { output_row_count } else { row_count };
             let (projection_ns, attention_ns) =
-                self.predict_attention_ns(layer_index, share, load, assigned_count, kept_row_count, micro_batch_count);
+                self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count, micro_batch_count);
             let norm_ns = [row_count, kept_row_count].map(|count| {
                 self.predict_call_ns(count.div_ceil(owner_count), config.hidden_size) + self.predict_spill_ns(count)
             });
@@ -239,8 +177,7 @@ impl<'a> StepModel<'a> {
             }
         }
         let vocabulary_share = share.vocabulary.len() as f64 / config.vocabulary_size as f64;
-        let head =
-            self.get_tensor_work(&tensors.output).scale(vocabulary_share, vocabulary_share * output_row_count as f64);
+        let head = self.work.output_head.scale(vocabulary_share, vocabulary_share * output_row_count as f64);
         let logit_count = (output_row_count * share.vocabulary.len()) as f64;
         let sampler_ns = logit_count * LOGIT_NS / self.hardware.link.thread_count as f64;
         parts.sampling_ms = (self.predict_stage_ns(head) + sampler_ns) / 1e6;
@@ -263,36 +200,28 @@ impl<'a> StepModel<'a> {
     /// Returns the durations of one layer's projections and of its attention.
     fn predict_attention_ns(
         &self,
-        layer_index: usize,
+        layer: &LayerWork,
         share: &RankShare,
         load: PlannedLoad,
         assigned_count: usize,
         kept_row_count: usize,
         micro_batch_count: usize,
     ) -> (f64, f64) {
-        let (config, layer) = (self.get_config(), &self.checkpoint.get_tensors().layers[layer_index]);
+        let config = self.get_config();
         let row_count = load.count_decode_rows() + load.prefill_row_count;
         let read_heads = if assigned_count > 0 { &share.stored_heads } else { &share.owned_heads };
-        let read_share = read_heads.len() as f64 / config.head_count as f64;
-        let owned_share = share.owned_heads.len() as f64 / config.head_count as f64;
-        let kv_share = share.kv_heads.len() as f64 / config.kv_head_count as f64;
-        let mut matrices = layer.mixer.list_matrices();
-        matrices.push((MatrixRole::QueryHeads, &layer.output));
-        let sum_work = |role: MatrixRole| {
-            let selected = matrices.iter().filter(|matrix| matrix.0 == role);
-            selected.map(|(_, tensor)| self.get_tensor_work(tensor)).fold(Work::default(), Work::add)
+        let fractions = ProjectionShare {
+            read_heads: read_heads.len() as f64 / config.head_count as f64,
+            computed_heads: share.owned_heads.len() as f64 / config.head_count as f64,
+            kv_heads: share.kv_heads.len() as f64 / config.kv_head_count as f64,
+            indexed_rows: 1.0 / share.rank_count as f64,
         };
-        let call_count = if config.get_latent().is_some() { LATENT_CALL_COUNT } else { 0.0 };
-        // Each rank selects the tokens of an equal part of the rows.
-        let rank_share = 1.0 / share.rank_count as f64;
-        let projections = sum_work(MatrixRole::QueryHeads).scale(read_share, owned_share * kept_row_count as f64)
-            + sum_work(MatrixRole::KvHeads).scale(kv_share, kv_share * row_count as f64)
-            + sum_work(MatrixRole::IndexQuery).scale(1.0, rank_share * kept_row_count as f64);
+        let projections = layer.get_projection_work(fractions, row_count, kept_row_count);
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
         let projection_ns = self.predict_stage_ns(projections.scale(micro_batch_count as f64, 1.0))
             + self.predict_call_ns(row_count, qkv_width)
             + self.predict_sum_call_ns(kept_row_count)
-            + call_count * CALL_NS;
+            + layer.extra_call_count * CALL_NS;
 
         let replica_count = self.partition.get_replica_count().unwrap_or(1);
         let read_session_count = (load.session_count - (replica_count - 1) * assigned_count) as f64;
@@ -304,57 +233,43 @@ impl<'a> StepModel<'a> {
         let predict_tokens_ns = |token_work: Work, limit: f64| {
             let (decode_length, attended_length) = (context_length.min(limit), prefill_length.min(limit));
             let prefill_read_length = (prefill_row_count * attended_length).min(prefill_length);
-            self.predict_work_ns(token_work.scale(read_session_count * decode_length, decode_row_count * decode_length))
-                + self.predict_work_ns(token_work.scale(prefill_read_length, prefill_row_count * attended_length))
+            self.hardware
+                .rates
+                .predict_ns(token_work.scale(read_session_count * decode_length, decode_row_count * decode_length))
+                + self
+                    .hardware
+                    .rates
+                    .predict_ns(token_work.scale(prefill_read_length, prefill_row_count * attended_length))
         };
-        let count_token_bytes =
-            |layer: KvLayer| (layer.get_page_byte_count(self.numerics.kv_type) / PAGE_TOKEN_COUNT) as f64;
-        let kv_layer = config.get_kv_layer(layer_index);
-        let attended_byte_count = count_token_bytes(match kv_layer {
-            KvLayer::TokenMajor(shape) => KvLayer::TokenMajor(TokenMajorShape { index_key_size: 0, ..shape }),
-            KvLayer::Grouped { .. } => kv_layer,
-        });
-        let product_count =
-            config.count_head_products().next_multiple_of(2 * BLOCK_WIDTH) as f64 + 2.0 * SOFTMAX_CHANNEL_COUNT;
-        let token_work = Work {
-            byte_count: share.kv_heads.len() as f64 * attended_byte_count,
-            mac_count: share.owned_heads.len() as f64 * product_count / ATTENTION_RATE_RATIO,
-        };
-        let index_token_work = Work {
-            byte_count: count_token_bytes(kv_layer) - attended_byte_count,
-            mac_count: config.count_index_products(layer_index) as f64,
-        };
-        let limit = config.get_attended_token_limit(layer_index).map_or(f64::INFINITY, |limit| limit as f64);
+        let token_work = layer.attention.scale(fractions.kv_heads, fractions.computed_heads);
+        let limit = layer.attended_token_limit;
         let mut attention_ns = predict_tokens_ns(token_work, limit) + self.predict_call_ns(row_count, qkv_width);
-        if index_token_work.mac_count > 0.0 && context_length.max(prefill_length) > limit {
-            let busiest_share = (kept_row_count as f64 * rank_share).ceil() / kept_row_count as f64;
-            attention_ns += predict_tokens_ns(index_token_work.scale(busiest_share, busiest_share), f64::INFINITY);
+        if layer.indexing.mac_count > 0.0 && context_length.max(prefill_length) > limit {
+            let busiest_share = (kept_row_count as f64 * fractions.indexed_rows).ceil() / kept_row_count as f64;
+            attention_ns += predict_tokens_ns(layer.indexing.scale(busiest_share, busiest_share), f64::INFINITY);
             attention_ns += self.predict_all_reduce_ns(kept_row_count.div_ceil(4));
         }
         (projection_ns, attention_ns)
     }
 
-    fn predict_mlp_ns(&self, layer: &LayerTensors, share: &RankShare, row_count: usize, layout: BatchLayout) -> f64 {
-        let config = self.get_config();
+    fn predict_mlp_ns(&self, layer: &LayerWork, share: &RankShare, row_count: usize, layout: BatchLayout) -> f64 {
         let micro_batch_count = if layout.split_row.is_some() { row_count.min(2) } else { 1 };
-        let predict_calls_ns = |mlp: &MlpTensors, row_count| {
-            self.predict_call_ns(row_count, share.get_ffn_channels(mlp.gate.row_count).len())
-        };
         let (mut work, mut call_ns) = (Work::default(), self.predict_sum_call_ns(row_count));
-        if let Some(dense) = &layer.dense {
-            work = work + self.get_mlp_work(dense, share).scale(micro_batch_count as f64, row_count as f64);
-            call_ns += predict_calls_ns(dense, row_count);
+        let mut add_mlp = |mlp: MlpWork, read_count: f64, product_count: usize| {
+            let channel_count = share.get_ffn_channels(mlp.channel_count).len();
+            let fraction = channel_count as f64 / mlp.channel_count as f64;
+            work = work + mlp.matrices.scale(fraction * read_count, fraction * product_count as f64);
+            call_ns += self.predict_call_ns(product_count, channel_count);
+        };
+        if let Some(dense) = layer.dense {
+            add_mlp(dense, micro_batch_count as f64, row_count);
         }
-        if let (Some(router), Some(expert), Some(experts)) = (&layer.router, layer.experts.first(), &config.experts) {
+        if let (Some(ExpertWork { router, expert, active_count }), Some(routing)) = (layer.experts, &self.routing) {
             let read_count = if layout.has_joint_experts { 1 } else { micro_batch_count };
-            let count_selected = |routing: &RoutingModel| routing.count_selected_experts(row_count / read_count);
-            let touched_count = read_count as f64 * self.routing.as_ref().map_or(0.0, count_selected);
+            let selected_count = routing.count_selected_experts(row_count / read_count);
+            add_mlp(expert, read_count as f64 * selected_count, row_count * active_count);
             let routed_count = if layout.has_row_owners { row_count.div_ceil(share.rank_count) } else { row_count };
-            let product_count = row_count * experts.active_count;
-            work = work + self.get_mlp_work(expert, share).scale(touched_count, product_count as f64);
-            call_ns +=
-                self.predict_work_ns(self.get_tensor_work(router).scale(micro_batch_count as f64, routed_count as f64));
-            call_ns += predict_calls_ns(expert, product_count);
+            call_ns += self.hardware.rates.predict_ns(router.scale(micro_batch_count as f64, routed_count as f64));
         }
         self.predict_stage_ns(work) + call_ns
     }

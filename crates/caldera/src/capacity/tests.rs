@@ -2,6 +2,7 @@ use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model
 use caldera_collective::{LinkModel, TopologyKind};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Numerics;
+use caldera_model::cost::{KERNEL_EFFICIENCY, MachineRates, RoutingModel};
 
 use super::*;
 
@@ -9,8 +10,7 @@ use super::*;
 fn create_hardware() -> Hardware {
     Hardware {
         memory_byte_count: 16 << 30,
-        memory_gb_per_s: 25.0,
-        int8_gmac_per_s: 500.0,
+        rates: MachineRates { memory_gb_per_s: 25.0, int8_gmac_per_s: 500.0 },
         disk_gb_per_s: 1.0,
         link: LinkModel::default(),
     }
@@ -18,7 +18,8 @@ fn create_hardware() -> Hardware {
 
 /// A step reads one byte per nanosecond, which takes far longer than its arithmetic.
 fn create_memory_bound_hardware() -> Hardware {
-    Hardware { memory_gb_per_s: 1.0 / step::KERNEL_EFFICIENCY, ..create_hardware() }
+    let rates = MachineRates { memory_gb_per_s: 1.0 / KERNEL_EFFICIENCY, ..create_hardware().rates };
+    Hardware { rates, ..create_hardware() }
 }
 
 fn create_checkpoint(shape_name: &str) -> Checkpoint {
@@ -139,11 +140,7 @@ fn routing_skew_gives_the_expert_counts_of_full_width() {
     let experts = checkpoint.get_config().experts.as_ref().unwrap();
     for (routing_skew, row_count, expert_count) in [(0.0, 16, 106.0), (0.3, 1, 8.0), (0.3, 16, 87.0), (0.3, 64, 176.0)]
     {
-        assert_near(
-            routing::RoutingModel::new(experts, routing_skew).count_selected_experts(row_count),
-            expert_count,
-            0.02,
-        );
+        assert_near(RoutingModel::new(experts, routing_skew).count_selected_experts(row_count), expert_count, 0.02);
     }
 }
 

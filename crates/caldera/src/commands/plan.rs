@@ -6,13 +6,14 @@ use caldera_cluster::ByteSize;
 use caldera_cluster::resources::{get_available_memory, get_core_count, get_default_thread_count};
 use caldera_collective::{LinkModel, TopologyKind};
 use caldera_kernels::WeightType;
+use caldera_model::cost::MachineRates;
 use caldera_system::{CpuTopology, MAX_THREAD_COUNT, Placement};
 use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args};
 
 use crate::capacity::{
-    Drafting, Hardware, Limit, MachineRates, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
-    measure_link_costs,
+    Drafting, Hardware, Limit, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
+    measure_link_costs, measure_machine_rates,
 };
 use crate::model_source::{KernelArguments, open_headers, parse_weight_type};
 use crate::table::format_table;
@@ -195,13 +196,13 @@ impl HardwareArguments {
                 let int8_gmac_per_s = ZEN5_CORE_GMAC_PER_S * machine_thread_count as f64;
                 (MachineRates { memory_gb_per_s, int8_gmac_per_s }, get_zen5_link_costs())
             }
-            None => (MachineRates::measure(kernels.select_kernels()?, machine_thread_count)?, measure_link_costs()?),
+            None => (measure_machine_rates(kernels.select_kernels()?, machine_thread_count)?, measure_link_costs()?),
         };
         let (latency_us, gbps) = (self.link_latency_us, self.link_gbps);
+        let rates = MachineRates { int8_gmac_per_s: self.int8_gmac_per_s.unwrap_or(rates.int8_gmac_per_s), ..rates };
         Ok(Hardware {
             memory_byte_count: self.memory.map_or_else(get_available_memory, |size| size.0) / sharing_count as u64,
-            memory_gb_per_s: rates.memory_gb_per_s / sharing_count as f64,
-            int8_gmac_per_s: self.int8_gmac_per_s.unwrap_or(rates.int8_gmac_per_s) / sharing_count as f64,
+            rates: rates.scale(1.0 / sharing_count as f64),
             disk_gb_per_s: self.disk_gb_per_s / sharing_count as f64,
             link: LinkModel { latency_us, gbps, thread_count, shared_core_count: None, ..link_costs },
         })
@@ -281,8 +282,8 @@ fn print_inputs(checkpoint: &Checkpoint, arguments: &HardwareArguments, hardware
         if arguments.memory_gb_per_s.is_some() { "stated" } else { "measured here" },
         hardware.link.thread_count,
         format_size(hardware.memory_byte_count),
-        hardware.memory_gb_per_s,
-        hardware.int8_gmac_per_s
+        hardware.rates.memory_gb_per_s,
+        hardware.rates.int8_gmac_per_s
     );
 }
 

@@ -44,9 +44,9 @@ impl DraftModelOptions {
         let config = self.checkpoint.get_config();
         let partition = Partition::new(config, 1)?;
         let share = partition.get_share(0);
-        let page_byte_count =
-            config.get_kv_shape(Numerics::default().kv_type, share.kv_heads.len()).get_page_byte_count()
-                + usize::from(self.is_prediction_layer()) * PAGE_TOKEN_COUNT * config.hidden_size * size_of::<f32>();
+        let page_byte_count = caldera_model::get_kv_shape(config, Numerics::default().kv_type, share.kv_heads.len())
+            .get_page_byte_count()
+            + usize::from(self.is_prediction_layer()) * PAGE_TOKEN_COUNT * config.hidden_size * size_of::<f32>();
         let kv_byte_count = self.context_count * self.get_context_page_count() * page_byte_count;
         Ok(RankWeights::predict_byte_count(&self.checkpoint, share) + kv_byte_count)
     }

@@ -215,8 +215,8 @@ impl KvDisk {
         self.shared.lock_state().queued_byte_count >= self.get_write_queue_limit()
     }
 
-    /// Queues all `backups` of one step, or none if the queue is full. The leader plans no backup while a queue is
-    /// congested, and never repeats one.
+    /// Queues all `backups` of one step, or none if the queue is full. The leader plans backups only after a report
+    /// that shows room.
     pub(crate) fn save_backups(&self, backups: &[(PageHash, KvHead, &[u8])]) {
         if self.shared.lock_state().queued_byte_count >= 2 * self.get_write_queue_limit() {
             return;

@@ -128,7 +128,7 @@ impl Rank {
             statistics.standby.byte_count = StandbyWeights::predict_byte_count(checkpoint, &shard.share);
         }
         let rank_count = partition.get_rank_count();
-        let cost_models = CostModels::new(&shard.config, rank_count * thread_count);
+        let cost_models = CostModels::new(&shard.config, &shard.work, rank_count * thread_count);
         let mut runner = ModelRunner::new(shard, draft_model);
         runner.allocate_buffers(&pool, kv_store.begin_segments(&pool, &StepPlan::default()), &options.scheduler);
         let (members, max_step_row_count) = (NodeSet::from_count(rank_count), options.scheduler.max_step_row_count);

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use caldera_collective::{Communicator, LinkModel, Topology};
 use caldera_kernels::Kernels;
 use caldera_model::StepTimer;
+use caldera_model::cost::LOGIT_NS;
 use caldera_sampling::{MaskError, SampledToken, Sampler, TokenSets};
 use caldera_system::split_evenly;
 
@@ -18,8 +19,6 @@ use crate::protocol::{StepPlan, decode_message, encode_message};
 const MASK_TIMEOUT: Duration = Duration::from_millis(1);
 /// An excluded leader starts to wait when the forward pass of the other ranks starts.
 const EXCLUDED_MASK_TIMEOUT: Duration = Duration::from_millis(15);
-/// The time that one thread needs to assemble and sample a row, for each token of the vocabulary.
-const SAMPLING_NS_PER_LOGIT: f64 = 2.0;
 
 /// One thread's sampler and its buffer for a whole row of logits.
 struct SamplingWorker {
@@ -34,7 +33,7 @@ fn is_leader_sampling_faster(topology: &Topology, links: LinkModel, row_count: u
     let byte_count = (row_count * vocabulary_size * size_of::<f32>()) as f64;
     let transmission_ns = byte_count * 8.0 / links.gbps / (link_count + 1) as f64;
     let receive_ns = byte_count * links.byte_cpu_ns / link_count.clamp(1, links.thread_count) as f64;
-    let sampling_ns = (row_count.div_ceil(links.thread_count) * vocabulary_size) as f64 * SAMPLING_NS_PER_LOGIT;
+    let sampling_ns = (row_count.div_ceil(links.thread_count) * vocabulary_size) as f64 * LOGIT_NS;
     transmission_ns + receive_ns + sampling_ns < topology.compute_diameter() as f64 * links.latency_us * 1e3
 }
 

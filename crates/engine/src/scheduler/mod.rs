@@ -25,6 +25,7 @@ mod workload;
 use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
+use caldera_model::cost::ModelWork;
 use caldera_system::{NodeId, NodeSet};
 
 use self::admission::{Admission, extend_reservations};
@@ -77,8 +78,8 @@ pub struct CostModels {
 
 impl CostModels {
     /// `core_count` is the number of compute threads in the group.
-    pub fn new(config: &ModelConfig, core_count: usize) -> Self {
-        Self { step: CostModel::new(config, core_count), chunk: CostModel::new(config, core_count) }
+    pub fn new(config: &ModelConfig, work: &ModelWork, core_count: usize) -> Self {
+        Self { step: CostModel::new(config, work, core_count), chunk: CostModel::new(config, work, core_count) }
     }
 }
 

@@ -248,8 +248,8 @@ fn compute_group_logits(model: &TestModel, architecture: Architecture, scenario:
         }
         let kernels = Kernels::from_name(scenario.kernel_names[rank % scenario.kernel_names.len()]).unwrap();
         let numerics = Numerics::resolve(&model.checkpoint, Some(scenario.precision), None);
-        let shard =
-            ModelShard { config: ModelConfig { architecture, ..config.clone() }, share, weights, kernels, numerics };
+        let shard = ModelShard::new(&model.checkpoint, share, weights, kernels, numerics);
+        let shard = ModelShard { config: ModelConfig { architecture, ..config.clone() }, ..shard };
         // The communicator is returned, so its sockets stay open until every rank has finished.
         (run_rank(&shard, scenario, &steps, &mut communicator), communicator)
     };

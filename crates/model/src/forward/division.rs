@@ -7,6 +7,7 @@ use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
 use super::Segment;
 use super::layout::LayerModel;
+use crate::cost::ModelWork;
 
 /// Each pass tries to move every segment to the other micro-batch.
 const MAX_PASS_COUNT: usize = 4;
@@ -50,12 +51,13 @@ impl SegmentDivision {
     /// one's two collectives that its own two stages do not cover.
     pub fn choose_fastest(
         config: &ModelConfig,
+        work: &ModelWork,
         estimator: &AllReduceEstimator,
         participants: NodeSet,
         segments: &[Segment],
         has_row_owners: bool,
     ) -> Option<Self> {
-        let model = LayerModel::new(config, estimator);
+        let model = LayerModel::new(config, work, estimator);
         let describe_segment = |segment: &Segment| {
             let (nodes, row_count) = (segment.attention_split.select_nodes(participants), segment.token_ids.len());
             let time_us = model.estimate_attention_us(segment.first_position + row_count, row_count, nodes.len());
@@ -131,6 +133,7 @@ mod tests {
         let segments: Vec<_> = sessions.iter().map(create_segment).collect();
         let SegmentDivision { order, split_row } = SegmentDivision::choose_fastest(
             checkpoint.get_config(),
+            &ModelWork::new(&checkpoint, Default::default()),
             &estimator,
             NodeSet::from_count(8),
             &segments,

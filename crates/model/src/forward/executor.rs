@@ -93,7 +93,13 @@ impl<'a> Executor<'a> {
     pub fn choose_layout(&self, segments: &[Segment]) -> BatchLayout {
         let Some(communicator) = &self.communicator else { return BatchLayout::default() };
         let segment_lengths: Vec<_> = segments.iter().map(|segment| segment.token_ids.len()).collect();
-        LayoutEstimate::choose_fastest(&self.shard.config, communicator.get_estimator(), &segment_lengths).layout
+        LayoutEstimate::choose_fastest(
+            &self.shard.config,
+            &self.shard.work,
+            communicator.get_estimator(),
+            &segment_lengths,
+        )
+        .layout
     }
 
     /// Like `begin_batch`, but micro-batches with joint experts get the segments that balance them, unless a long one
@@ -105,6 +111,7 @@ impl<'a> Executor<'a> {
         let division = self.communicator.as_ref().filter(|_| layout.has_joint_experts && are_short).and_then(|links| {
             SegmentDivision::choose_fastest(
                 config,
+                &self.shard.work,
                 links.get_estimator(),
                 participants,
                 segments,

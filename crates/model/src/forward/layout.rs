@@ -1,17 +1,14 @@
 //! Chooses how the rows of a batch are divided. Its inputs are equal on all ranks, and it uses only basic IEEE 754
 //! operations, so all ranks make the same choice. The constants are fitted in journal/micro-batches.md.
 
-use caldera_checkpoint::{AttentionKind, ModelConfig};
+use caldera_checkpoint::ModelConfig;
 use caldera_collective::{AllReduceEstimator, CostEstimate, MAX_VALUE_COUNT};
 
-/// What one thread achieves while all others work too.
-const THREAD_BYTES_PER_US: f64 = 8e3;
-const THREAD_MULTIPLICATIONS_PER_US: f64 = 1e5;
-const THREAD_ROUTER_MULTIPLICATIONS_PER_US: f64 = 5e4;
-const THREAD_NORMALIZED_VALUES_PER_US: f64 = 480.0;
-/// The size of a 4-bit weight, of a value in the default KV type, and of an 8-bit value in the message of a row owner.
-const BYTES_PER_WEIGHT: f64 = 0.5625;
-const BYTES_PER_KV_VALUE: f64 = 1.25;
+use crate::cost::{ACTIVATION_VALUE_NS, LayerWork, MachineRates, ModelWork, ProjectionShare, Work};
+
+/// A norm also converts the sums and quantizes its result, so a value costs more than in other kernels.
+const NORMALIZED_VALUE_NS: f64 = 1.3 * ACTIVATION_VALUE_NS;
+/// The size of an 8-bit value in an all-gather of normalized rows.
 const BYTES_PER_GATHERED_VALUE: f64 = 1.25;
 /// The fork-joins and polls that row owners, or a second micro-batch, add to a layer.
 const ROW_OWNER_OVERHEAD_US: f64 = 30.0;
@@ -66,86 +63,78 @@ fn find_split_row(segment_lengths: &[usize], row_count: usize) -> Option<usize> 
     rows.min_by_key(|row| row.abs_diff(middle_row))
 }
 
-/// Returns the duration of a kernel, in which the shorter of reading and multiplying is half hidden.
-fn overlap_times(read_us: f64, multiply_us: f64) -> f64 {
-    read_us.max(multiply_us) + 0.5 * read_us.min(multiply_us)
-}
-
 /// The times of one rank in one layer that depend on the layout, in microseconds.
 pub(super) struct LayerModel<'a> {
     config: &'a ModelConfig,
     estimator: &'a AllReduceEstimator,
     member_count: f64,
     thread_count: f64,
+    work: &'a ModelWork,
+    /// The last one stands for all, since only leading layers lack experts.
+    layer: &'a LayerWork,
 }
 
 impl<'a> LayerModel<'a> {
-    pub fn new(config: &'a ModelConfig, estimator: &'a AllReduceEstimator) -> Self {
+    pub fn new(config: &'a ModelConfig, work: &'a ModelWork, estimator: &'a AllReduceEstimator) -> Self {
         let (member_count, thread_count) = (estimator.get_member_count(), estimator.get_link_model().thread_count);
-        Self { config, estimator, member_count: member_count as f64, thread_count: thread_count as f64 }
+        let layer = work.layers.last().expect("a model has a layer");
+        Self { config, work, layer, estimator, member_count: member_count as f64, thread_count: thread_count as f64 }
     }
 
-    /// Returns the time of each of the `node_count` ranks that attend to a context for `row_count` rows.
+    fn predict_us(&self, work: Work) -> f64 {
+        MachineRates::LOADED_THREAD.scale(self.thread_count).predict_ns(work) / 1e3
+    }
+
+    /// Returns the time of each of the `node_count` ranks that attend to a context for `row_count` rows, in the mean layer.
     pub fn estimate_attention_us(&self, context_length: usize, row_count: usize, node_count: usize) -> f64 {
-        let ModelConfig { head_count, kv_head_count, head_size, value_size, .. } = *self.config;
-        let head_value_count = (context_length * (head_size + value_size)) as f64;
-        let read_count = head_value_count * kv_head_count.div_ceil(node_count.max(1)) as f64;
-        let multiplication_count = head_value_count * (row_count * head_count.div_ceil(node_count.max(1))) as f64;
-        let read_us = read_count * BYTES_PER_KV_VALUE / THREAD_BYTES_PER_US;
-        read_us.max(multiplication_count / THREAD_MULTIPLICATIONS_PER_US) / self.thread_count
-    }
-
-    /// Returns the time to multiply `row_count` rows by `weight_count` weights, of which `read_count` come from memory.
-    fn estimate_product_us(&self, read_count: f64, weight_count: f64, row_count: usize) -> f64 {
-        let read_us = read_count * BYTES_PER_WEIGHT / THREAD_BYTES_PER_US;
-        let multiply_us = weight_count * row_count as f64 / THREAD_MULTIPLICATIONS_PER_US;
-        overlap_times(read_us, multiply_us) / self.thread_count
-    }
-
-    /// A rank may read the query heads of its replicas too.
-    pub fn estimate_projection_us(&self, row_count: usize) -> f64 {
-        let ModelConfig { hidden_size, head_count, kv_head_count, head_size, value_size, ref attention, .. } =
-            *self.config;
-        let weight_count = (hidden_size * head_count * (head_size + value_size)) as f64;
-        let group_count = match attention {
-            AttentionKind::Latent(_) => self.member_count,
-            _ => self.member_count.min(kv_head_count as f64),
+        let get_layer_work = |layer: &LayerWork| {
+            let token_count = layer.attended_token_limit.min(context_length as f64);
+            layer.attention.scale(token_count, token_count * row_count as f64)
         };
-        self.estimate_product_us(weight_count / group_count, weight_count / self.member_count, row_count)
+        let get_fraction = |head_count: usize| head_count.div_ceil(node_count.max(1)) as f64 / head_count as f64;
+        let work: Work = self.work.layers.iter().map(get_layer_work).sum();
+        let work = work.scale(get_fraction(self.config.kv_head_count), get_fraction(self.config.head_count));
+        self.predict_us(work) / self.config.layer_count as f64
+    }
+
+    /// A rank may read the query heads of its replicas too, except in latent attention.
+    pub fn estimate_projection_us(&self, row_count: usize) -> f64 {
+        let own_fraction = 1.0 / self.member_count;
+        let kv_heads = own_fraction.max(1.0 / self.config.kv_head_count as f64);
+        let read_heads = if self.config.get_latent().is_some() { own_fraction } else { kv_heads };
+        let share = ProjectionShare { read_heads, computed_heads: own_fraction, kv_heads, indexed_rows: own_fraction };
+        self.predict_us(self.layer.get_projection_work(share, row_count, row_count))
+    }
+
+    /// Returns the time to read this rank's part of `matrices` `read_count` times, for `product_count` rows in all.
+    fn estimate_mlp_us(&self, matrices: Work, read_count: f64, product_count: usize) -> f64 {
+        self.predict_us(matrices.scale(read_count, product_count as f64)) / self.member_count
     }
 
     pub fn estimate_dense_us(&self, row_count: usize) -> f64 {
-        let ffn_size = self.config.get_dense_ffn_size(self.config.layer_count - 1);
-        let weight_count = (3 * self.config.hidden_size * ffn_size) as f64 / self.member_count;
-        self.estimate_product_us(weight_count, weight_count, row_count)
+        self.layer.dense.map_or(0.0, |dense| self.estimate_mlp_us(dense.matrices, 1.0, row_count))
     }
 
-    /// Approximates the fraction of the experts that `row_count` rows select under skewed routing.
+    /// Returns the fraction of the experts that `row_count` rows select.
     pub fn estimate_selected_fraction(&self, row_count: usize) -> f64 {
-        let Some(experts) = &self.config.experts else { return 0.0 };
-        let pair_count = (row_count * experts.active_count) as f64;
-        pair_count / (pair_count + (experts.expert_count - experts.active_count) as f64).max(1.0)
+        self.work.routing.as_ref().map_or(0.0, |routing| routing.get_selected_fraction(row_count))
     }
 
     pub fn estimate_expert_us(&self, row_count: usize) -> f64 {
-        let Some(experts) = &self.config.experts else { return 0.0 };
-        let weight_count = (3 * self.config.hidden_size * experts.ffn_size) as f64 / self.member_count;
-        let read_count = self.estimate_selected_fraction(row_count) * experts.expert_count as f64;
-        self.estimate_product_us(read_count * weight_count, experts.active_count as f64 * weight_count, row_count)
+        let (Some(experts), Some(routing)) = (&self.layer.experts, &self.work.routing) else { return 0.0 };
+        let read_count = routing.count_selected_experts(row_count);
+        self.estimate_mlp_us(experts.expert.matrices, read_count, row_count * experts.active_count)
     }
 
     /// Returns the time of both norms and the router.
     pub fn estimate_input_us(&self, row_count: usize, has_row_owners: bool) -> f64 {
         let own_row_count =
             if has_row_owners { (row_count as f64 / self.member_count).ceil() } else { row_count as f64 };
-        let hidden_size = self.config.hidden_size as f64;
-        let router_weight_count =
-            hidden_size * self.config.experts.as_ref().map_or(0, |experts| experts.expert_count) as f64;
-        let norm_us = 2.0 * own_row_count * hidden_size / THREAD_NORMALIZED_VALUES_PER_US;
-        let multiply_us = own_row_count * router_weight_count / THREAD_ROUTER_MULTIPLICATIONS_PER_US;
-        let read_us = router_weight_count * size_of::<f32>() as f64 / THREAD_BYTES_PER_US;
+        let norm_us = 2.0 * own_row_count * self.config.hidden_size as f64 * NORMALIZED_VALUE_NS / 1e3;
+        let router_us =
+            self.layer.experts.map_or(0.0, |experts| self.predict_us(experts.router.scale(1.0, own_row_count)));
         let overhead_us = if has_row_owners { ROW_OWNER_OVERHEAD_US } else { 0.0 };
-        overhead_us + (norm_us + overlap_times(read_us, multiply_us)) / self.thread_count
+        overhead_us + norm_us / self.thread_count + router_us
     }
 
     /// Returns the cost of the collectives between two stages.
@@ -195,8 +184,13 @@ impl<'a> LayerModel<'a> {
 
 impl LayoutEstimate {
     /// Returns the fastest layout for segments of `segment_lengths` rows on the group of `estimator`.
-    pub fn choose_fastest(config: &ModelConfig, estimator: &AllReduceEstimator, segment_lengths: &[usize]) -> Self {
-        let (model, row_count): (_, usize) = (LayerModel::new(config, estimator), segment_lengths.iter().sum());
+    pub fn choose_fastest(
+        config: &ModelConfig,
+        work: &ModelWork,
+        estimator: &AllReduceEstimator,
+        segment_lengths: &[usize],
+    ) -> Self {
+        let (model, row_count): (_, usize) = (LayerModel::new(config, work, estimator), segment_lengths.iter().sum());
         let split_row = find_split_row(segment_lengths, row_count);
         let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
         let layouts =

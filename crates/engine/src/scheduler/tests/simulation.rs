@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig, OpenOptions, generate_model};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::ReplicaSet;
+use caldera_model::cost::ModelWork;
 use caldera_sampling::{RowSampling, SampledToken};
 use caldera_system::{NodeId, NodeSet};
 use rand::{RngExt, SeedableRng};
@@ -32,11 +33,12 @@ const STAGE_COUNT: usize = 2 * LAYER_COUNT + 1;
 /// Larger groups skip the checks of every page after every step.
 const MAX_CHECKED_PAGE_COUNT: usize = 100;
 
-static MODEL_CONFIG: LazyLock<ModelConfig> = LazyLock::new(|| {
+static MODEL: LazyLock<(ModelConfig, ModelWork)> = LazyLock::new(|| {
     let file = tempfile::NamedTempFile::new().unwrap();
     let shape = GeneratedShape { layer_count: LAYER_COUNT, ..GeneratedShape::from_name("tiny").unwrap() };
     generate_model(&file, &shape, 0).unwrap();
-    Checkpoint::open(&file, OpenOptions::default()).unwrap().get_config().clone()
+    let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
+    (checkpoint.get_config().clone(), ModelWork::new(&checkpoint, Default::default()))
 });
 
 /// Repeats earlier text most of the time, so that some drafts are accepted and some are not.
@@ -170,7 +172,7 @@ fn form_epoch(
             min_kv_token_count: 0,
         },
     };
-    let cost_models = Box::leak(Box::new(CostModels::new(&MODEL_CONFIG, 32)));
+    let cost_models = Box::leak(Box::new(CostModels::new(&MODEL.0, &MODEL.1, 32)));
     Scheduler::new(options, group, cost_models, WaitingSet::default(), totals, now_ns)
 }
 
