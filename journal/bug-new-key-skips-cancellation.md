@@ -23,8 +23,7 @@ generation is now the number of the owner's known records, and counts only while
 after the opposite order, which is a rotation. That creation is now [refused](confirmed-keys.md).
 
 If this version creates a revoked owner's new key, and nodes of 0.5.0 then serve it, their requests have generation 0, so the
-upgrade cancels the unfinished ones. Exempting all older requests would keep the original bug for them. The expected failure is
-`known_issue_request_survives_an_upgrade_that_follows_the_creation_of_its_key`.
+upgrade cancels the unfinished ones. Exempting all older requests would keep the original bug for them. See [the later verdict](upgrade-completion.md).
 
 **Rejected designs.** Comparing creation times needs a common clock, and would cancel a new key's first request. A
 cancellation by `keys create` itself needs a group that serves. Saving the key's own generation would let a key that was

@@ -48,8 +48,7 @@ two histories. In one, only that disk saved the submission. In the other, it was
 restored from just before it. The files are equal in both, so only the deletion's condition may decide. Stores that can
 decide it for any disk that may ever return also decide it for a forged disk, and so confirm a guessed label for ever.
 Version 0.5.0 erased every such request instead, which was the loss that this file starts with. A deletion by owner could
-keep its condition, since the usage totals already have that hash; that is not implemented. The expected failure is
-`known_issue_deletion_by_label_reaches_a_submission_on_a_replaced_disk_of_format_3`.
+keep its condition, since the usage totals already have that hash; that is not implemented. See [the later verdict](upgrade-completion.md).
 
 ## Why the hash of a deleted retry is permanent
 
@@ -68,4 +67,4 @@ erases R in the first, and 3 keeps it in the second. The disk may return at any 
 Version 0.5.0 gave up 3, and lost requests. Giving up 2 would return the whole text to every disk. We gave up 1, only for
 upgraded installations: the hash confirms a guess only if the owner, the key and every byte of the body are right. A
 random key makes that infeasible. The manual has the promise and the warning again, and the README lists the exception.
-Its expected failure is `known_issue_deletion_in_an_upgraded_installation_saves_no_hash`.
+See [the later verdict](upgrade-completion.md).

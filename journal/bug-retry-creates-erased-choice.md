@@ -15,8 +15,7 @@ the running choices of the first. Later choices now also have a lookup entry for
 format 3 adds it to those that 0.5.0 saved, at one sync for each. It rewrites their bodies, since a node that catches up
 derives its entries from those. A file of format 3 that is salvaged instead of upgraded does not get the entries.
 Neither does a call whose choice 0 was erased before the upgrade, so its key is free, as it was in 0.5.0. Only choice 0 held
-the client's key: that of a later choice derives from the first ID and its index. The expected failure is
-`known_issue_key_stays_taken_if_choice_0_was_erased_before_the_upgrade`.
+the client's key: that of a later choice derives from the first ID and its index. See [the later verdict](upgrade-completion.md).
 
 **Tests.** `retry_does_not_create_an_erased_choice_again` and
 `retry_saves_no_second_call_while_a_later_choice_outlives_choice_0`, in `crates/server/tests/http/call_atomicity.rs`,

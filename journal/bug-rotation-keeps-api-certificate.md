@@ -27,5 +27,4 @@ each of the three files, and refused the first bundle with both later ones. `rot
 same with rustls. Authorities of 0.5.0 have a path length of 0, against which RFC 5280 does not count a self-issued
 certificate. A model that tested this fix reported that GnuTLS and Go count it. New certificates have no path length, but
 those clients need the new file if theirs is older. Only a server certificate that the old key signs directly would satisfy
-them, and a new file that trusts that key also trusts the lost machine. The expected failure is
-`known_issue_rotation_stays_within_the_path_length_of_an_authority_of_version_0_5_0`.
+them, and a new file that trusts that key also trusts the lost machine. See [the later verdict](upgrade-completion.md).

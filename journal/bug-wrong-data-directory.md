@@ -32,17 +32,16 @@ A second ID now derives from the API authority. Only a bundle of 0.5.0 has it, o
 without `history.toml`. `node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup_of_version_0_5_0` failed
 without the fix. Such a backup has the same files as a second installation of 0.5.0 with a copy of the API authority, so
 that one's directories stay accepted, as they were with its old bundles. An `init` without `--rotate` first separates them.
-The expected failure is `known_issue_rotation_separates_installations_of_version_0_5_0_that_share_an_api_authority`.
+See [the later verdict](upgrade-completion.md).
 
 **What stays open.** A directory that only 0.5.0 has used holds nothing that derives from its certificates. The site's own
 directories look the same at the upgrade, and a node must accept those, so no check of one node can refuse it. Comparing
 its epochs or keys with those of the peers was rejected. The site's own disk has none in common with them either if the
-others were all replaced, and it is then the only copy. The expected failure is
-`known_issue_node_refuses_the_data_directory_of_another_installation_of_version_0_5_0`.
+others were all replaced, and it is then the only copy. See [the later verdict](upgrade-completion.md).
 
 **Tests.** `crates/caldera/tests/data_directories.rs`.
 
 **Reproductions.** The two scripts that first showed it wait for every node to serve, so they cannot see a refusal.
 
 **Open.** A model that tested the rotation found a backup without a common ID: one from before a rotation by 0.5.0, if
-0.6.0 has used the directory only with new bundles. It has an expected failure.
+0.6.0 has used the directory only with new bundles. See [the later verdict](upgrade-completion.md).
