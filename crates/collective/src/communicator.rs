@@ -23,8 +23,8 @@ use crate::transport::monitor::LinkMonitor;
 use crate::transport::wait::WaitContext;
 use crate::transport::{Link, LinkEmulation, LinkStream, Transport};
 
-/// The largest all-reduce: 2,048 rows of 12,288 values.
-pub const MAX_VALUE_COUNT: usize = 24 << 20;
+/// The largest all-reduce: 2,048 rows of 12,288 values, and their checksum.
+pub const MAX_VALUE_COUNT: usize = (24 << 20) + 1;
 
 #[derive(Clone, Debug)]
 pub struct CommunicatorOptions {

@@ -14,6 +14,9 @@ pub enum CollectiveError {
     StepAbandoned,
     #[error("link to rank {peer_rank}: {error}")]
     Link { peer_rank: usize, error: LinkError },
+    /// Reduced sums differ from the checksum that was reduced with them. Any rank may have caused that.
+    #[error("the partial sums of a layer fail their checksum, so a node has a memory or CPU error")]
+    ChecksumMismatch,
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
 }
@@ -23,7 +26,7 @@ impl CollectiveError {
     pub fn get_peer_rank(&self) -> Option<usize> {
         match self {
             Self::Link { peer_rank, .. } => Some(*peer_rank),
-            Self::Aborted | Self::StepAbandoned | Self::InvalidArgument(_) => None,
+            Self::Aborted | Self::StepAbandoned | Self::ChecksumMismatch | Self::InvalidArgument(_) => None,
         }
     }
 }

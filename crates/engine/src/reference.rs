@@ -58,7 +58,7 @@ impl<'a> ReferenceSession<'a> {
             };
             let timer = &mut StepTimer::default();
             let mut executor = Executor::with_single_rank(self.shard, &self.pool, &mut self.kv_cache, timer);
-            executor.run_step(&mut self.batch, &[segment]).expect("a single rank has no collectives");
+            executor.run_step(&mut self.batch, &[segment]).expect("this machine has a memory error");
             if self.batch.list_row_failures().any(|has_failed| has_failed) {
                 return Err(Refusal::NonFiniteValue);
             }

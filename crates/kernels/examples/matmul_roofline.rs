@@ -180,14 +180,14 @@ impl Rank<'_> {
                         |_| attention_output,
                         &mut batch.sums,
                         &mut batch.failures,
-                    )
+                    );
                 });
                 batch.rewrite_sums();
                 stopwatch.time_operation(0, || batch.advance_residual(self));
                 stopwatch
                     .time_operation(3, || kernels.project_gated(pool, &batch.normalized, 1, |_| gated, &mut hidden));
                 stopwatch.time_operation(4, || {
-                    kernels.project_reduced(pool, &hidden, 1, |_| down, &mut batch.sums, &mut batch.failures)
+                    kernels.project_reduced(pool, &hidden, 1, |_| down, &mut batch.sums, &mut batch.failures);
                 });
             });
             let total = times[0] + times.iter().sum::<f64>();
@@ -248,7 +248,14 @@ impl Rank<'_> {
                     kernels.project_gated(pool, &batch.normalized, EXPERT_COUNT, get_gated, &mut hidden)
                 });
                 stopwatch.time_operation(3, || {
-                    kernels.project_reduced(pool, &hidden, EXPERT_COUNT, get_down, &mut batch.sums, &mut batch.failures)
+                    kernels.project_reduced(
+                        pool,
+                        &hidden,
+                        EXPERT_COUNT,
+                        get_down,
+                        &mut batch.sums,
+                        &mut batch.failures,
+                    );
                 });
             });
             let rate = (3 * rank_count) as f64 / (times[2] + times[3]) / 1e3;
@@ -308,7 +315,7 @@ impl Rank<'_> {
                             |_| reduced,
                             &mut batch.sums,
                             &mut batch.failures,
-                        )
+                        );
                     });
                 });
                 times.map(|time| format!("{:8.0}", (amount * rank_count) as f64 / time / 1e3)).join(" ")

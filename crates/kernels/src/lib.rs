@@ -16,6 +16,7 @@ mod residual;
 mod row_transfer;
 #[allow(unsafe_code)]
 mod simd;
+mod sum_checksum;
 mod vector_math;
 mod weight_type;
 

@@ -8,6 +8,7 @@ use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH, find_magnit
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matmul::MIN_ROW_SPLIT_ROW_COUNT;
 use crate::simd::{LANE_COUNT, Simd};
+use crate::sum_checksum::{ChecksumTerms, compute_sum_checksum};
 
 /// A smaller root mean square, such as that of a zero row, gets the quantum of 2 to this power.
 const MIN_RMS_EXPONENT: i32 = -16;
@@ -56,10 +57,21 @@ struct SharedUpdate<'a> {
 }
 
 impl Kernels {
-    /// Applies `update`, and stores `rms_norm(residual) * norm_weight` in `row_count` rows of `output`.
+    /// Applies `update`, and stores `rms_norm(residual) * norm_weight` in `row_count` rows of `output`. Returns the
+    /// wrapping total of the sums that it added.
     ///
     /// Panics if a slice is too short, or if the width of `output` is not `norm_weight.len()`.
-    pub fn advance_residual(self, pool: &ThreadPool, update: ResidualUpdate<'_>, output: &mut Activations) {
+    pub fn advance_residual(self, pool: &ThreadPool, update: ResidualUpdate<'_>, output: &mut Activations) -> i64 {
+        ChecksumTerms::collect_checksum(pool, |checksum| self.apply_update(pool, update, output, checksum))
+    }
+
+    fn apply_update(
+        self,
+        pool: &ThreadPool,
+        update: ResidualUpdate<'_>,
+        output: &mut Activations,
+        checksum: ChecksumTerms,
+    ) {
         let ResidualUpdate {
             row_count,
             first_output_row,
@@ -96,13 +108,15 @@ impl Kernels {
             return pool.run(move |thread_index| {
                 // A thread adds the sums that its part of the reduction has left in its cache.
                 let blocks = split_evenly(row_count * block_count, thread_count, thread_index);
-                let update = &update;
+                let (update, mut total) = (&update, 0_i64);
                 for row in blocks.start / block_count..blocks.end.div_ceil(block_count) {
                     let [start, end] = [blocks.start, blocks.end]
                         .map(|block| block.saturating_sub(row * block_count).min(block_count));
                     // SAFETY: the threads' blocks are disjoint, and quanta are written only after the barrier.
-                    dispatch!(self, |simd| unsafe { update.add_sums(simd, row, start..end) });
+                    let row_total = dispatch!(self, |simd| unsafe { update.add_sums(simd, row, start..end) });
+                    total = total.wrapping_add(row_total);
                 }
+                checksum.add_sums(thread_index, &[total]);
                 barrier.wait();
                 let (row, blocks) =
                     (thread_index / part_count, split_evenly(block_count, part_count, thread_index % part_count));
@@ -112,30 +126,34 @@ impl Kernels {
                 }
             });
         }
-        let advance_rows = move |rows: Range<usize>| {
+        let advance_rows = move |thread_index: usize, rows: Range<usize>| {
+            let mut total = 0_i64;
             dispatch!(self, |simd| for row in rows {
                 // SAFETY: each call below gets different rows.
                 unsafe {
-                    update.add_sums(simd, row, 0..block_count);
+                    total = total.wrapping_add(update.add_sums(simd, row, 0..block_count));
                     update.normalize_row(simd, row, 0..block_count);
                 }
-            })
+            });
+            checksum.add_sums(thread_index, &[total]);
         };
         if row_count == 1 || row_count < MIN_ROW_SPLIT_ROW_COUNT && row_count * width < MIN_PARALLEL_VALUE_COUNT {
-            advance_rows(0..row_count);
+            advance_rows(0, 0..row_count);
         } else {
-            pool.run(move |thread_index| advance_rows(split_evenly(row_count, thread_count, thread_index)));
+            pool.run(move |thread_index| {
+                advance_rows(thread_index, split_evenly(row_count, thread_count, thread_index))
+            });
         }
     }
 }
 
 impl SharedUpdate<'_> {
-    /// Adds the sums and the bias to `blocks` of `row`.
+    /// Adds the sums and the bias to `blocks` of `row`, and returns the checksum of those sums.
     ///
     /// # Safety
     /// No other thread may access those blocks or write the row's quantum concurrently.
     #[inline(always)]
-    unsafe fn add_sums<S: Simd>(&self, simd: S, row: usize, blocks: Range<usize>) {
+    unsafe fn add_sums<S: Simd>(&self, simd: S, row: usize, blocks: Range<usize>) -> i64 {
         let (columns, row_start) = (blocks.start * BLOCK_WIDTH..blocks.end * BLOCK_WIDTH, row * self.norm_weight.len());
         let indexes = row_start + columns.start..row_start + columns.end;
         // SAFETY: the caller's guarantee.
@@ -146,17 +164,22 @@ impl SharedUpdate<'_> {
                 self.quanta.get(row..row + 1)[0],
             )
         };
+        let mut lane_totals = [0_i64; LANE_COUNT];
         if let Some(sums) = sums {
             let quantum = simd.splat_f32(quantum);
             for (values, sums) in values.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(sums.as_chunks_mut().0) {
+                let sums = &std::mem::take(sums);
                 let addends = simd.mul_f32(simd.convert_i64_to_f32(sums), quantum);
                 simd.store_f32(simd.add_f32(simd.load_f32(values), addends), values);
-                sums.fill(0);
+                for (total, &sum) in lane_totals.iter_mut().zip(sums) {
+                    *total = total.wrapping_add(sum);
+                }
             }
         }
         for (value, bias) in values.iter_mut().zip(self.bias.map_or(&[][..], |bias| &bias[columns])) {
             *value += bias;
         }
+        compute_sum_checksum(&lane_totals)
     }
 
     /// Writes `part`, a non-empty range of blocks, of the output of `row`. The first part also sets the row's quantum

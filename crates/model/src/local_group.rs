@@ -113,13 +113,15 @@ impl InProcessGroup {
             (StepTimer::default(), <[BatchState; 2]>::default(), Vec::new());
         for segment in split_segments(&token_ids[..token_ids.len().saturating_sub(1)], &pages, |_| true) {
             let mut executor = Executor::with_single_rank(shard, &pool, &mut kv_cache, &mut timer);
-            executor.run_step(&mut batch, &[segment]).expect("one rank has no links");
+            executor.run_step(&mut batch, &[segment]).expect("this machine has a memory error");
             let states: Vec<f32> =
                 batch.list_hidden_states().flat_map(|row| shard.normalize_hidden_state(row)).collect();
             let segment =
                 Segment { token_ids: &token_ids[segment.first_position + 1..][..segment.token_ids.len()], ..segment };
             let mut executor = Executor::with_single_rank(prediction_shard, &pool, &mut prediction_cache, &mut timer);
-            executor.run_prediction_step(&mut prediction_batch, &[segment], &states).expect("one rank has no links");
+            executor
+                .run_prediction_step(&mut prediction_batch, &[segment], &states)
+                .expect("this machine has a memory error");
             logits.extend(prediction_batch.list_logits().flatten());
         }
         Ok(logits)
@@ -139,7 +141,7 @@ impl InProcessGroup {
         let mut executor = Executor::with_single_rank(shard, &pool, &mut kv_cache, &mut timer);
         executor.communicator = Some(communicator);
         for &segment in segments {
-            executor.run_step(&mut batch, &[segment]).expect("a loopback link failed");
+            executor.run_step(&mut batch, &[segment]).expect("a loopback link or a checksum failed");
             let failures = batch.list_row_failures().skip(segment.token_ids.len() - segment.output_row_count);
             for ((logits, has_failed), row) in batch.list_logits().zip(failures).zip(&mut output_rows) {
                 if has_failed { row.fill(f32::NAN) } else { row.copy_from_slice(logits) }

@@ -134,7 +134,7 @@ impl LinkMonitor {
 
     /// Fails the communicator and returns its first error, of which later errors are consequences.
     #[cold]
-    pub(crate) fn record_error(&self, error: CollectiveError) -> CollectiveError {
+    pub fn record_error(&self, error: CollectiveError) -> CollectiveError {
         if error == CollectiveError::StepAbandoned {
             return error;
         }

@@ -304,7 +304,7 @@ impl DraftModel {
             Some(_) => executor.run_prediction_step(&mut self.batch, &segments, &hidden_states),
             None => executor.run_step(&mut self.batch, &segments),
         };
-        result.expect("a single rank has no collectives");
+        result.expect("this machine has a memory error");
     }
 }
 

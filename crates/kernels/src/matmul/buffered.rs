@@ -4,7 +4,7 @@
 //! units in a private buffer of 32-bit sums, and adds that to the 64-bit sums under the stripe's lock when it leaves the
 //! stripe. Integer sums commute, so any number of threads can share a stripe.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -163,6 +163,7 @@ impl<'a> BufferedReduction<'a> {
         let row_stride = self.get_row_stride();
         buffer.sums.resize(buffer.sums.len().max(self.row_count * row_stride), NarrowSums::default());
         buffer.is_row_used.resize(self.row_count, false);
+        let lane_totals = &Cell::default();
         let mut next_unit = self.claim_unit(thread_index % self.stripes.len());
         while let Some(Unit { stripe_index, job_index }) = next_unit {
             next_unit = self.claim_unit(stripe_index);
@@ -174,18 +175,27 @@ impl<'a> BufferedReduction<'a> {
                 first_panel: panels.start,
                 input: self.input,
                 output: self.output,
+                lane_totals,
                 narrow_target: Some(NarrowTarget { sums: SharedSlice::new(&mut buffer.sums), row_stride, lock }),
             };
             product.compute_tiles(simd, next_unit.map(|unit| self.select_job(unit)).as_ref(), self.is_streaming);
             if next_unit.is_none_or(|unit| unit.stripe_index != stripe_index) {
-                self.flush_sums(simd, stripe_index, buffer);
+                self.flush_sums(simd, stripe_index, buffer, lane_totals);
             }
         }
+        self.output.checksum.add_sums(thread_index, &lane_totals.get());
     }
 
-    /// Moves the sums of `buffer` to the 64-bit sums.
+    /// Moves the sums of `buffer` to the 64-bit sums, and adds them to `lane_totals`.
     #[inline(always)]
-    fn flush_sums<S: Simd>(&self, simd: S, stripe_index: usize, buffer: &mut NarrowBuffer) {
+    fn flush_sums<S: Simd>(
+        &self,
+        simd: S,
+        stripe_index: usize,
+        buffer: &mut NarrowBuffer,
+        lane_totals: &Cell<[i64; LANE_COUNT]>,
+    ) {
+        let mut new_lane_totals = lane_totals.get();
         let prefetch_distance = FLUSH_PREFETCH_ROW_COUNT * self.output.row_length * size_of::<i64>();
         let _guard = self.output.lock_sums(&self.stripes[stripe_index].lock);
         let rows = buffer.sums.chunks_mut(self.get_row_stride()).zip(&mut buffer.is_row_used);
@@ -198,9 +208,12 @@ impl<'a> BufferedReduction<'a> {
                 let sums = unsafe { self.output.get_sums(row as u32, panel_index) };
                 sums.chunks(8).for_each(|line| prefetch_line(line.as_ptr().addr() + prefetch_distance));
                 for (sums, total) in sums.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(&std::mem::take(totals).0) {
-                    simd.add_to_i64(simd.load_bytes(bytemuck::cast_slice(total)), sums);
+                    let total = simd.load_bytes(bytemuck::cast_slice(total));
+                    simd.add_to_i64(total, sums);
+                    simd.add_to_i64(total, &mut new_lane_totals);
                 }
             }
         }
+        lane_totals.set(new_lane_totals);
     }
 }

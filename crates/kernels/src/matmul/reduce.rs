@@ -3,6 +3,7 @@
 //! Each thread runs all jobs, for its own output columns or output rows, so no two threads write the same sum. Many jobs
 //! on the same rows take the path of `buffered` instead.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use caldera_system::{SharedSlice, ThreadPool};
@@ -15,6 +16,7 @@ use crate::activations::{Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::{Matrix, PANEL_WIDTH};
 use crate::simd::Simd;
+use crate::sum_checksum::ChecksumTerms;
 
 /// The weights over which the tiles of rows pass in turn while the next ones are prefetched, in lines.
 const GROUP_LINE_COUNT: usize = 1024;
@@ -99,6 +101,7 @@ impl<'a> ReducedPlan<'a> {
 
 impl Kernels {
     /// Runs the jobs `get_job(0..job_count)`. The result equals 64-bit accumulation of the rounded contributions.
+    /// Returns their wrapping total as a checksum, which does not depend on what is read from `sums`.
     ///
     /// A contribution that is not finite, or whose magnitude is at least 2^47, adds nothing and makes
     /// `failures[output_row]` positive. Panics if a job is out of bounds or `input` lacks the form that a matrix reads.
@@ -110,8 +113,8 @@ impl Kernels {
         get_job: impl Fn(usize) -> ReducedProjection<'a>,
         sums: &mut [i64],
         failures: &mut [i64],
-    ) {
-        self.project_reduced_panels(pool, input, (job_count, get_job), 0..usize::MAX, sums, failures);
+    ) -> i64 {
+        self.project_reduced_panels(pool, input, (job_count, get_job), 0..usize::MAX, sums, failures)
     }
 
     /// Like `project_reduced`, but only for the output columns of `panels`, each of which has `PANEL_WIDTH`.
@@ -123,9 +126,11 @@ impl Kernels {
         panels: Range<usize>,
         sums: &mut [i64],
         failures: &mut [i64],
-    ) {
+    ) -> i64 {
         let plan = ReducedPlan::new(job_count, &get_job, panels);
-        run_reduced_projections(self, pool, input, &plan, sums, failures);
+        ChecksumTerms::collect_checksum(pool, |checksum| {
+            run_reduced_projections(self, pool, input, &plan, sums, failures, checksum)
+        })
     }
 
     /// Visits the weights that thread `thread_index` reads in `project_reduced` with the same jobs, job by job.
@@ -150,6 +155,7 @@ fn run_reduced_projections(
     plan: &ReducedPlan<'_>,
     sums: &mut [i64],
     failures: &mut [i64],
+    checksum: ChecksumTerms,
 ) {
     let (row_count, row_length) = (plan.workload.row_count, plan.row_length);
     if plan.jobs.is_empty() {
@@ -168,6 +174,7 @@ fn run_reduced_projections(
     let output = Output {
         sums: SharedSlice::new(&mut sums[plan.first_panel * PANEL_WIDTH..]),
         failures: SharedSlice::new(failures),
+        checksum,
         row_length,
         wait_policy: pool.get_wait_policy(),
     };
@@ -184,7 +191,7 @@ fn run_reduced_projections(
 /// Adds the contributions of `jobs` to the sums of `piece`, which the calling thread owns.
 #[inline(always)]
 fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], output: &Output, piece: &Piece) {
-    let panels = piece.items.clone();
+    let (panels, lane_totals) = (piece.items.clone(), &Cell::default());
     for (job_index, job) in jobs.iter().enumerate() {
         let rows = piece.select_rows(job.output_rows);
         let chunk_row_count = get_chunk_row_count(job.panels, rows.len(), MAX_CHUNK_ROW_COUNT).max(1);
@@ -208,7 +215,7 @@ fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], outp
                         .select_panels(next_panels.start..end_panel)
                 });
                 let job = chunk.select_panels(first_panel..end_panel);
-                ReducedProduct { job, first_panel, input, output, narrow_target: None }.compute_tiles(
+                ReducedProduct { job, first_panel, input, output, narrow_target: None, lane_totals }.compute_tiles(
                     simd,
                     next_job.as_ref(),
                     piece.is_streaming,
@@ -216,6 +223,7 @@ fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], outp
             }
         }
     }
+    output.checksum.add_sums(piece.thread_index, &lane_totals.get());
 }
 
 /// Returns the panel count of a group.

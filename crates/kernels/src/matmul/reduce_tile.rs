@@ -1,5 +1,6 @@
 //! The tile kernel of the reduced product, which rounds each slice's contribution to an integer.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -17,6 +18,7 @@ use super::verify::PanelVerifier;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
+use crate::sum_checksum::ChecksumTerms;
 use crate::vector_math::ROUNDING_BIAS;
 
 /// A contribution of this magnitude or more is a failure, so the sum of 2^16 contributions cannot overflow.
@@ -73,6 +75,7 @@ impl<'a> ReducedJob<'a> {
 pub(super) struct Output<'a> {
     pub(super) sums: SharedSlice<'a, i64>,
     pub(super) failures: SharedSlice<'a, i64>,
+    pub(super) checksum: ChecksumTerms<'a>,
     pub(super) row_length: usize,
     pub(super) wait_policy: WaitPolicy,
 }
@@ -122,6 +125,8 @@ pub(super) struct ReducedProduct<'a> {
     pub(super) input: &'a Activations,
     pub(super) output: &'a Output<'a>,
     pub(super) narrow_target: Option<NarrowTarget<'a>>,
+    /// Also receives everything that is added to the 64-bit sums.
+    pub(super) lane_totals: &'a Cell<[i64; LANE_COUNT]>,
 }
 
 impl ReducedProduct<'_> {
@@ -355,13 +360,16 @@ impl TileKernel for ReducedTile<'_, '_> {
                     }
                     continue;
                 }
+                let mut lane_totals = self.product.lane_totals.get();
                 for row in 0..R {
                     // SAFETY: `locate_sums` checked the bounds, and this thread owns the tile.
                     let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<[[i64; LANE_COUNT]; 2]>() };
                     for (sums, total) in sums.iter_mut().zip(totals[row]) {
                         simd.add_to_i64(total, sums);
+                        simd.add_to_i64(total, &mut lane_totals);
                     }
                 }
+                self.product.lane_totals.set(lane_totals);
             }
         }
         *self.prefetcher = prefetcher;
@@ -403,15 +411,17 @@ impl ReducedTile<'_, '_> {
             for ((dots, &output_row), &multiplier) in outputs.iter().zip(output_rows).zip(multipliers) {
                 // SAFETY: this thread owns the tile or holds its lock, and the reference ends with this iteration.
                 let sums = unsafe { output.get_sums(output_row, first_panel + panel_offset) };
-                let mut is_row_valid = true;
+                let (mut is_row_valid, mut lane_totals) = (true, self.product.lane_totals.get());
                 for (sum, dot) in sums.iter_mut().zip(dots.0) {
                     let contribution = f64::from(dot) * f64::from(multiplier);
                     let is_valid = contribution.abs() < CONTRIBUTION_LIMIT;
                     let rounded =
                         (contribution + WIDE_ROUNDING_BIAS).to_bits().wrapping_sub(WIDE_ROUNDING_BIAS.to_bits());
-                    *sum = sum.wrapping_add(if is_valid { rounded as i64 } else { 0 });
+                    let addend = if is_valid { rounded as i64 } else { 0 };
+                    (*sum, lane_totals[0]) = (sum.wrapping_add(addend), lane_totals[0].wrapping_add(addend));
                     is_row_valid &= is_valid;
                 }
+                self.product.lane_totals.set(lane_totals);
                 if !is_row_valid {
                     output.mark_failed(output_row);
                 }

@@ -69,6 +69,8 @@ pub(super) struct JobSizes {
 
 /// The part of a batch of jobs that one thread processes in one go.
 pub(super) struct Piece {
+    /// The thread whose share contains the piece.
+    pub(super) thread_index: usize,
     /// A range of the *items* that a split by column distributes.
     pub(super) items: Range<usize>,
     /// The end of the thread share that contains `items`.
@@ -159,6 +161,7 @@ impl JobSizes {
         };
         let is_prefetching = rows.is_some() || self.is_parallel();
         Piece {
+            thread_index,
             share_end: items.end,
             items,
             is_streaming: rows.is_none() && self.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT),

@@ -88,7 +88,8 @@ fn sums_equal_the_specification_for_any_grouping_of_slices() {
                     ..job
                 };
                 let (input, (mut sums, mut failures)) = (create_activations(kernels, &values, width), initial.clone());
-                kernels.project_reduced(pool, &input, matrices.len(), get_job, &mut sums, &mut failures);
+                let checksum = kernels.project_reduced(pool, &input, matrices.len(), get_job, &mut sums, &mut failures);
+                assert_eq!(checksum, sums.iter().map(|sum| sum - 5).fold(0, i64::wrapping_add));
                 (sums, failures)
             });
             let mut expected = initial;
@@ -121,7 +122,8 @@ fn experts_that_share_rows_add_each_contribution_once() {
     let mut expected = (vec![0; row_count * output_count], vec![0; row_count]);
     let actual = configurations.compute_everywhere("experts", |kernels, pool| {
         let (input, (mut sums, mut failures)) = (create_activations(kernels, &values, width), expected.clone());
-        kernels.project_reduced(pool, &input, job_count, get_job, &mut sums, &mut failures);
+        let checksum = kernels.project_reduced(pool, &input, job_count, get_job, &mut sums, &mut failures);
+        assert_eq!(checksum, sums.iter().copied().fold(0, i64::wrapping_add));
         (sums, failures)
     });
     for index in 0..job_count {

@@ -72,7 +72,9 @@ impl Dispatcher<'_> {
             let is_interleaved = active_passes.len() > 1 || background.is_some();
             index %= active_passes.len();
             let active = &mut active_passes[index];
-            let status = self.advance_pass(&mut batches[active.batch_index], active, is_interleaved)?;
+            let status = self
+                .advance_pass(&mut batches[active.batch_index], active, is_interleaved)
+                .map_err(|error| self.fail_links(error))?;
             if status == PassStatus::Finished {
                 active_passes.remove(index);
             } else {
@@ -91,6 +93,14 @@ impl Dispatcher<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Passes an error of this rank on to the others, which would otherwise wait for it. Returns the first error.
+    fn fail_links(&self, error: CollectiveError) -> CollectiveError {
+        match &self.communicator {
+            Some(communicator) => communicator.get_monitor().record_error(error),
+            None => error,
+        }
     }
 
     fn poll_links(&mut self, wait: Wait) -> Result<(), CollectiveError> {
@@ -124,7 +134,7 @@ impl Dispatcher<'_> {
                         is_interleaved,
                     };
                     let turn_count = pass.count_turns();
-                    pass.next_task = pass.run_task(task, resources);
+                    pass.next_task = pass.run_task(task, resources)?;
                     if is_interleaved && matches!(pass.next_task, Task::Compute(_)) {
                         return Ok(PassStatus::Progressed);
                     }
@@ -165,7 +175,7 @@ impl Dispatcher<'_> {
                 let prefetch = |thread_index| prefetcher.prefetch_next_bytes(&reads, thread_index);
                 let wait = if is_interleaved { Wait::None } else { Wait::Blocking(&prefetch) };
                 match scattered_rows {
-                    None => communicator.poll_all_reduce(pool, channel, residual.get_sums(), wait),
+                    None => communicator.poll_all_reduce(pool, channel, residual.get_sums_and_checksum(), wait),
                     Some(rows) => communicator.poll_reduce_scatter(
                         pool,
                         channel,

@@ -23,7 +23,7 @@ pub struct Executor<'a> {
     pub pool: &'a ThreadPool,
     pub kv_cache: &'a mut KvCache,
     pub timer: &'a mut StepTimer,
-    /// `None` if `shard` is the whole model. No method fails then.
+    /// `None` if `shard` is the whole model. The only error is then `CollectiveError::ChecksumMismatch`.
     pub communicator: Option<&'a mut Communicator>,
     /// Its participants are the ranks that `communicator` reduces over.
     pub assignment: Assignment,

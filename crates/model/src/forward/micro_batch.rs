@@ -7,8 +7,8 @@ use caldera_kernels::Activations;
 
 use super::checksum::Checksum;
 use super::prefetch::Prefetcher;
-use super::residual::Residual;
-use super::scattered_rows::{RowMessage, ScatteredRows};
+use super::residual::{Residual, verify_checksum_difference};
+use super::scattered_rows::{GatheredMessages, RowMessage, ScatteredRows};
 use super::segment::SegmentList;
 use super::{Segment, Stage};
 use crate::ModelShard;
@@ -99,10 +99,10 @@ impl MicroBatch {
 
     /// Adds the reduced sums to the residual, normalizes it for `stage`, and selects the experts of an MLP stage.
     /// Returns whether other ranks have done that for some rows, which `receive_rows` must then get for `message`.
-    pub fn normalize_rows(&mut self, context: &LayerContext, stage: Stage) -> bool {
+    pub fn normalize_rows(&mut self, context: &LayerContext, stage: Stage) -> Result<bool, CollectiveError> {
         let local_rows = self.get_scattered_rows(stage).map(ScatteredRows::get_own_rows);
         let (is_gathered, own_rows) = (local_rows.is_some(), local_rows.unwrap_or(0..self.input.rows.len()));
-        self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
+        let checksum_difference = self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
         let probe_row =
             self.scattered_rows.is_some().then(|| self.checksum.add_norm(context.shard, stage, &mut self.input));
         if let Stage::Mlp(layer_index) = stage {
@@ -113,24 +113,26 @@ impl MicroBatch {
                 context,
                 stage,
                 (&self.residual, &self.input, &self.mlp.routes),
+                checksum_difference,
                 &mut self.message,
             );
+        } else {
+            verify_checksum_difference(checksum_difference)?;
         }
-        is_gathered
+        Ok(is_gathered)
     }
 
-    /// `messages` has the rank and the `message` of each participant, which is `None` for this rank.
     pub fn receive_rows(
         &mut self,
         context: &LayerContext,
         stage: Stage,
-        messages: &[(usize, Option<&[u8]>)],
+        messages: &GatheredMessages,
     ) -> Result<(), CollectiveError> {
         let scattered_rows = self.scattered_rows.as_ref().expect("only scattered rows are gathered");
         scattered_rows.decode_rows(
             context,
             stage,
-            messages,
+            (&self.message, messages),
             (&mut self.residual, &mut self.input, &mut self.mlp.routes),
         )?;
         if stage == Stage::OutputHead {

@@ -17,6 +17,8 @@ mod prefill_tasks;
 mod residual;
 mod scattered_rows;
 mod segment;
+#[cfg(test)]
+mod sum_checksum_tests;
 mod task;
 mod times;
 

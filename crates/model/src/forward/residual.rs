@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use caldera_collective::CollectiveError;
 use caldera_kernels::ResidualUpdate;
 use caldera_system::AlignedBuffer;
 
@@ -14,7 +15,7 @@ pub struct Residual {
     hidden_size: usize,
     /// With row owners, only the own rows are current before the output head.
     values: AlignedBuffer<f32>,
-    /// Multiples of `quanta`. All are zero unless `has_sums`.
+    /// Multiples of `quanta`, followed by their `StageOutput::checksum`. All are zero unless `has_sums`.
     sums: AlignedBuffer<i64>,
     has_sums: bool,
     /// This field and the next two have one entry for each row.
@@ -24,6 +25,11 @@ pub struct Residual {
     overflow_counts: Vec<i64>,
 }
 
+/// `difference` is the result of `Residual::add_and_normalize`, or with scattered rows its total over all ranks.
+pub fn verify_checksum_difference(difference: i64) -> Result<(), CollectiveError> {
+    if difference == 0 { Ok(()) } else { Err(CollectiveError::ChecksumMismatch) }
+}
+
 impl Residual {
     pub fn new(hidden_size: usize, row_capacity: usize) -> Self {
         // Threads write these vectors in every stage, and the spare capacity keeps them on different cache lines.
@@ -31,7 +37,7 @@ impl Residual {
         Self {
             hidden_size,
             values: AlignedBuffer::new(row_capacity * hidden_size),
-            sums: AlignedBuffer::new(row_capacity * hidden_size),
+            sums: AlignedBuffer::new(row_capacity * hidden_size + 1),
             has_sums: false,
             quanta: Vec::with_capacity(padded_capacity),
             non_finite_flags: Vec::with_capacity(padded_capacity),
@@ -52,7 +58,7 @@ impl Residual {
     /// Takes one row for each of `token_ids`, embeds `rows`, and discards the sums of an unfinished pass.
     pub fn embed_tokens(&mut self, context: &LayerContext, token_ids: &[u32], rows: Range<usize>) {
         if std::mem::take(&mut self.has_sums) {
-            self.get_sums().fill(0);
+            self.get_sums_and_checksum().fill(0);
         }
         self.set_row_count(0);
         self.set_row_count(token_ids.len());
@@ -80,21 +86,27 @@ impl Residual {
         &mut self.sums[..self.quanta.len() * self.hidden_size]
     }
 
+    pub fn get_sums_and_checksum(&mut self) -> &mut [i64] {
+        &mut self.sums[..=self.quanta.len() * self.hidden_size]
+    }
+
     /// Returns the buffers to which a stage adds its output.
     pub fn get_output(&mut self) -> StageOutput<'_> {
         self.has_sums = true;
-        StageOutput { sums: &mut self.sums, overflow_counts: &mut self.overflow_counts }
+        let (sums, tail) = self.sums.split_at_mut(self.quanta.len() * self.hidden_size);
+        StageOutput { sums, overflow_counts: &mut self.overflow_counts, checksum: &mut tail[0] }
     }
 
     /// Adds the reduced sums of the previous stage, if there is one, to `rows`, and computes their input for `stage`.
-    /// The sums of the other rows must be zero.
+    /// The sums of the other rows must be zero. Returns the checksum less the total of the added sums.
     pub fn add_and_normalize(
         &mut self,
         context: &LayerContext,
         stage: Stage,
         rows: Range<usize>,
         input: &mut StageInput,
-    ) {
+    ) -> i64 {
+        let checksum = std::mem::take(&mut self.sums[self.quanta.len() * self.hidden_size]);
         let ModelShard { config, kernels, numerics, .. } = context.shard;
         let first_value = rows.start * self.hidden_size;
         let sums = &mut self.sums[first_value..];
@@ -110,8 +122,9 @@ impl Residual {
             norm_weight: stage.get_norm_weight(context.shard),
             epsilon: config.norm_epsilon,
         };
-        kernels.advance_residual(context.pool, update, &mut input.activations);
+        let added_total = kernels.advance_residual(context.pool, update, &mut input.activations);
         context.record_part(|times| &mut times.norm_ns);
+        checksum.wrapping_sub(added_total)
     }
 
     /// Moves `rows`, which ascend, to the front and removes the others. The sums must be zero.

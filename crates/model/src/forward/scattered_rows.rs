@@ -10,7 +10,7 @@ use caldera_kernels::RowEncoding;
 use caldera_system::{MAX_RANK_COUNT, split_evenly};
 
 use super::Stage;
-use super::residual::Residual;
+use super::residual::{Residual, verify_checksum_difference};
 use crate::layers::{LayerContext, Route, StageInput};
 
 pub struct ScatteredRows {
@@ -19,7 +19,10 @@ pub struct ScatteredRows {
     member_index: usize,
 }
 
-/// The encoded rows of this rank. Its buffer only grows.
+/// The rank and the `RowMessage` of each participant, which is `None` for this rank.
+pub type GatheredMessages<'a> = [(usize, Option<&'a [u8]>)];
+
+/// The encoded rows of this rank, and then the result of its `Residual::add_and_normalize`. The buffer only grows.
 #[derive(Default)]
 pub struct RowMessage {
     buffer: Vec<u8>,
@@ -31,10 +34,13 @@ impl RowMessage {
         &self.buffer[..self.byte_count]
     }
 
-    fn allocate_bytes(&mut self, byte_count: usize) -> &mut [u8] {
-        self.buffer.resize(self.buffer.len().max(byte_count), 0);
-        self.byte_count = byte_count;
-        &mut self.buffer[..byte_count]
+    /// Returns the space for the rows.
+    fn begin_message(&mut self, row_byte_count: usize, checksum_difference: i64) -> &mut [u8] {
+        self.byte_count = row_byte_count + size_of::<i64>();
+        self.buffer.resize(self.buffer.len().max(self.byte_count), 0);
+        let (rows, trailer) = self.buffer[..self.byte_count].split_at_mut(row_byte_count);
+        trailer.copy_from_slice(&checksum_difference.to_le_bytes());
+        rows
     }
 }
 
@@ -105,10 +111,11 @@ impl ScatteredRows {
         context: &LayerContext,
         stage: Stage,
         (residual, input, routes): (&Residual, &StageInput, &[Route]),
+        checksum_difference: i64,
         message: &mut RowMessage,
     ) {
         let (format, own_rows) = (RowFormat::new(context, stage, input, routes), self.get_own_rows());
-        let message = message.allocate_bytes(own_rows.len() * format.byte_count);
+        let message = message.begin_message(own_rows.len() * format.byte_count, checksum_difference);
         let part_row_count = own_rows.len().div_ceil(context.pool.get_thread_count()).max(1);
         context.pool.run_with(message.chunks_mut(part_row_count * format.byte_count), |thread_index, part| {
             for (row, bytes) in
@@ -129,22 +136,28 @@ impl ScatteredRows {
     }
 
     /// Completes the quanta, the input of `stage` and `routes` with the rows of the other members. For the output head it
-    /// completes the residual instead of the input. See `MicroBatch::receive_rows` for `messages`.
+    /// completes the residual instead of the input. Also verifies the checksum of the reduce-scatter.
     pub fn decode_rows(
         &self,
         context: &LayerContext,
         stage: Stage,
-        messages: &[(usize, Option<&[u8]>)],
+        (own_message, messages): (&RowMessage, &GatheredMessages),
         (residual, input, routes): (&mut Residual, &mut StageInput, &mut [Route]),
     ) -> Result<(), CollectiveError> {
         let (config, format) = (&context.shard.config, RowFormat::new(context, stage, input, routes));
         let expert_count = config.experts.as_ref().map_or(0, |experts| experts.expert_count);
-        let mut row_values = vec![None; input.rows.len()];
-        for (&(peer_rank, message), bounds) in messages.iter().zip(self.bounds.windows(2)) {
-            let Some(message) = message else { continue };
+        let (mut row_values, mut checksum_difference) = (vec![None; input.rows.len()], 0_i64);
+        for (&(peer_rank, peer_message), bounds) in messages.iter().zip(self.bounds.windows(2)) {
             let create_error = |cause| CollectiveError::Link { peer_rank, error: LinkError::Malformed(cause) };
-            if message.len() != (bounds[1] - bounds[0]) * format.byte_count {
+            let parts = peer_message.unwrap_or(own_message.get_bytes()).split_last_chunk();
+            let Some((message, &trailer)) =
+                parts.filter(|(rows, _)| rows.len() == (bounds[1] - bounds[0]) * format.byte_count)
+            else {
                 return Err(create_error("the gathered rows have another size than their root's share"));
+            };
+            checksum_difference = checksum_difference.wrapping_add(i64::from_le_bytes(trailer));
+            if peer_message.is_none() {
+                continue;
             }
             for (row, bytes) in (bounds[0]..).zip(message.chunks(format.byte_count)) {
                 let (prefix, values) = bytes.split_at(format.value_offset);
@@ -159,6 +172,7 @@ impl ScatteredRows {
                 row_values[row] = Some(values);
             }
         }
+        verify_checksum_difference(checksum_difference)?;
         if let Some(encoding) = format.encoding {
             let (kernels, get_bytes) = (context.shard.kernels, |row: usize| row_values[row]);
             kernels.decode_rows(context.pool, &mut input.activations, encoding, row_values.len(), get_bytes);

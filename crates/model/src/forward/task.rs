@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use caldera_collective::CollectiveError;
 use caldera_kernels::KvCache;
 
 use super::Stage;
@@ -130,10 +131,10 @@ impl<'a> ForwardPass<'a> {
         }
     }
 
-    /// Runs `task`, and returns its successor.
-    pub fn run_task(&mut self, task: ComputeTask, resources: TaskResources) -> Task {
+    /// Runs `task`, and returns its successor. The only error is `CollectiveError::ChecksumMismatch`.
+    pub fn run_task(&mut self, task: ComputeTask, resources: TaskResources) -> Result<Task, CollectiveError> {
         let (context, stage, batch) = (resources.context, self.get_target_stage(), &mut *self.batch);
-        match task {
+        Ok(match task {
             ComputeTask::ProjectInput(layer_index) => {
                 if layer_index + 1 == self.layer_count {
                     batch.plan_output_rows(context);
@@ -168,16 +169,16 @@ impl<'a> ForwardPass<'a> {
             }
             ComputeTask::BeginJointRun(layer_index) => self.begin_expert_run(layer_index, resources),
             ComputeTask::RunExperts { run, part_index } => self.run_experts(run, part_index, resources),
-            ComputeTask::NormalizeRows => match batch.normalize_rows(context, stage) {
+            ComputeTask::NormalizeRows => match batch.normalize_rows(context, stage)? {
                 true => Task::Collective(Collective::GatherRows),
-                false => self.run_task(ComputeTask::FinishInput, resources),
+                false => self.run_task(ComputeTask::FinishInput, resources)?,
             },
             ComputeTask::FinishInput => {
                 batch.finish_input(context, stage, resources.joint_experts);
                 self.stages.start += 1;
                 self.get_first_task()
             }
-        }
+        })
     }
 
     /// In the last layer, a row without an output only updates its sequence's state and then leaves the batch.

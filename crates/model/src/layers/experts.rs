@@ -185,15 +185,7 @@ impl Experts {
                 &self.multipliers[pairs.clone()],
             )
         };
-        let (kernels, StageOutput { sums, overflow_counts }) = (context.shard.kernels, output);
-        kernels.project_reduced_panels(
-            context.pool,
-            &self.channels,
-            (self.jobs.len(), get_job),
-            panels,
-            sums,
-            overflow_counts,
-        );
+        output.add_products(context, &self.channels, (self.jobs.len(), get_job), panels);
         context.record_part(|times| &mut times.mlp_ns);
     }
 }

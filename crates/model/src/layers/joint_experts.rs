@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use caldera_kernels::Activations;
 use caldera_system::AlignedBuffer;
+use crossbeam_utils::CachePadded;
 
 use super::{ExpertPair, Experts, LayerContext, StageInput, StageOutput};
 use crate::ModelShard;
@@ -27,8 +28,12 @@ pub struct JointExperts {
     pending_pairs: Vec<ExpertPair>,
     run_pairs: Vec<ExpertPair>,
     /// Zero except between `project_down` and `take_sums`.
-    sums: AlignedBuffer<i64>,
+    pub(crate) sums: AlignedBuffer<i64>,
     overflow_counts: Vec<i64>,
+    /// The checksum of the contributions to `sums`, less that of the sums that `take_sums` has moved.
+    checksum: i64,
+    /// For each thread, the checksum of the sums that it has just moved.
+    moved_checksums: Vec<CachePadded<i64>>,
     has_sums: [bool; 2],
     /// By layer and expert. They only order the work, so they may differ between ranks.
     selection_counts: Vec<Vec<u32>>,
@@ -50,6 +55,8 @@ impl JointExperts {
             run_pairs: Vec::new(),
             sums: AlignedBuffer::new(row_capacity * config.hidden_size),
             overflow_counts: vec![0; row_capacity],
+            checksum: 0,
+            moved_checksums: Vec::new(),
             has_sums: [false; 2],
             selection_counts: vec![vec![0; expert_count]; config.layer_count],
             is_in_run: vec![false; expert_count],
@@ -65,6 +72,7 @@ impl JointExperts {
         if std::mem::take(&mut self.has_sums).contains(&true) {
             self.sums.fill(0);
             self.overflow_counts.fill(0);
+            self.checksum = 0;
         }
         (self.rows, self.is_routed) = ([0..0, split_row..split_row], [false; 2]);
         self.pending_pairs.clear();
@@ -114,7 +122,11 @@ impl JointExperts {
     /// Completes the run.
     pub fn project_down(&mut self, context: &LayerContext, layer_index: usize) {
         self.has_sums = self.is_routed;
-        let output = StageOutput { sums: &mut self.sums, overflow_counts: &mut self.overflow_counts };
+        let output = StageOutput {
+            sums: &mut self.sums,
+            overflow_counts: &mut self.overflow_counts,
+            checksum: &mut self.checksum,
+        };
         self.experts.project_down(context, layer_index, output);
     }
 
@@ -123,16 +135,28 @@ impl JointExperts {
         let (rows, hidden_size) = (self.rows[index].clone(), self.input.get_width());
         let sums = &mut self.sums[rows.start * hidden_size..rows.end * hidden_size];
         let part_length = sums.len().div_ceil(context.pool.get_thread_count()).next_multiple_of(32);
-        context.pool.run_with(
-            sums.chunks_mut(part_length).zip(output.sums.chunks_mut(part_length)),
-            |_, (sums, totals)| {
-                totals.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.wrapping_add(std::mem::take(sum)));
-            },
-        );
+        self.moved_checksums.clear();
+        self.moved_checksums.resize(context.pool.get_thread_count(), CachePadded::new(0));
+        let parts = sums.chunks_mut(part_length).zip(output.sums.chunks_mut(part_length));
+        context.pool.run_with(parts.zip(&mut self.moved_checksums), |_, ((sums, totals), checksum)| {
+            **checksum = totals.iter_mut().zip(sums).fold(0, |checksum, (total, sum)| {
+                let sum = std::mem::take(sum);
+                *total = total.wrapping_add(sum);
+                sum.wrapping_add(checksum)
+            });
+        });
         for (total, count) in output.overflow_counts.iter_mut().zip(&mut self.overflow_counts[rows]) {
             *total += std::mem::take(count);
         }
         (self.is_routed[index], self.has_sums[index]) = (false, false);
+        // One kernel serves both micro-batches, so only their total is known. The last one gets what remains of it, and
+        // so detects an error in the sums of either.
+        let checksum = match self.has_sums.contains(&true) {
+            true => self.moved_checksums.iter().fold(0, |total, checksum| checksum.wrapping_add(total)),
+            false => self.checksum,
+        };
+        (self.checksum, *output.checksum) =
+            (self.checksum.wrapping_sub(checksum), output.checksum.wrapping_add(checksum));
         context.record_part(|times| &mut times.mlp_ns);
     }
 }

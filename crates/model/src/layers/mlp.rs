@@ -6,7 +6,7 @@ use caldera_checkpoint::ExpertConfig;
 use caldera_kernels::{Activations, GatedProjection, Projection, ReducedProjection};
 
 use super::routing::{Route, select_experts};
-use super::{LayerContext, PoolThread, StageInput, StageOutput};
+use super::{ALL_PANELS, LayerContext, PoolThread, StageInput, StageOutput};
 use crate::{Mlp, ModelShard};
 
 pub struct MlpStage {
@@ -126,14 +126,7 @@ impl MlpStage {
             let input_rows = &self.channel_rows[index * row_count..][..row_count];
             describe_down_job(parts[index], input_rows, rows, multipliers)
         };
-        shard.kernels.project_reduced(
-            pool,
-            &self.dense_channels,
-            parts.len(),
-            get_job,
-            output.sums,
-            output.overflow_counts,
-        );
+        output.add_products(context, &self.dense_channels, (parts.len(), get_job), ALL_PANELS);
         context.record_part(|times| &mut times.mlp_ns);
     }
 

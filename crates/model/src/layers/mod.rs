@@ -8,8 +8,9 @@ mod prediction;
 mod routing;
 
 use std::cell::RefCell;
+use std::ops::Range;
 
-use caldera_kernels::{Activations, Projection};
+use caldera_kernels::{Activations, Projection, ReducedProjection};
 use caldera_system::{NodeSet, ThreadPool};
 
 pub use self::experts::{ExpertPair, Experts};
@@ -59,7 +60,32 @@ pub struct StageOutput<'a> {
     pub sums: &'a mut [i64],
     /// Positive for a row to which this rank contributed an out-of-range value.
     pub overflow_counts: &'a mut [i64],
+    /// The wrapping total of all contributions, as the kernels computed them.
+    pub checksum: &'a mut i64,
 }
+
+impl StageOutput<'_> {
+    /// See `Kernels::project_reduced_panels`.
+    pub fn add_products<'m>(
+        self,
+        context: &LayerContext,
+        input: &Activations,
+        jobs: (usize, impl Fn(usize) -> ReducedProjection<'m>),
+        panels: Range<usize>,
+    ) {
+        let (kernels, Self { sums, overflow_counts, checksum }) = (context.shard.kernels, self);
+        *checksum = checksum.wrapping_add(kernels.project_reduced_panels(
+            context.pool,
+            input,
+            jobs,
+            panels,
+            sums,
+            overflow_counts,
+        ));
+    }
+}
+
+pub const ALL_PANELS: Range<usize> = 0..usize::MAX;
 
 /// One thread of the pool, for functions that list the bytes which that thread reads.
 #[derive(Clone, Copy)]

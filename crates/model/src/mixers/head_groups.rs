@@ -6,7 +6,7 @@ use std::ops::Range;
 use caldera_checkpoint::{ModelConfig, Tensor};
 use caldera_kernels::{Activations, BLOCK_WIDTH, Matrix, Projection, ReducedProjection, TokenSequence};
 
-use crate::layers::{LayerContext, StageOutput};
+use crate::layers::{ALL_PANELS, LayerContext, StageOutput};
 use crate::weights::WeightSink;
 use crate::{ModelShard, RankShare, Segment};
 
@@ -131,15 +131,14 @@ impl HeadGroups {
         context: &LayerContext,
         matrices: &[Matrix],
         multipliers: &[f32],
-        StageOutput { sums, overflow_counts }: StageOutput,
+        output: StageOutput,
     ) {
         for group in &mut self.groups {
             group.multipliers.clear();
             group.multipliers.extend(group.output_rows.iter().map(|&row| multipliers[row as usize]));
         }
-        let LayerContext { shard, pool, .. } = *context;
-        let jobs = self.list_output_jobs(shard, matrices);
-        shard.kernels.project_reduced(pool, &self.attended, jobs.len(), |index| jobs[index], sums, overflow_counts);
+        let jobs = self.list_output_jobs(context.shard, matrices);
+        output.add_products(context, &self.attended, (jobs.len(), |index| jobs[index]), ALL_PANELS);
     }
 }
 

@@ -1,0 +1,205 @@
+//! A bit that flips in a partial sum, anywhere between its kernel and the residual, fails the pass.
+
+use std::cell::RefCell;
+use std::io;
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use caldera_checkpoint::{Checkpoint, OpenOptions};
+use caldera_collective::frame::HEADER_BYTE_COUNT;
+use caldera_collective::{
+    CollectiveError, Communicator, CommunicatorOptions, Interest, Link, LinkEmulation, LinkStream, PollSet, Topology,
+    connect_local_links,
+};
+use caldera_kernels::{Kernels, KvCache};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+
+use super::{AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, Segment, StepTimer, count_stages};
+use crate::layers::LayerContext;
+use crate::{Assignment, LoadOptions, ModelShard, Numerics, Partition, RankWeights};
+
+const TOKEN_IDS: [u32; 12] = [5, 9, 2, 77, 31, 4, 18, 60, 3, 41, 8, 22];
+const SPLIT_ROW: usize = 6;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    None,
+    /// In the last rank's complete output of a stage, before its reduction.
+    StageOutput {
+        stage_index: usize,
+        value_index: usize,
+        bit: u32,
+    },
+    /// In the buffer to which the last rank's joint experts add.
+    JointSums {
+        row: usize,
+        bit: u32,
+    },
+    /// In the bytes that the last rank reads from rank 0. The links have no cipher, as after decryption.
+    ReceivedByte {
+        offset: usize,
+    },
+}
+
+#[derive(Debug)]
+struct FlippingStream {
+    stream: TcpStream,
+    flipped_offset: Option<usize>,
+    read_byte_count: AtomicUsize,
+}
+
+impl LinkStream for FlippingStream {
+    fn configure_link(&self) -> io::Result<()> {
+        self.stream.configure_link()
+    }
+
+    fn write_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream.write_bytes(bytes)
+    }
+
+    fn read_bytes(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.stream.read_bytes(buffer)?;
+        let start = self.read_byte_count.fetch_add(byte_count, Ordering::Relaxed);
+        if let Some(offset) = self.flipped_offset.filter(|offset| (start..start + byte_count).contains(offset)) {
+            buffer[offset - start] ^= 1;
+        }
+        Ok(byte_count)
+    }
+
+    fn register_wait<'a>(&'a self, interest: Interest, poll_set: &mut PollSet<'a>) {
+        self.stream.register_wait(interest, poll_set);
+    }
+
+    fn close_link(&self) {
+        self.stream.close_link();
+    }
+}
+
+fn load_ranks(rank_count: usize) -> Vec<(ModelShard, BatchState)> {
+    let checkpoint = Checkpoint::open("generated:tiny-moe,layers=3", OpenOptions::default()).unwrap();
+    let partition = Partition::new(checkpoint.get_config(), rank_count).unwrap();
+    let load_rank = |rank| {
+        let share = partition.get_share(rank).clone();
+        let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
+        let (weights, numerics) = (RankWeights::load(&checkpoint, &share, options).unwrap(), Numerics::default());
+        (ModelShard::new(&checkpoint, share, weights, Kernels::detect(), numerics), BatchState::default())
+    };
+    (0..rank_count).map(load_rank).collect()
+}
+
+fn list_layouts() -> impl Iterator<Item = BatchLayout> {
+    [(None, false), (Some(SPLIT_ROW), false), (Some(SPLIT_ROW), true)].into_iter().flat_map(
+        |(split_row, has_joint_experts)| {
+            [false, true].map(|has_row_owners| BatchLayout { split_row, has_row_owners, has_joint_experts })
+        },
+    )
+}
+
+fn run_rank(
+    shard: &ModelShard,
+    batch: &mut BatchState,
+    communicator: &mut Communicator,
+    layout: BatchLayout,
+    fault: Fault,
+) -> Result<u64, CollectiveError> {
+    let (pool, timer) = (&ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
+    let kv_cache = &mut KvCache::new(shard.get_kv_shape(), 1).unwrap();
+    let communicator = Some(communicator).filter(|_| shard.share.rank_count > 1);
+    let mut executor = Executor { communicator, ..Executor::with_single_rank(shard, pool, kv_cache, timer) };
+    let (token_ids, attention_split) = (&TOKEN_IDS, AttentionSplit::Heads);
+    let segment = Segment { token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 1 };
+    executor.begin_batch(batch, &[segment], layout);
+    let mut stages = 0..count_stages(shard.config.layer_count);
+    if let Fault::StageOutput { stage_index, .. } = fault {
+        stages.start = stage_index + 1;
+        executor.run_batches(&mut [(batch, 0..stages.start)])?;
+    }
+    match fault {
+        _ if shard.share.rank + 1 < shard.share.rank_count => {}
+        Fault::StageOutput { value_index, bit, .. } => {
+            let context =
+                LayerContext { shard, pool, assignment: Assignment::default(), timer: RefCell::new(executor.timer) };
+            BackgroundWork { batch, slice_ns: u64::MAX, timer: &mut StepTimer::default() }
+                .run_task(&context, executor.kv_cache);
+            assert!(!batch.has_slices(shard));
+            let sums = batch.buffers[0].residual.get_sums();
+            assert!(sums.iter().any(|&sum| sum != 0));
+            sums[value_index % sums.len()] ^= 1 << bit;
+        }
+        Fault::JointSums { row, bit } => {
+            batch.split_parts().1.unwrap().sums[row * shard.config.hidden_size] ^= 1 << bit
+        }
+        Fault::None | Fault::ReceivedByte { .. } => {}
+    }
+    executor.run_batches(&mut [(batch, stages)])?;
+    Ok(batch.get_checksum())
+}
+
+/// Returns `BatchState::get_checksum` of each rank.
+fn run_group(
+    ranks: &mut [(ModelShard, BatchState)],
+    layout: BatchLayout,
+    fault: Fault,
+) -> Vec<Result<u64, CollectiveError>> {
+    let (topology, last_rank) = (Topology::mesh(ranks.len()).unwrap(), ranks.len() - 1);
+    let flipped_offset = if let Fault::ReceivedByte { offset } = fault { Some(offset) } else { None };
+    let create_communicator = |(rank, links): (usize, Vec<Link>)| {
+        let wrap_link = |Link { peer_rank, stream, keys }| {
+            let flipped_offset = flipped_offset.filter(|_| (rank, peer_rank) == (last_rank, 0));
+            Link { peer_rank, stream: FlippingStream { stream, flipped_offset, read_byte_count: 0.into() }, keys }
+        };
+        let (topology, emulation) = (topology.clone(), LinkEmulation::default());
+        let options = CommunicatorOptions { rank, topology, epoch: 1, emulation, wait_policy: WaitPolicy::Park };
+        Communicator::new(options, links.into_iter().map(wrap_link).collect()).unwrap()
+    };
+    let links = connect_local_links(&topology, false).unwrap();
+    let mut communicators: Vec<_> = links.into_iter().enumerate().map(create_communicator).collect();
+    std::thread::scope(|scope| {
+        let threads = ranks.iter_mut().zip(&mut communicators).map(|((shard, batch), communicator)| {
+            scope.spawn(move || run_rank(shard, batch, communicator, layout, fault))
+        });
+        threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+/// Also asserts that the next pass in the same buffers is correct.
+fn assert_detected(ranks: &mut [(ModelShard, BatchState)], layout: BatchLayout, faults: impl Iterator<Item = Fault>) {
+    let expected = run_group(ranks, layout, Fault::None);
+    assert!(expected.iter().all(Result::is_ok), "{layout:?}: {expected:?}");
+    for fault in faults {
+        let results = run_group(ranks, layout, fault);
+        let is_detected = results.contains(&Err(CollectiveError::ChecksumMismatch));
+        assert!(is_detected && results.iter().all(Result::is_err), "{layout:?}, {fault:?}: {results:?}");
+        assert_eq!(run_group(ranks, layout, Fault::None), expected, "{layout:?} after {fault:?}");
+    }
+}
+
+#[test]
+fn each_bit_of_a_stage_output_is_checked() {
+    for mut ranks in [1, 3].map(load_ranks) {
+        for (layout, first_bit) in list_layouts().filter(|layout| !layout.has_joint_experts).zip(0..) {
+            let create_fault =
+                |bit| Fault::StageOutput { stage_index: bit as usize / 4 % 4, value_index: 397 * bit as usize, bit };
+            assert_detected(&mut ranks, layout, (first_bit..i64::BITS).step_by(4).map(create_fault));
+        }
+    }
+}
+
+#[test]
+fn the_joint_sums_of_both_micro_batches_are_checked() {
+    let mut ranks = load_ranks(3);
+    for layout in list_layouts().filter(|layout| layout.has_joint_experts) {
+        let faults = [(0, 0), (SPLIT_ROW - 1, 63), (SPLIT_ROW, 40), (TOKEN_IDS.len() - 1, 0)];
+        assert_detected(&mut ranks, layout, faults.into_iter().map(|(row, bit)| Fault::JointSums { row, bit }));
+    }
+}
+
+#[test]
+fn a_received_packed_sum_is_checked() {
+    let mut ranks = load_ranks(3);
+    for layout in list_layouts() {
+        // These bytes of the first payload follow its header and widths, which have checks of their own.
+        let offsets = (150..300).step_by(37).map(|offset| HEADER_BYTE_COUNT + offset);
+        assert_detected(&mut ranks, layout, offsets.map(|offset| Fault::ReceivedByte { offset }));
+    }
+}
