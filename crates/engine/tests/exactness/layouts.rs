@@ -135,7 +135,7 @@ fn an_interrupted_pass_leaves_nothing_in_the_next_batch() {
 
 /// One bit differs on rank 2, which does not own the row of the changed embedding.
 #[test]
-fn checksums_detect_different_replicated_weights_with_row_owners() {
+fn checksums_detect_different_replicated_weights_in_every_layout() {
     let (model, token_ids) = (TestModel::generate("tiny-moe"), create_token_ids(1, 3 * SEGMENT_ROW_COUNT));
     let cases = [
         ("token_embd.weight", token_ids[0] as usize),
@@ -146,8 +146,10 @@ fn checksums_detect_different_replicated_weights_with_row_owners() {
     for (tensor_name, row) in cases {
         let changed_model = TestModel::generate_edited("tiny-moe", tensor_name, |rows| rows[row][2] ^= 1);
         let mut ranks = load_ranks([&model, &model, &changed_model]);
-        run_batch(&mut ranks, &token_ids, ROW_OWNERS, None);
-        let checksums = ranks.map(|rank| rank.batch.get_checksum());
-        assert!(checksums[0] == checksums[1] && checksums[0] != checksums[2], "{tensor_name}");
+        for layout in LAYOUTS.into_iter().chain([BatchLayout::default()]) {
+            run_batch(&mut ranks, &token_ids, layout, None);
+            let checksums = ranks.each_ref().map(|rank| rank.batch.get_checksum());
+            assert!(checksums[0] == checksums[1] && checksums[0] != checksums[2], "{tensor_name}, {layout:?}");
+        }
     }
 }

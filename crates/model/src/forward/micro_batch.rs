@@ -45,8 +45,7 @@ impl MicroBatch {
             residual: Residual::new(hidden_size, row_capacity),
             input: StageInput {
                 rows: Vec::with_capacity(row_capacity),
-                // The last row is the probe of `ScatteredRows`.
-                activations: Activations::new(row_capacity + 1, hidden_size, forms),
+                activations: Activations::new(row_capacity, hidden_size, forms),
                 multipliers: Vec::with_capacity(row_capacity),
             },
             mixers: LayerMixers::new(shard, row_capacity),
@@ -63,7 +62,7 @@ impl MicroBatch {
     }
 
     pub fn get_row_capacity(&self) -> usize {
-        self.input.activations.get_row_capacity() - 1
+        self.input.activations.get_row_capacity()
     }
 
     /// Takes `rows` of the batch that `segments` form, and embeds their tokens.
@@ -79,14 +78,11 @@ impl MicroBatch {
         self.input.rows.extend(0..rows.len() as u32);
         self.segments.copy_rows(segments, rows);
         self.failures.clear();
-        self.checksum = Checksum::default();
+        self.checksum = Checksum::from_weights(&context.shard.weights, &self.segments.token_ids);
         self.prefetcher.begin_batch(context.pool.get_thread_count());
         let first_rows =
             self.get_scattered_rows(Stage::Attention(0)).map_or(0..self.input.rows.len(), ScatteredRows::get_own_rows);
         self.residual.embed_tokens(context, &self.segments.token_ids, first_rows);
-        if has_scattered_rows {
-            self.checksum.add_embeddings(context, &self.segments.token_ids);
-        }
         context.record_part(|times| &mut times.norm_ns);
         self.mixers.plan_rows(context, &self.segments.list_segments(), false);
     }
@@ -103,10 +99,8 @@ impl MicroBatch {
         let local_rows = self.get_scattered_rows(stage).map(ScatteredRows::get_own_rows);
         let (is_gathered, own_rows) = (local_rows.is_some(), local_rows.unwrap_or(0..self.input.rows.len()));
         let checksum_difference = self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
-        let probe_row =
-            self.scattered_rows.is_some().then(|| self.checksum.add_norm(context.shard, stage, &mut self.input));
         if let Stage::Mlp(layer_index) = stage {
-            self.checksum.add_values(self.mlp.route_rows(context, layer_index, &self.input, own_rows, probe_row));
+            self.mlp.route_rows(context, layer_index, &self.input, own_rows);
         }
         if let Some(scattered_rows) = self.scattered_rows.as_ref().filter(|_| is_gathered) {
             scattered_rows.encode_rows(

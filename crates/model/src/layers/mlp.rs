@@ -71,27 +71,18 @@ impl MlpStage {
         Self { dense_channels, channel_rows, router_logits: Vec::new(), routes: Vec::new() }
     }
 
-    /// Selects the experts of `rows` of `input`, if the layer has a router. Returns the router's logits for `probe_row`,
-    /// which follows all other rows.
-    pub fn route_rows(
-        &mut self,
-        context: &LayerContext,
-        layer_index: usize,
-        input: &StageInput,
-        rows: Range<usize>,
-        probe_row: Option<usize>,
-    ) -> &[f32] {
+    /// Selects the experts of `rows` of `input`, if the layer has a router.
+    pub fn route_rows(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput, rows: Range<usize>) {
         let ModelShard { config, weights, kernels, .. } = context.shard;
         let (Some(config), Some(router)) = (&config.experts, &weights.layers[layer_index].router) else {
             self.routes.clear();
-            return &[];
+            return;
         };
         let (pool, row_count) = (context.pool, input.rows.len());
         let ExpertConfig { expert_count, active_count, .. } = *config;
-        self.router_logits.resize(probe_row.map_or(row_count, |row| row + 1) * expert_count, 0.0);
+        self.router_logits.resize(row_count * expert_count, 0.0);
         self.routes.resize(row_count * active_count, Route::default());
-        let projected_rows: Vec<_> = rows.clone().chain(probe_row).map(|row| row as u32).collect();
-        let get_job = |_| Projection { matrix: &router.matrix, rows: &projected_rows, output_column: 0 };
+        let get_job = |_| Projection { matrix: &router.matrix, rows: &input.rows[rows.clone()], output_column: 0 };
         kernels.project(pool, &input.activations, 1, get_job, &mut self.router_logits, expert_count);
         let thread_row_count = rows.len().div_ceil(pool.get_thread_count()).max(1);
         let logits = &mut self.router_logits[rows.start * expert_count..rows.end * expert_count];
@@ -105,7 +96,6 @@ impl MlpStage {
         });
         let duration_ns = context.record_part(|times| &mut times.mlp_ns);
         context.timer.borrow_mut().times.router_ns += duration_ns;
-        probe_row.map_or(&[], |row| &self.router_logits[row * expert_count..])
     }
 
     /// Runs the dense MLP or the shared expert on `rows`, if this rank has a part of one.
