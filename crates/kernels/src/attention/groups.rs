@@ -70,6 +70,13 @@ impl<'a> SpanGroups<'a> {
         Group(self.groups[index])
     }
 
+    #[inline(always)]
+    pub(super) fn add_all_lines<S: Simd>(&self, simd: S, sum: &mut LineSum) {
+        for group in &self.groups[..self.group_count] {
+            sum.add_lines(simd, bytemuck::cast_slice(group));
+        }
+    }
+
     /// Prefetches the scales and keys of the groups for which `previous`, a shorter span, has no loop iteration.
     #[inline(always)]
     pub(super) fn prefetch_keys_beyond(&self, previous: &Self) {

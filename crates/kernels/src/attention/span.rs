@@ -169,6 +169,9 @@ struct TileKernel<'a, S, const SIZE: usize, const KEY_QUAD: usize, const VALUE_Q
 impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: usize, const IS_WINOGRAD: bool>
     TileKernel<'a, S, SIZE, KEY_QUAD, VALUE_QUAD, IS_WINOGRAD>
 {
+    /// Whether the loops add the lines that they read. Without registers to spare, a separate pass is faster.
+    const IS_SUM_FUSED: bool = S::REGISTER_COUNT >= 32 && !IS_WINOGRAD;
+
     #[inline(always)]
     fn new(simd: S, tile: &'a Tile<'a>) -> Self {
         let block_count = tile.groups.get_layout().padded_size.min(MAX_HEAD_SIZE) / BLOCK_WIDTH;
@@ -188,6 +191,9 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
         self.compute_scores(scratch);
         let statistics = compute_weights::<S, SIZE, VALUE_BITS, IS_WINOGRAD>(self.simd, token_counts, scratch);
         self.compute_outputs(scratch, &statistics, partials);
+        if !Self::IS_SUM_FUSED && self.tile.is_last {
+            self.tile.groups.add_all_lines(self.simd, &mut scratch.line_sum);
+        }
         if IS_WINOGRAD {
             scratch.product_group_count = self.group_count;
         }
@@ -213,7 +219,8 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             let needs_products = self.needs_self_products(scratch);
             let products = &mut scratch.key_products[first_column / 2];
             // Columns past the last group repeat the first group.
-            let summed_count = if self.tile.is_last { 2 * self.group_count - first_column } else { 0 };
+            let summed_count =
+                if Self::IS_SUM_FUSED && self.tile.is_last { 2 * self.group_count - first_column } else { 0 };
             let line_sum = (&mut scratch.line_sum, summed_count);
             let sums = match needs_products {
                 true => self.multiply_keys::<true>(queries, &columns[..column_count], products, line_sum),
@@ -376,7 +383,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             _ => (groups, 0),
         };
         let next_quad = (2 * (tile_index * self.block_count + block_index) + first_column) * step_count;
-        let is_summed = self.tile.is_last && first_column + column_count == 2;
+        let is_summed = Self::IS_SUM_FUSED && self.tile.is_last && first_column + column_count == 2;
 
         let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
         let mut products = simd.splat_i32(0);

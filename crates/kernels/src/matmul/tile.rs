@@ -135,6 +135,10 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
         for block_index in blocks {
             prefetcher.advance::<R>();
+            // After `accumulate_block`, this branch makes the high tiles of AVX-512 up to 70% slower.
+            if let Some(verifier) = &mut verifier {
+                verifier.advance(simd, block_line_count);
+            }
             let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
             let (scale_line, first_line) = F::TYPE.locate_block(block_index);
             let block_start = panels.header_line_count as usize + first_line;
@@ -156,9 +160,6 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
                 (block, inputs)
             };
             F::accumulate_block(simd, block, inputs, &mut sums);
-            if let Some(verifier) = &mut verifier {
-                verifier.advance(simd, block_line_count);
-            }
         }
         sums
     }

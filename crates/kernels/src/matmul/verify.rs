@@ -5,7 +5,7 @@ use crate::checksum::LineSum;
 use crate::matrix::{Line, Panels};
 use crate::simd::Simd;
 
-/// A cursor that the last tile of rows advances after each block, so it reads lines that are still in the L1 cache.
+/// A cursor that the last tile of rows advances with each block, so it reads lines that are in the L1 cache anyway.
 pub(super) struct PanelVerifier<'a> {
     sum: LineSum,
     unread_lines: &'a [Line],
