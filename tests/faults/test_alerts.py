@@ -192,6 +192,8 @@ EDITED_CASES: list[tuple[str, str, Alert]] = [
     (f"caldera_node_excluded_from_steps{NODE_PATTERN}", "1", ("CalderaNodeStalling", FAULTY_NODE)),
     (f"caldera_node_straggler{NODE_PATTERN}", "1", ("CalderaNodeStraggler", FAULTY_NODE)),
     (f"caldera_node_covered{NODE_PATTERN}", "0", ("CalderaNodeNotCovered", FAULTY_NODE)),
+    (f"caldera_memory_errors{NODE_PATTERN}", "1", ("CalderaMemoryErrors", FAULTY_NODE)),
+    (f"caldera_memory_faulty{NODE_PATTERN}", "1", ("CalderaMemoryFaulty", FAULTY_NODE)),
     ("caldera_ended_epochs_total", "0+1", ("CalderaGroupUnstable",)),
 ]
 
