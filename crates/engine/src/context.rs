@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use caldera_model::Partition;
+use caldera_model::{ModelShard, Partition};
 use caldera_system::{NodeId, NodeSet, ThreadPool};
 
 use crate::monitor::RankMonitor;
-use crate::protocol::StepPlan;
+use crate::protocol::{StateGroupId, StepPlan};
+use crate::state::StateLayout;
 
 pub struct RankContext {
     pub pool: ThreadPool,
@@ -21,11 +22,18 @@ pub struct EpochGroup {
     pub rank: NodeId,
     pub members: NodeSet,
     pub partition: Partition,
+    pub state: StateLayout,
     /// The least among the members.
     pub max_step_row_count: usize,
 }
 
 impl EpochGroup {
+    /// `shard` is that of this rank.
+    pub fn new(shard: &ModelShard, members: NodeSet, partition: Partition, max_step_row_count: usize) -> Self {
+        let state = StateLayout::new(&shard.config, shard.numerics.kv_type, &partition, members);
+        Self { rank: shard.share.rank, members, partition, state, max_step_row_count }
+    }
+
     pub fn get_rank_count(&self) -> usize {
         self.partition.get_rank_count()
     }
@@ -36,6 +44,11 @@ impl EpochGroup {
 
     pub fn is_leader(&self) -> bool {
         self.rank == self.get_leader()
+    }
+
+    /// Returns whether this rank keeps the state group `id` in memory.
+    pub fn is_holding(&self, id: StateGroupId) -> bool {
+        self.state.find_group(id).is_some_and(|group| group.holders.contains(self.rank))
     }
 
     pub fn get_participants(&self, plan: &StepPlan) -> NodeSet {

@@ -15,6 +15,7 @@ mod rank;
 mod reference;
 mod scheduler;
 mod shard;
+mod state;
 
 pub use api::*;
 pub use block_manager::LOOKAHEAD_PAGE_COUNT;

@@ -37,7 +37,9 @@ pub struct BlockTable {
     pub pages: Vec<PageId>,
     /// Leading tokens whose KV is in `pages`.
     pub computed_count: usize,
-    /// Those of them that the cache supplied.
+    /// The token slots after them hold rows that later steps complete.
+    pub has_held_rows: bool,
+    /// Those of the computed tokens that the cache supplied.
     matched_count: usize,
     /// `pages` can grow to this length.
     pub reserved_page_count: usize,
@@ -54,6 +56,7 @@ impl BlockTable {
             matchable_page_count: 0,
             pages: Vec::new(),
             computed_count: 0,
+            has_held_rows: false,
             matched_count: 0,
             reserved_page_count: 0,
             missing_nodes: NodeSet::EMPTY,
@@ -164,7 +167,7 @@ impl BlockTable {
             }
             pool.retain_page(self.request_tag, self.pages[page_index]);
         }
-        self.computed_count = computed_count;
+        (self.computed_count, self.has_held_rows) = (computed_count, false);
     }
 
     /// Records that the first `page_count` pages have KV, some of it from disk.
@@ -199,5 +202,6 @@ impl BlockTable {
         let is_reused = 2 * self.matched_count > self.computed_count;
         self.pages.drain(..).for_each(|page| pool.release_page(page, is_reused));
         (self.computed_count, self.matched_count, self.reserved_page_count, self.missing_nodes) = Default::default();
+        self.has_held_rows = false;
     }
 }

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
 
-use super::BlockManager;
+use super::{BlockManager, GroupMemory};
 use crate::protocol::{
-    DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, GenerationId, HeadRead, KvHead, LoadId, PageBackup,
-    PageHash, PageId, PageLoad, PageLocator, PageOperation, RequestTag,
+    DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, GenerationId, LoadId, PageBackup, PageHash, PageId,
+    PageLoad, PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
 };
+use crate::state::StateLayout;
 
 /// If a load is first in the disks' order for this time and `MIN_STALLED_STEP_COUNT` steps without advancing, its pages
 /// are read elsewhere or computed.
@@ -23,21 +24,11 @@ const SUSPENSION_NS: u64 = 60_000_000_000;
 const BACKUP_INTERVAL_NS: u64 = 250_000_000;
 /// The interval while more backups wait.
 const BACKLOG_INTERVAL_NS: u64 = BACKUP_INTERVAL_NS / 4;
-/// The most bytes of one KV head that a step sends as backups, unless one page is larger. An exchange needs about four
+/// The most bytes of one state group that a step sends as backups, unless one page is larger. An exchange needs about four
 /// times this much memory for buffers.
 const BACKUP_BYTE_COUNT: usize = 1 << 20;
 /// An idle group makes a step at this interval while a disk writes.
 const POLL_INTERVAL_NS: u64 = 10_000_000;
-
-/// The disks of a group at the start of an epoch.
-#[derive(Clone, Default)]
-pub struct GroupDisks {
-    /// Of the nodes that have a disk cache.
-    pub inventories: Vec<(NodeId, DiskInventory)>,
-    /// By KV head, the nodes that hold it in memory.
-    pub kv_holders: Vec<NodeSet>,
-    pub head_page_byte_count: usize,
-}
 
 struct Load {
     id: LoadId,
@@ -54,11 +45,11 @@ struct Load {
 
 #[derive(Default)]
 pub struct DiskCatalog {
-    kv_holders: Vec<NodeSet>,
+    state: StateLayout,
     disk_nodes: NodeSet,
     /// The members that take no part in steps, so they neither read nor receive pages.
     excluded_nodes: NodeSet,
-    /// By KV head, the nodes that have a file.
+    /// By state group, the nodes that have a file.
     files: HashMap<PageLocator, Vec<NodeSet>>,
     /// The requests that retained a page at the start of the epoch.
     pub recovered_tags: HashSet<RequestTag>,
@@ -88,22 +79,22 @@ pub struct DiskCatalog {
 }
 
 impl DiskCatalog {
-    pub fn new(disks: &GroupDisks, sealed_hashes: impl Iterator<Item = PageHash>) -> Self {
+    pub fn new(memory: &GroupMemory) -> Self {
         let mut catalog = Self {
-            kv_holders: disks.kv_holders.clone(),
-            disk_nodes: disks.inventories.iter().map(|&(node, _)| node).collect(),
-            max_backup_count: (BACKUP_BYTE_COUNT / disks.head_page_byte_count.max(1)).max(1),
+            state: memory.state.clone(),
+            disk_nodes: memory.inventories.iter().map(|&(node, _)| node).collect(),
+            max_backup_count: memory.state.count_fitting_parts(BACKUP_BYTE_COUNT),
             ..Self::default()
         };
-        for (node, DiskInventory { files, request_tags }) in &disks.inventories {
-            files.iter().for_each(|&(locator, kv_head)| {
-                catalog.apply_change(*node, FileChange { locator, kv_head, is_stored: true })
+        for (node, DiskInventory { files, request_tags }) in &memory.inventories {
+            files.iter().for_each(|&(locator, group_id)| {
+                catalog.apply_change(*node, FileChange { locator, group_id, is_stored: true })
             });
             catalog.recovered_tags.extend(request_tags);
         }
-        for hash in sealed_hashes {
+        for page in &memory.recovered_pages {
             catalog.is_writing = !catalog.disk_nodes.is_empty();
-            catalog.queue_backup(hash);
+            catalog.queue_backup(page.identity.hash);
         }
         catalog.await_reports();
         catalog
@@ -128,9 +119,9 @@ impl DiskCatalog {
         self.loads.values_mut().for_each(|load| load.end_index = load.loaded_count);
     }
 
-    fn apply_change(&mut self, node: NodeId, FileChange { locator, kv_head, is_stored }: FileChange) {
-        let holders = self.files.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; self.kv_holders.len()]);
-        if let Some(nodes) = holders.get_mut(usize::from(kv_head)) {
+    fn apply_change(&mut self, node: NodeId, FileChange { locator, group_id, is_stored }: FileChange) {
+        let holders = self.files.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; self.state.get_group_count()]);
+        if let Some(nodes) = holders.get_mut(usize::from(group_id)) {
             *nodes = if is_stored { nodes.with(node) } else { nodes.without(node) };
         }
         if holders.iter().all(|nodes| nodes.is_empty()) {
@@ -138,7 +129,7 @@ impl DiskCatalog {
         }
     }
 
-    /// Returns the nodes with a file of each KV head, if every head has one that may be read.
+    /// Returns the nodes with a file of each state group, if every group has one that may be read.
     fn find_sources(&self, hash: &PageHash) -> Option<impl Iterator<Item = NodeSet>> {
         let holders = (!self.files.is_empty()).then(|| self.files.get(&PageLocator::from_hash(hash)))??;
         let sources = holders.iter().map(|&nodes| nodes - self.suspended_nodes - self.excluded_nodes);
@@ -178,26 +169,26 @@ impl DiskCatalog {
     }
 
     /// Each holder reads its own file if it has one. The others share one read, from each source in turn.
-    fn plan_reads(&self, hash: &PageHash, page_index: usize) -> Option<Vec<HeadRead>> {
+    fn plan_reads(&self, hash: &PageHash, page_index: usize) -> Option<Vec<PartRead>> {
         let mut reads = Vec::new();
-        for ((kv_head, sources), &holders) in (0..).zip(self.find_sources(hash)?).zip(&self.kv_holders) {
-            let holders = holders - self.excluded_nodes;
+        for ((group_id, group), sources) in self.state.list_groups().zip(self.find_sources(hash)?) {
+            let holders = group.holders - self.excluded_nodes;
             let shared_source = sources.iter().nth(page_index % sources.len()).expect("a source exists");
             for source in sources {
                 let own_target = holders & NodeSet::from_node(source);
                 let targets = if source == shared_source { own_target | (holders - sources) } else { own_target };
-                reads.extend((!targets.is_empty()).then_some(HeadRead { kv_head, source, targets }));
+                reads.extend((!targets.is_empty()).then_some(PartRead { group_id, source, targets }));
             }
         }
         Some(reads)
     }
 
-    /// Returns (KV head, its only holder in memory, the next node with a disk) for each such head.
-    fn list_backup_routes(&self) -> impl Iterator<Item = (KvHead, NodeId, NodeId)> {
-        (0..).zip(&self.kv_holders).filter(|(_, holders)| holders.len() == 1).filter_map(|(kv_head, holders)| {
-            let source = holders.first()?;
+    /// Returns (state group, its only holder in memory, the next node with a disk) for each such head.
+    fn list_backup_routes(&self) -> impl Iterator<Item = (StateGroupId, NodeId, NodeId)> {
+        self.state.list_groups().filter(|(_, group)| group.holders.len() == 1).filter_map(|(group_id, group)| {
+            let source = group.holders.first()?;
             let targets = self.disk_nodes.without(source) - self.excluded_nodes;
-            Some((kv_head, source, targets.iter().find(|&node| node > source).or(targets.first())?))
+            Some((group_id, source, targets.iter().find(|&node| node > source).or(targets.first())?))
         })
     }
 
@@ -209,7 +200,7 @@ impl DiskCatalog {
 }
 
 impl BlockManager {
-    /// Returns the pages that loads own. Each node may or may not have its part of them yet.
+    /// Returns the pages that loads fill. Each node may or may not have its part of them yet.
     pub(super) fn list_loading_pages(&self) -> HashSet<PageId> {
         let tables = self.disks.loads.keys().map(|id| &self.tables[id]);
         tables.flat_map(|table| &table.pages[table.get_sealed_count()..]).copied().collect()
@@ -305,7 +296,7 @@ impl BlockManager {
                 let Some(page) = load.pages.get(read.page_index) else { continue };
                 load.end_index = load.end_index.min(read.page_index);
                 let locator = PageLocator::from_hash(&page.hash);
-                disks.apply_change(*node, FileChange { locator, kv_head: read.kv_head, is_stored: false });
+                disks.apply_change(*node, FileChange { locator, group_id: read.group_id, is_stored: false });
                 disks.stalls.remove(&id);
             }
         }
@@ -313,7 +304,7 @@ impl BlockManager {
             let (_, report) = reports.iter().find(|(reporter, _)| *reporter == node)?;
             report.loaded_counts.iter().find(|(id, _)| *id == load.id).map(|&(_, count)| count.min(load.pages.len()))
         };
-        let holders = disks.kv_holders.iter().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes) - disks.excluded_nodes;
+        let holders = disks.state.get_holders() - disks.excluded_nodes;
         for (id, load) in &mut disks.loads {
             let loaded_count = holders.iter().map(|node| find_loaded_count(node, load).unwrap_or(0)).min().unwrap_or(0);
             let loaded_count = loaded_count.min(load.end_index);
@@ -358,14 +349,14 @@ impl BlockManager {
             {
                 let Some(page) = self.pool.find_page(&hash) else { continue };
                 let (files, backup_count) = (disks.files.get(&PageLocator::from_hash(&hash)), backups.len());
-                let routes = disks.list_backup_routes().filter(|&(kv_head, source, _)| {
-                    files.is_none_or(|files| files[usize::from(kv_head)].without(source).is_empty())
+                let routes = disks.list_backup_routes().filter(|&(group_id, source, _)| {
+                    files.is_none_or(|files| files[usize::from(group_id)].without(source).is_empty())
                         && !self.pool.get_missing_nodes(page).contains(source)
                 });
-                backups.extend(routes.map(|(kv_head, source, target)| PageBackup {
+                backups.extend(routes.map(|(group_id, source, target)| PageBackup {
                     page,
                     hash,
-                    kv_head,
+                    group_id,
                     source,
                     target,
                 }));

@@ -10,7 +10,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
 use super::BlockManager;
-use crate::protocol::{GenerationId, PageOperation, RequestTag};
+use crate::protocol::{PageOperation, RequestTag};
 
 impl BlockManager {
     /// The pages leave the cache at once, and the next steps overwrite them. The requests' sequences must be removed.
@@ -24,17 +24,17 @@ impl BlockManager {
         self.erasure_queue.extend(std::mem::take(&mut self.pool.dirty_pages));
     }
 
-    /// The unsealed pages of `chunk_id` stay in the queue, since its rows are valid in some layers and stale in others.
+    /// The unsealed pages with held rows stay in the queue, since those are valid in some layers and stale in others.
     /// So do those that a load fills.
-    pub(super) fn plan_erasures(&mut self, chunk_id: Option<GenerationId>) {
+    pub(super) fn plan_erasures(&mut self) {
         if self.erasure_queue.is_empty() {
             return;
         }
         let (mut computed_counts, mut pinned_pages) = (HashMap::new(), self.list_loading_pages());
-        for (&id, table) in &self.tables {
+        for table in self.tables.values() {
             for (index, &page) in table.pages.iter().enumerate().skip(table.get_sealed_count()) {
                 computed_counts.insert(page, table.computed_count.saturating_sub(index * PAGE_TOKEN_COUNT));
-                pinned_pages.extend((chunk_id == Some(id)).then_some(page));
+                pinned_pages.extend(table.has_held_rows.then_some(page));
             }
         }
         let plan_erasure = |page| {

@@ -1,10 +1,14 @@
-//! The only owner of page state. It runs on the leader, without I/O, and the ranks follow its `PageOperation`s.
+//! Decides what each page holds. It runs on the leader, without I/O, and the ranks follow its `PageOperation`s.
 //!
 //! Invariant: the pool has a page available for every page that is reserved and not yet allocated.
 //!
 //! An unsealed page has one writer at a time. Steps and transfers write the same slots on every node that has the page.
-//! A load from disk fills it at another time on each node, so it owns the page until it commits or ends: no transfer,
+//! A load from disk fills it at another time on each node, so it has the page to itself until it commits or ends: no transfer,
 //! erasure or step touches the page meanwhile.
+//!
+//! Rows become part of a sequence's state only through `commit_tokens`. Others, such as rejected drafts and the rows of an
+//! abandoned step, are discarded with their step, unless `hold_tokens` keeps them. A rank learns the committed count from
+//! the `first_position` of the sequence's next segment.
 
 mod block_table;
 mod disk;
@@ -19,22 +23,23 @@ mod tails;
 use std::collections::{BTreeMap, BTreeSet};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_system::NodeSet;
+use caldera_system::{NodeId, NodeSet};
 
 use self::block_table::BlockTable;
 #[cfg(test)]
 pub use self::block_table::{compute_page_hash, compute_root_hash};
 use self::disk::DiskCatalog;
-pub use self::disk::GroupDisks;
 pub use self::eviction::{EvictionQueue, PageUse};
 use self::page_pool::PagePool;
 pub use self::recovery::merge_reports;
-pub use self::replication::GroupReplicas;
 use self::replication::Replication;
 pub use self::retention::RetentionIndex;
 pub use self::tails::merge_tails;
 use crate::api::Generation;
-use crate::protocol::{GenerationId, PageHash, PageId, PageOperation, PageTail, RecoveredPage, RequestTag};
+use crate::protocol::{
+    DiskInventory, GenerationId, PageHash, PageId, PageOperation, PageTail, RecoveredPage, RequestTag,
+};
+use crate::state::StateLayout;
 
 /// Each rank has this many pages beyond its KV memory. They hold the tentative tokens of a sequence that has every page of
 /// the pool, so that only released tokens count against `kv_token_capacity`.
@@ -49,17 +54,21 @@ pub struct GroupMemory {
     pub unused_start: usize,
     /// The most pages that one step copies for sequences that wait for them, and the most stale pages that it erases.
     pub max_transfer_count: usize,
+    /// The most pages that one step copies while no sequence waits for them.
+    pub background_transfer_count: usize,
     pub recovered_pages: Vec<RecoveredPage>,
     pub recovered_tails: Vec<PageTail>,
-    pub replicas: GroupReplicas,
-    pub disks: GroupDisks,
+    /// Of the nodes that have a disk cache.
+    pub inventories: Vec<(NodeId, DiskInventory)>,
+    pub members: NodeSet,
+    pub state: StateLayout,
 }
 
 impl GroupMemory {
     /// Returns the requests that retain a page in memory or on a disk.
     pub fn list_request_tags(&self) -> Vec<RequestTag> {
         let memory_tags = self.recovered_pages.iter().flat_map(|page| &page.request_tags);
-        let disk_tags = self.disks.inventories.iter().flat_map(|(_, inventory)| &inventory.request_tags);
+        let disk_tags = self.inventories.iter().flat_map(|(_, inventory)| &inventory.request_tags);
         BTreeSet::from_iter(memory_tags.chain(disk_tags).copied()).into_iter().collect()
     }
 }
@@ -83,10 +92,10 @@ impl BlockManager {
         pool.dirty_pages.extend(0..memory.unused_start as PageId);
         Self {
             pool,
-            disks: DiskCatalog::new(&memory.disks, memory.recovered_pages.iter().map(|page| page.identity.hash)),
+            disks: DiskCatalog::new(memory),
             tables: BTreeMap::new(),
             erasure_queue: BTreeSet::new(),
-            replication: Replication::new(&memory.replicas),
+            replication: Replication::new(memory),
             max_transfer_count: memory.max_transfer_count,
         }
     }
@@ -210,6 +219,7 @@ impl BlockManager {
     pub fn allocate_slots(&mut self, id: GenerationId, end_position: usize) -> &[PageId] {
         let excluded_nodes = self.replication.get_excluded_nodes();
         let (table, pool) = self.get_table_and_pool(id);
+        assert!(!table.has_held_rows, "sequence {id} has rows that are neither committed nor discarded");
         let page_count = end_position.div_ceil(PAGE_TOKEN_COUNT);
         assert!(page_count <= table.reserved_page_count, "{page_count} pages exceed {}", table.reserved_page_count);
         while table.pages.len() < page_count {
@@ -226,7 +236,7 @@ impl BlockManager {
         &table.pages[..page_count]
     }
 
-    /// Like `allocate_slots`, but tentative rows may exceed the pool. Only one sequence can need the lookahead pages, since
+    /// Like `allocate_slots`, but tentative rows may exceed the pool. Only one sequence can need the lookapage parts, since
     /// it has every page of the pool, and the last one is unsealed.
     pub fn allocate_slots_with_lookahead(&mut self, id: GenerationId, end_position: usize) -> Vec<PageId> {
         let page_count = self.get_page_count();
@@ -242,10 +252,22 @@ impl BlockManager {
         Some(PageTail { missing_nodes: self.get_pending_missing_nodes(tail.page), ..tail })
     }
 
-    /// Records that the first `computed_count` tokens have KV in every layer, and seals the pages that they fill.
+    /// Records that the first `computed_count` tokens have KV in every layer, seals the pages that they fill, and
+    /// discards the later rows.
     pub fn commit_tokens(&mut self, id: GenerationId, token_ids: &[u32], computed_count: usize) {
         let (table, pool) = self.get_table_and_pool(id);
         table.commit_tokens(pool, token_ids, computed_count);
+    }
+
+    /// Keeps the uncommitted rows of the last step, which have passed only some layers, until `commit_tokens`,
+    /// `discard_tokens` or `release_pages`.
+    pub fn hold_tokens(&mut self, id: GenerationId) {
+        self.get_table_and_pool(id).0.has_held_rows = true;
+    }
+
+    /// Discards the rows that `hold_tokens` has kept. Their token slots are stale from now on.
+    pub fn discard_tokens(&mut self, id: GenerationId) {
+        self.get_table_and_pool(id).0.has_held_rows = false;
     }
 
     /// Returns whether the participants can read the sequence's pages, once the planned transfers are done.
@@ -253,10 +275,9 @@ impl BlockManager {
         self.replication.can_attend(self.get_missing_nodes(id)) && !self.is_loading(id)
     }
 
-    /// Returns the operations for the next plan. It must follow that plan's allocations. `chunk_id` names the sequence
-    /// whose chunk has passed only some layers.
-    pub fn take_operations(&mut self, chunk_id: Option<GenerationId>) -> Vec<PageOperation> {
-        self.plan_erasures(chunk_id);
+    /// Returns the operations for the next plan. It must follow that plan's allocations.
+    pub fn take_operations(&mut self) -> Vec<PageOperation> {
+        self.plan_erasures();
         std::mem::take(&mut self.pool.operations)
     }
 

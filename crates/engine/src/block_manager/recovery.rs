@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use caldera_system::{NodeId, NodeSet};
 
 use crate::protocol::{PageId, PageIdentity, RecoveredPage, ReportedPage, RequestTag};
+use crate::state::StateLayout;
 
 /// What all nodes know about one hash.
 struct KnownPage {
@@ -23,11 +24,11 @@ struct KnownPage {
     has_recovered_child: bool,
 }
 
-/// Returns the pages below `page_count` that a saved request retains and of which every KV head has a copy, as have all
-/// their ancestors. A parent precedes its children. `kv_holders` has the nodes that store each KV head.
+/// Returns the pages below `page_count` that a saved request retains and of which every state group has a copy, as have all
+/// their ancestors. A parent precedes its children.
 pub fn merge_reports<'a>(
     reports: impl IntoIterator<Item = (NodeId, &'a [ReportedPage])>,
-    kv_holders: &[NodeSet],
+    state: &StateLayout,
     page_count: usize,
 ) -> Vec<RecoveredPage> {
     let (mut known_pages, indexes) = collect_known_pages(reports, page_count);
@@ -41,7 +42,7 @@ pub fn merge_reports<'a>(
         let KnownPage { holders, parent_index, .. } = &known_pages[index];
         let has_parent = parent_index.is_none_or(|parent_index| known_pages[parent_index].recovered_page.is_some());
         let candidates = holders.iter().copied().filter(|&(page, nodes)| {
-            let is_complete = kv_holders.iter().all(|&holders| !(holders & nodes).is_empty());
+            let is_complete = state.is_covered_by(nodes);
             has_parent && is_complete && nodes.len() == max_holder_counts[page as usize] && !are_taken[page as usize]
         });
         if let Some((page, nodes)) = candidates.max_by_key(|(_, nodes)| nodes.len()) {
@@ -50,7 +51,7 @@ pub fn merge_reports<'a>(
         }
     }
 
-    let kv_nodes = kv_holders.iter().fold(NodeSet::EMPTY, |nodes, &holders| nodes | holders);
+    let kv_nodes = state.get_holders();
     let mut recovered_pages = Vec::new();
     for &index in indexes.iter().rev() {
         let KnownPage { identity, idle_ns, parent_index, recovered_page, has_recovered_child, .. } = known_pages[index];

@@ -1,27 +1,20 @@
 //! Which nodes lack which pages, and the transfers that complete them.
 //!
 //! A node lacks the pages that were written while it was absent, or excluded from steps. It never reads such a page, and
-//! a sequence runs as long as other replicas have its pages. Invariant: for every page and KV head, a participant has it.
+//! a sequence runs as long as other replicas have its pages. Invariant: for every page and state group, a participant has it.
 
 use std::collections::BTreeSet;
 
-use caldera_model::ReplicaSet;
-use caldera_system::{NodeId, NodeSet};
+use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
-use super::BlockManager;
+use super::{BlockManager, GroupMemory};
 use crate::protocol::{GenerationId, PageId, PageTransfer};
-
-/// The nodes of an epoch, as far as they concern pages.
-#[derive(Clone)]
-pub struct GroupReplicas {
-    pub members: NodeSet,
-    pub replica_sets: Vec<ReplicaSet>,
-    /// The most pages that one step copies while no sequence waits for them.
-    pub background_transfer_count: usize,
-}
+use crate::state::StateLayout;
 
 pub(super) struct Replication {
-    group: GroupReplicas,
+    state: StateLayout,
+    members: NodeSet,
+    background_transfer_count: usize,
     /// The members that compute.
     participants: NodeSet,
     /// The pages that the step in progress copies to the participants that lack them.
@@ -29,28 +22,31 @@ pub(super) struct Replication {
 }
 
 impl Replication {
-    pub fn new(group: &GroupReplicas) -> Self {
-        Self { group: group.clone(), participants: group.members, transferred_pages: BTreeSet::new() }
+    pub fn new(&GroupMemory { ref state, members, background_transfer_count, .. }: &GroupMemory) -> Self {
+        Self {
+            state: state.clone(),
+            members,
+            background_transfer_count,
+            participants: members,
+            transferred_pages: BTreeSet::new(),
+        }
     }
 
     pub fn get_excluded_nodes(&self) -> NodeSet {
-        self.group.members - self.participants
+        self.members - self.participants
     }
 
     /// Returns whether the participants can compute every query head on pages that `missing_nodes` lack.
     pub fn can_attend(&self, missing_nodes: NodeSet) -> bool {
-        let available_nodes = self.participants - missing_nodes;
-        self.group.replica_sets.iter().all(|set| !set.select_widest_split(available_nodes).is_empty())
+        self.state.can_replace_readers(NodeSet::from_count(MAX_RANK_COUNT), self.participants - missing_nodes)
     }
 }
 
 impl BlockManager {
     /// Returns whether the other members can compute the query heads of `node` on every page.
     pub fn can_exclude_node(&self, node: NodeId) -> bool {
-        let GroupReplicas { members, replica_sets, .. } = &self.replication.group;
-        let available_nodes = members.without(node) - self.pool.get_incomplete_nodes();
-        let mut sets = replica_sets.iter().filter(|set| set.nodes.contains(node));
-        sets.all(|set| !set.select_widest_split(available_nodes).is_empty())
+        let available_nodes = self.replication.members.without(node) - self.pool.get_incomplete_nodes();
+        self.replication.state.can_replace_readers(NodeSet::from_node(node), available_nodes)
     }
 
     /// The other members must satisfy `can_exclude_node`. No chunk may be in progress.
@@ -77,7 +73,7 @@ impl BlockManager {
     }
 
     /// Copies the pages of the sequences that wait for them first, then those of the other running sequences, and then
-    /// idle pages. Shorter sequences precede longer ones, so that most are complete early. Pages that a load owns wait.
+    /// idle pages. Shorter sequences precede longer ones, so that most are complete early. Pages that a load fills wait.
     pub fn plan_transfers(&mut self) -> Vec<PageTransfer> {
         let loading_pages = self.list_loading_pages();
         let Self { pool, tables, replication, .. } = self;
@@ -112,7 +108,7 @@ impl BlockManager {
             }
             is_complete
         };
-        let background_count = replication.group.background_transfer_count;
+        let background_count = replication.background_transfer_count;
         for table in tables {
             let limit =
                 if replication.can_attend(table.missing_nodes) { background_count } else { self.max_transfer_count };

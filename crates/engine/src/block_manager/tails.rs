@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use caldera_system::{NodeId, NodeSet};
 
 use crate::protocol::{PageId, PageTail, RecoveredPage};
+use crate::state::StateLayout;
 
-/// Returns the tails below `page_count` of which every KV head has a copy, and whose request retains their parent among
+/// Returns the tails below `page_count` of which every state group has a copy, and whose request retains their parent among
 /// `recovered_pages`. A shorter tail has more holders. It wins if the nodes differ by a step, but not if one of them was
 /// absent or excluded for longer.
 pub fn merge_tails<'a>(
     reports: impl IntoIterator<Item = (NodeId, &'a [PageTail])>,
     recovered_pages: &[RecoveredPage],
-    kv_holders: &[NodeSet],
+    state: &StateLayout,
     page_count: usize,
 ) -> Vec<PageTail> {
     let mut claims = BTreeMap::<PageId, Vec<(NodeId, &PageTail)>>::new();
@@ -25,7 +26,7 @@ pub fn merge_tails<'a>(
         claims.remove(page);
         parents.extend((!request_tags.is_empty()).then_some((identity.hash, request_tags)));
     }
-    let kv_nodes = kv_holders.iter().fold(NodeSet::EMPTY, |nodes, &holders| nodes | holders);
+    let kv_nodes = state.get_holders();
     let choose_tail = |claims: &Vec<(NodeId, &'a PageTail)>| {
         let add_holders = |&(_, tail): &(NodeId, &'a PageTail)| {
             let has_tail = |other: &PageTail| {
@@ -33,7 +34,7 @@ pub fn merge_tails<'a>(
             };
             let nodes: NodeSet = claims.iter().filter(|(_, other)| has_tail(other)).map(|&(node, _)| node).collect();
             let is_retained = parents.get(&tail.parent_hash).is_some_and(|tags| tags.contains(&tail.request_tag));
-            (is_retained && kv_holders.iter().all(|&holders| !(holders & nodes).is_empty())).then_some((tail, nodes))
+            (is_retained && state.is_covered_by(nodes)).then_some((tail, nodes))
         };
         let get_score = |(tail, nodes): &(&PageTail, NodeSet)| (nodes.len() + tail.token_ids.len(), nodes.len());
         let (tail, nodes) = claims.iter().filter_map(add_holders).max_by_key(get_score)?;
@@ -49,7 +50,7 @@ mod tests {
     use super::*;
     use crate::protocol::{PageIdentity, RequestTag};
 
-    /// Returns the length and the missing nodes of the merged tail. Nodes 0 and 1 hold one KV head, and 2 and 3 another.
+    /// Returns the length and the missing nodes of the merged tail. Nodes 0 and 1 hold one state group, and 2 and 3 another.
     fn merge_lengths(token_counts: [u32; 4]) -> (usize, Vec<NodeId>) {
         let (request_tag, missing_nodes, parent_hash) = (RequestTag::default(), NodeSet::EMPTY, [1; 16]);
         let identity = PageIdentity { hash: parent_hash, parent_hash: None, owner: Default::default() };
@@ -57,7 +58,8 @@ mod tests {
         let create_tail =
             |count| [PageTail { page: 1, parent_hash, request_tag, token_ids: (0..count).collect(), missing_nodes }];
         let (tails, kv_holders) = (token_counts.map(create_tail), [[0, 1], [2, 3]].map(NodeSet::from_iter));
-        let merged = merge_tails(tails.iter().map(|tails| &tails[..]).enumerate(), &[parent], &kv_holders, 2);
+        let state = StateLayout::from_replicas(&kv_holders, NodeSet::from_count(4));
+        let merged = merge_tails(tails.iter().map(|tails| &tails[..]).enumerate(), &[parent], &state, 2);
         (merged[0].token_ids.len(), merged[0].missing_nodes.iter().collect())
     }
 

@@ -1,7 +1,7 @@
-//! The files of the disk cache: one encrypted file for each KV head of a page, and the index beside their directory.
+//! The files of the disk cache: one encrypted file for each state group of a page, and the index beside their directory.
 //!
 //! A file's key is derived from its random secret, which is only in the index, and from the fingerprint, the page hash
-//! and the KV head. The page hash is a function of a saved request's tokens, so the transaction that deletes the last
+//! and the state group. The page hash is a function of a saved request's tokens, so the transaction that deletes the last
 //! such request makes the file unreadable, even before the secret is erased and the file is removed.
 
 use std::collections::HashSet;
@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::index::{DiskIndex, Entry, FileSecret, Slot};
-use crate::protocol::{KvHead, PageHash};
+use crate::protocol::{PageHash, StateGroupId};
 
 pub const PAGE_DIRECTORY_NAME: &str = "kv-pages";
 pub const INDEX_NAME: &str = "kv-pages.index";
@@ -68,7 +68,7 @@ fn get_file_name(secret: &FileSecret) -> OsString {
     blake3::keyed_hash(secret, b"name").to_hex()[..32].into()
 }
 
-/// Returns the disk space of the file of a head page with `byte_count` bytes.
+/// Returns the disk space of the file of a page part with `byte_count` bytes.
 pub fn get_file_byte_count(byte_count: usize) -> u64 {
     ((byte_count + TAG_BYTE_COUNT) as u64).next_multiple_of(BLOCK_BYTE_COUNT)
 }
@@ -164,8 +164,8 @@ impl DiskFiles {
     }
 
     /// Each key encrypts one message, so the nonce is constant.
-    fn derive_key(&self, secret: &FileSecret, hash: &PageHash, kv_head: KvHead) -> (LessSafeKey, Nonce) {
-        let key = blake3::keyed_hash(secret, &[&self.context_key[..], hash, &kv_head.to_le_bytes()].concat());
+    fn derive_key(&self, secret: &FileSecret, hash: &PageHash, group_id: StateGroupId) -> (LessSafeKey, Nonce) {
+        let key = blake3::keyed_hash(secret, &[&self.context_key[..], hash, &group_id.to_le_bytes()].concat());
         let key = UnboundKey::new(&AES_256_GCM, key.as_bytes()).expect("the key has 32 bytes");
         (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
     }
@@ -175,10 +175,10 @@ impl DiskFiles {
         &self,
         secret: &FileSecret,
         hash: &PageHash,
-        kv_head: KvHead,
+        group_id: StateGroupId,
         bytes: &mut Vec<u8>,
     ) -> io::Result<File> {
-        let (key, nonce) = self.derive_key(secret, hash, kv_head);
+        let (key, nonce) = self.derive_key(secret, hash, group_id);
         key.seal_in_place_append_tag(nonce, Aad::empty(), bytes).map_err(|_| io::ErrorKind::InvalidInput)?;
         // The directory may have been removed to free space.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.page_directory)?;
@@ -194,7 +194,7 @@ impl DiskFiles {
         &self,
         secret: &FileSecret,
         hash: &PageHash,
-        kv_head: KvHead,
+        group_id: StateGroupId,
         buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
         let mut file = File::open(self.page_directory.join(get_file_name(secret)))?;
@@ -209,7 +209,7 @@ impl DiskFiles {
                 count => read_byte_count += count,
             }
         }
-        let (key, nonce) = self.derive_key(secret, hash, kv_head);
+        let (key, nonce) = self.derive_key(secret, hash, group_id);
         let result = key.open_in_place(nonce, Aad::empty(), &mut blocks[..byte_count]);
         result.map(drop).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the file fails authentication"))
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use serde::{Deserialize, Serialize};
 
 use crate::block_manager::{EvictionQueue, PageUse};
-use crate::protocol::{DiskInventory, FileChange, KvHead, OwnerId, PageLocator, RequestTag};
+use crate::protocol::{DiskInventory, FileChange, OwnerId, PageLocator, RequestTag, StateGroupId};
 
 pub type Slot = u32;
 
@@ -33,7 +33,7 @@ pub enum Entry {
     },
     File {
         locator: PageLocator,
-        kv_head: KvHead,
+        group_id: StateGroupId,
         secret: FileSecret,
         byte_count: u64,
     },
@@ -50,7 +50,7 @@ struct Page {
     owner: OwnerId,
     child_count: u32,
     last_use_ns: i64,
-    files: Vec<(KvHead, Slot)>,
+    files: Vec<(StateGroupId, Slot)>,
 }
 
 #[derive(Default)]
@@ -92,8 +92,8 @@ impl DiskIndex {
                     pending_slots.extend(children.remove(&Some(locator)).into_iter().flatten());
                     !index.contains_page(locator)
                 }
-                Entry::File { locator, kv_head, secret, .. } => {
-                    has_file(&secret) && index.find_file(locator, kv_head).is_none()
+                Entry::File { locator, group_id, secret, .. } => {
+                    has_file(&secret) && index.find_file(locator, group_id).is_none()
                 }
                 Entry::Retention { request_tag, locator, .. } => {
                     !index.retentions.contains_key(&(request_tag, locator))
@@ -133,8 +133,8 @@ impl DiskIndex {
         self.pages.contains_key(&locator)
     }
 
-    pub fn find_file(&self, locator: PageLocator, kv_head: KvHead) -> Option<FileSecret> {
-        let &(_, slot) = self.pages.get(&locator)?.files.iter().find(|(head, _)| *head == kv_head)?;
+    pub fn find_file(&self, locator: PageLocator, group_id: StateGroupId) -> Option<FileSecret> {
+        let &(_, slot) = self.pages.get(&locator)?.files.iter().find(|(id, _)| *id == group_id)?;
         let Some(Entry::File { secret, .. }) = self.get_entry(slot) else { unreachable!("slot {slot} holds a file") };
         Some(secret)
     }
@@ -177,10 +177,10 @@ impl DiskIndex {
                 self.update_page(locator, |_| {});
                 parent.into_iter().for_each(|parent| self.update_page(parent, |page| page.child_count += 1));
             }
-            Entry::File { locator, kv_head, byte_count, .. } => {
+            Entry::File { locator, group_id, byte_count, .. } => {
                 self.byte_count += byte_count;
-                self.update_page(locator, |page| page.files.push((kv_head, slot)));
-                self.changes.push(FileChange { locator, kv_head, is_stored: true });
+                self.update_page(locator, |page| page.files.push((group_id, slot)));
+                self.changes.push(FileChange { locator, group_id, is_stored: true });
             }
             Entry::Retention { request_tag, locator, time_ns } => {
                 self.retentions.insert((request_tag, locator), slot);
@@ -212,11 +212,11 @@ impl DiskIndex {
                 self.eviction_queue.remove_cached_page(&owner);
                 parent.into_iter().for_each(|parent| self.update_page(parent, |page| page.child_count -= 1));
             }
-            Entry::File { locator, kv_head, secret, byte_count } => {
+            Entry::File { locator, group_id, secret, byte_count } => {
                 self.byte_count -= byte_count;
-                self.update_page(locator, |page| page.files.retain(|&(head, _)| head != kv_head));
+                self.update_page(locator, |page| page.files.retain(|&(id, _)| id != group_id));
                 self.obsolete_secrets.push(secret);
-                self.changes.push(FileChange { locator, kv_head, is_stored: false });
+                self.changes.push(FileChange { locator, group_id, is_stored: false });
             }
             Entry::Retention { request_tag, locator, .. } => {
                 self.retentions.remove(&(request_tag, locator));
@@ -271,9 +271,9 @@ impl DiskIndex {
     }
 
     /// Does nothing if the file has been replaced or removed.
-    pub fn remove_file(&mut self, locator: PageLocator, kv_head: KvHead, secret: FileSecret) {
-        if self.find_file(locator, kv_head) == Some(secret) {
-            let file = self.pages[&locator].files.iter().find(|(head, _)| *head == kv_head);
+    pub fn remove_file(&mut self, locator: PageLocator, group_id: StateGroupId, secret: FileSecret) {
+        if self.find_file(locator, group_id) == Some(secret) {
+            let file = self.pages[&locator].files.iter().find(|(id, _)| *id == group_id);
             self.remove_entry(file.expect("the file was found").1);
         }
     }

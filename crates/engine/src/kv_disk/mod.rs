@@ -26,7 +26,7 @@ pub use self::reader::ReadJob;
 use self::reader::{READER_THREAD_COUNT, ReadQueue};
 use self::writer::{PageWrite, Writer};
 use crate::monitor::DiskStatistics;
-use crate::protocol::{DiskInventory, DiskReport, KvHead, PageHash, PageIdentity, PageLocator, RequestTag};
+use crate::protocol::{DiskInventory, DiskReport, PageHash, PageIdentity, PageLocator, RequestTag, StateGroupId};
 
 const MAX_QUEUE_BYTE_COUNT: usize = 200 << 20;
 /// The share of `KvDiskOptions::queue_byte_count` for the pages that are read and not yet taken.
@@ -217,12 +217,12 @@ impl KvDisk {
 
     /// Queues all `backups` of one step, or none if the queue is full. The leader plans backups only after a report
     /// that shows room.
-    pub(crate) fn save_backups(&self, backups: &[(PageHash, KvHead, &[u8])]) {
+    pub(crate) fn save_backups(&self, backups: &[(PageHash, StateGroupId, &[u8])]) {
         if self.shared.lock_state().queued_byte_count >= 2 * self.get_write_queue_limit() {
             return;
         }
-        for &(hash, kv_head, bytes) in backups {
-            self.save_page(hash, kv_head, |buffer| {
+        for &(hash, group_id, bytes) in backups {
+            self.save_page(hash, group_id, |buffer| {
                 buffer.reserve_exact(bytes.len() + TAG_BYTE_COUNT);
                 buffer.extend_from_slice(bytes);
             });
@@ -232,9 +232,14 @@ impl KvDisk {
     /// The caller checks `is_congested` first.
     /// Lets `export_page` fill an empty buffer and queues the write, if the page is known and lacks this file. Returns the byte count.
     /// Nothing is written if the buffer stays empty.
-    pub(crate) fn save_page(&self, hash: PageHash, kv_head: KvHead, export_page: impl FnOnce(&mut Vec<u8>)) -> usize {
+    pub(crate) fn save_page(
+        &self,
+        hash: PageHash,
+        group_id: StateGroupId,
+        export_page: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
         let (locator, mut state) = (PageLocator::from_hash(&hash), self.shared.lock_state());
-        let is_needed = state.index.contains_page(locator) && state.index.find_file(locator, kv_head).is_none();
+        let is_needed = state.index.contains_page(locator) && state.index.find_file(locator, group_id).is_none();
         if !is_needed {
             return 0;
         }
@@ -245,7 +250,7 @@ impl KvDisk {
         let byte_count @ 1.. = bytes.len() else { return 0 };
         self.update_state(|state| {
             state.queued_byte_count += byte_count;
-            state.writes.push_back(PageWrite { hash, locator, kv_head, bytes });
+            state.writes.push_back(PageWrite { hash, locator, group_id, bytes });
         });
         byte_count
     }

@@ -158,16 +158,16 @@ pub fn run_reads(shared: &SharedDiskState) {
 /// Removes a file that cannot be read, and returns whether `buffer` has the page.
 fn read_file(shared: &SharedDiskState, id: ReadId, hash: &PageHash, buffer: &mut ReadBuffer) -> bool {
     let locator = PageLocator::from_hash(hash);
-    let Some(secret) = shared.lock_state().index.find_file(locator, id.kv_head) else { return false };
-    let result = shared.files.read_page(&secret, hash, id.kv_head, buffer);
+    let Some(secret) = shared.lock_state().index.find_file(locator, id.group_id) else { return false };
+    let result = shared.files.read_page(&secret, hash, id.group_id, buffer);
     let mut state = shared.lock_state();
     let Err(error) = result else {
         state.statistics.read_page_total += 1;
         return true;
     };
     // The file may have been evicted during the read.
-    if state.index.find_file(locator, id.kv_head) == Some(secret) {
-        state.index.remove_file(locator, id.kv_head, secret);
+    if state.index.find_file(locator, id.group_id) == Some(secret) {
+        state.index.remove_file(locator, id.group_id, secret);
         state.statistics.damaged_page_total += 1;
         let damaged_page_total = state.statistics.damaged_page_total;
         drop(state);
@@ -189,7 +189,7 @@ mod tests {
         let first_load_ids = [[10, 8], [3, 8]].map(|job_counts| {
             let queue = ReadQueue::new(1);
             for ((load_id, page_count), job_count) in [(1, 10), (2, 8)].into_iter().zip(job_counts) {
-                let ids = (0..job_count).map(|page_index| ReadId { load_id, page_index, kv_head: 0 });
+                let ids = (0..job_count).map(|page_index| ReadId { load_id, page_index, group_id: 0 });
                 let jobs = ids.map(|id| ReadJob { id, hash: [0; 16], targets: NodeSet::EMPTY, byte_count: 1 });
                 queue.start_load(load_id, page_count, jobs.collect());
             }

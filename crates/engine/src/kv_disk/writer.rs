@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::files::get_file_byte_count;
 use super::index::{Entry, FileSecret, Slot};
 use super::{SPARE_BUFFER_PERCENT, SharedDiskState, State};
-use crate::protocol::{KvHead, PageHash, PageLocator};
+use crate::protocol::{PageHash, PageLocator, StateGroupId};
 
 /// Free space is checked at this interval, also without writes, since another program may fill the disk.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ const FULL_DISK_INTERVAL: Duration = Duration::from_secs(600);
 pub struct PageWrite {
     pub hash: PageHash,
     pub locator: PageLocator,
-    pub kv_head: KvHead,
+    pub group_id: StateGroupId,
     pub bytes: Vec<u8>,
 }
 
@@ -145,13 +145,13 @@ impl<'a> Writer<'a> {
 
     fn write_next_page(&mut self) {
         let mut state = self.shared.lock_state();
-        let Some(PageWrite { hash, locator, kv_head, mut bytes }) = state.writes.pop_front() else { return };
+        let Some(PageWrite { hash, locator, group_id, mut bytes }) = state.writes.pop_front() else { return };
         let (byte_count, clear_count) = (get_file_byte_count(bytes.len()), state.clear_count);
         state.queued_byte_count -= bytes.len();
         let is_needed = |state: &State| {
             state.clear_count == clear_count
                 && state.index.contains_page(locator)
-                && state.index.find_file(locator, kv_head).is_none()
+                && state.index.find_file(locator, group_id).is_none()
         };
         if !is_needed(&state) || state.index.get_byte_count() + byte_count > self.max_byte_count {
             return;
@@ -160,10 +160,10 @@ impl<'a> Writer<'a> {
 
         let mut secret = FileSecret::default();
         aws_lc_rs::rand::fill(&mut secret).expect("the system has a random number generator");
-        let result = self.shared.files.write_page(&secret, &hash, kv_head, &mut bytes);
+        let result = self.shared.files.write_page(&secret, &hash, group_id, &mut bytes);
         let mut state = self.shared.lock_state();
         if result.is_ok() && is_needed(&state) {
-            state.index.add_entry(Entry::File { locator, kv_head, secret, byte_count });
+            state.index.add_entry(Entry::File { locator, group_id, secret, byte_count });
             state.statistics.written_page_total += 1;
         } else {
             state.index.obsolete_secrets.push(secret);

@@ -17,6 +17,7 @@ use crate::protocol::{
     DiskInventory, DiskOperation, DiskReport, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
     PageLocator, PageOperation, ReadId, RecoveredPage, RequestTag, StepPlan, encode_message,
 };
+use crate::state::StateLayout;
 
 /// What one step copies into the cache. It bounds the gap of the streams that are running.
 const STEP_LOAD_BYTE_COUNT: usize = 64 << 20;
@@ -30,7 +31,7 @@ const SAVE_STEP_COUNT: usize = 16;
 const IDLE_READ_TIMEOUT: Duration = Duration::from_millis(1);
 
 struct LocalLoad {
-    /// Each page with the number of its KV heads that this node still lacks.
+    /// Each page with the number of its state groups that this node still lacks.
     pages: Vec<(PageId, usize)>,
     loaded_count: usize,
 }
@@ -42,11 +43,11 @@ struct LocalLoads(BTreeMap<LoadId, LocalLoad>);
 impl LocalLoads {
     /// Ignores a page that no load in progress expects.
     fn import_page(&mut self, context: &RankContext, memory: &mut KvMemory, id: ReadId, bytes: &[u8]) {
-        let load = self.0.get_mut(&id.load_id).filter(|_| memory.get_kv_heads().contains(&id.kv_head));
+        let load = self.0.get_mut(&id.load_id).filter(|_| context.group.is_holding(id.group_id));
         let Some((page, missing_count @ 1..)) = load.and_then(|load| load.pages.get_mut(id.page_index)) else { return };
         context.monitor.record_progress();
         memory.prefault_page(&context.pool, *page);
-        *missing_count -= usize::from(memory.import_head_page(*page, id.kv_head, bytes));
+        *missing_count -= usize::from(memory.import_part(*page, id.group_id, bytes));
     }
 }
 
@@ -165,15 +166,13 @@ impl DiskTier {
         if plan.disk.has_exchange {
             self.exchange_pages(context, communicator, memory, plan)?;
         }
-        self.save_pages(memory, plan);
+        self.save_pages(&context.group.state, memory, plan);
         Ok(())
     }
 
-    pub fn apply_operation(&mut self, memory: &KvMemory, operation: &DiskOperation) {
+    pub fn apply_operation(&mut self, state: &StateLayout, operation: &DiskOperation) {
         match (operation, &self.disk) {
-            (DiskOperation::StartLoad { id, pages }, _) => {
-                self.start_load(*id, pages, memory.get_head_page_byte_count())
-            }
+            (DiskOperation::StartLoad { id, pages }, _) => self.start_load(state, *id, pages),
             (DiskOperation::EndLoad { id }, disk) => {
                 self.loads.0.remove(id);
                 disk.iter().for_each(|disk| disk.get_reads().end_load(Some(*id)));
@@ -184,7 +183,7 @@ impl DiskTier {
         }
     }
 
-    fn start_load(&mut self, load_id: LoadId, pages: &[PageLoad], byte_count: usize) {
+    fn start_load(&mut self, state: &StateLayout, load_id: LoadId, pages: &[PageLoad]) {
         let node = self.node;
         let count_heads = |page: &PageLoad| page.reads.iter().filter(|read| read.targets.contains(node)).count();
         let load =
@@ -192,10 +191,10 @@ impl DiskTier {
         self.loads.0.insert(load_id, load);
         let jobs = pages.iter().enumerate().flat_map(|(page_index, page)| {
             page.reads.iter().filter(|read| read.source == node).map(move |read| ReadJob {
-                id: ReadId { load_id, page_index, kv_head: read.kv_head },
+                id: ReadId { load_id, page_index, group_id: read.group_id },
                 hash: page.hash,
                 targets: read.targets,
-                byte_count,
+                byte_count: state.find_group(read.group_id).expect("the leader has the same groups").byte_count,
             })
         });
         if let Some(disk) = &self.disk {
@@ -238,25 +237,27 @@ impl DiskTier {
     ) -> Result<(), EpochError> {
         for backup in plan.disk.backups.iter().filter(|backup| backup.source == self.node) {
             let is_present = memory.get_table().find_present_page(&backup.hash) == Some(backup.page);
-            if is_present && memory.get_kv_heads().contains(&backup.kv_head) {
+            if is_present && context.group.is_holding(backup.group_id) {
                 let message = self.exchange.get_message_mut(backup.target);
-                append_header(message, &PageHeader::Backup { hash: backup.hash, kv_head: backup.kv_head });
-                memory.export_head_page(backup.page, backup.kv_head, message);
+                append_header(message, &PageHeader::Backup { hash: backup.hash, group_id: backup.group_id });
+                memory.export_part(backup.page, backup.group_id, message);
             }
         }
         memory.check_integrity()?;
-        let (byte_count, mut backups) = (memory.get_head_page_byte_count(), Vec::new());
+        let mut backups = Vec::new();
         for (rank, message) in self.exchange.exchange_messages(communicator, &context.pool)?.iter().enumerate() {
             let mut remainder = &message[..];
             while !remainder.is_empty() {
                 let (header, bytes);
                 (header, remainder) =
                     postcard::take_from_bytes(remainder).map_err(|_| EpochError::InvalidMessage { rank })?;
-                (bytes, remainder) =
-                    remainder.split_at_checked(byte_count).ok_or(EpochError::InvalidMessage { rank })?;
+                let (PageHeader::Loaded(ReadId { group_id, .. }) | PageHeader::Backup { group_id, .. }) = header;
+                let group = context.group.state.find_group(group_id);
+                let parts = group.and_then(|group| remainder.split_at_checked(group.byte_count));
+                (bytes, remainder) = parts.ok_or(EpochError::InvalidMessage { rank })?;
                 match header {
                     PageHeader::Loaded(id) => self.loads.import_page(context, memory, id, bytes),
-                    PageHeader::Backup { hash, kv_head } => backups.push((hash, kv_head, bytes)),
+                    PageHeader::Backup { hash, group_id } => backups.push((hash, group_id, bytes)),
                 }
             }
         }
@@ -264,10 +265,10 @@ impl DiskTier {
         Ok(())
     }
 
-    pub fn save_pages(&mut self, memory: &KvMemory, plan: &StepPlan) {
+    pub fn save_pages(&mut self, state: &StateLayout, memory: &KvMemory, plan: &StepPlan) {
         let Some(disk) = &self.disk else { return };
-        let (byte_count, mut saved_byte_count) = (memory.get_head_page_byte_count(), 0);
-        let backlog_byte_count = self.unsaved_hashes.len() * byte_count * memory.get_kv_heads().len();
+        let mut saved_byte_count = 0;
+        let backlog_byte_count = self.unsaved_hashes.len() * state.get_page_byte_count(self.node);
         let step_count = if plan.is_decoding() { SAVE_STEP_COUNT } else { 1 };
         while saved_byte_count < (backlog_byte_count / step_count).clamp(1, STEP_SAVE_BYTE_COUNT)
             && !self.unsaved_hashes.is_empty()
@@ -275,10 +276,10 @@ impl DiskTier {
             && let Some(hash) = self.unsaved_hashes.pop_front()
         {
             let Some(page) = memory.get_table().find_present_page(&hash) else { continue };
-            for kv_head in memory.get_kv_heads() {
-                saved_byte_count += disk.save_page(hash, kv_head, |buffer| {
-                    buffer.reserve_exact(byte_count + TAG_BYTE_COUNT);
-                    memory.export_head_page(page, kv_head, buffer);
+            for (group_id, group) in state.list_held_groups(self.node) {
+                saved_byte_count += disk.save_page(hash, group_id, |buffer| {
+                    buffer.reserve_exact(group.byte_count + TAG_BYTE_COUNT);
+                    memory.export_part(page, group_id, buffer);
                 });
             }
         }
@@ -313,7 +314,7 @@ mod tests {
     use super::*;
     use crate::context::EpochGroup;
     use crate::kv_disk::KvDiskOptions;
-    use crate::protocol::HeadRead;
+    use crate::protocol::PartRead;
     use crate::shard::load_shard;
 
     fn wait_until(condition: impl Fn() -> bool) {
@@ -334,7 +335,7 @@ mod tests {
         let shard = load_shard(&checkpoint, &partition, 0, arithmetic, options).unwrap();
         let pool = ThreadPool::new(&PoolOptions::with_parked_threads(1));
         let memory = KvMemory::new(&shard, 1 << 20, &pool).unwrap();
-        let group = EpochGroup { rank: 0, members: NodeSet::from_count(2), partition, max_step_row_count };
+        let group = EpochGroup::new(&shard, NodeSet::from_count(2), partition, max_step_row_count);
         (RankContext { pool, monitor: Default::default(), group }, memory)
     }
 
@@ -342,7 +343,7 @@ mod tests {
     fn reload_for_another_node_sends_what_the_row_limit_of_the_group_allows_in_each_step() {
         let directory = tempfile::tempdir().unwrap();
         let (context, mut memory) = create_rank(&directory.path().join("tiny.gguf"), 32);
-        let (mut tier, page_byte_count) = (DiskTier::new(0, 2), memory.get_head_page_byte_count());
+        let (mut tier, page_byte_count) = (DiskTier::new(0, 2), context.group.state.find_group(0).unwrap().byte_count);
         let step_page_count = (32 * RELOAD_BYTE_COUNT_PER_STEP_ROW).div_ceil(page_byte_count);
         let options = KvDiskOptions {
             data_directory: directory.path().to_owned(),
@@ -356,12 +357,12 @@ mod tests {
             let hash = u128::from(page).to_le_bytes();
             disk.add_page(&PageIdentity { hash, parent_hash: None, owner: [0; 32] }, [1; 16]);
             disk.save_page(hash, 0, |buffer| buffer.resize(page_byte_count, 0));
-            PageLoad { page, hash, reads: vec![HeadRead { kv_head: 0, source: 0, targets: NodeSet::from_node(1) }] }
+            PageLoad { page, hash, reads: vec![PartRead { group_id: 0, source: 0, targets: NodeSet::from_node(1) }] }
         };
         let pages = Vec::from_iter((0..3 * step_page_count as PageId).map(save_page));
         wait_until(|| !disk.take_report().is_writing);
         tier.set_disk(Some(disk));
-        tier.start_load(1, &pages, page_byte_count);
+        tier.start_load(&context.group.state, 1, &pages);
         wait_until(|| tier.disk.as_ref().unwrap().get_statistics().read_page_total == pages.len() as u64);
         let mut sent_page_total = 0;
         while sent_page_total < pages.len() {

@@ -1,7 +1,5 @@
 //! A rank's KV memory, with the table that says what it holds. Every write passes through here, so the two agree.
 
-use std::ops::Range;
-
 use caldera_kernels::{KvCache, KvImportError};
 use caldera_model::ModelShard;
 use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
@@ -10,20 +8,21 @@ use super::page_table::PageTable;
 use super::prefaulter::KvPrefaulter;
 use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
 use crate::error::{EpochError, LoadError};
-use crate::protocol::{KvHead, PageId, PageOperation, RecoveredPage, StepPlan};
+use crate::protocol::{PageId, PageOperation, RecoveredPage, StateGroupId, StepPlan};
 
 pub struct KvMemory {
     cache: KvCache,
     prefaulter: KvPrefaulter,
     table: PageTable,
-    kv_heads: Range<KvHead>,
+    /// The state group of the first head of `cache`.
+    first_group_id: StateGroupId,
     next_scrubbed_page: usize,
     /// A page arrived damaged, so a disk of the group may hold it in that state.
     has_damaged_import: bool,
 }
 
 impl KvMemory {
-    /// Reserves the pages that fit in `byte_count`, and the lookahead pages.
+    /// Reserves the pages that fit in `byte_count`, and the lookapage parts.
     fn allocate_cache(shard: &ModelShard, byte_count: usize) -> Result<KvCache, LoadError> {
         let shape = shard.get_kv_shape();
         // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.
@@ -37,12 +36,12 @@ impl KvMemory {
     }
 
     pub fn new(shard: &ModelShard, byte_count: usize, pool: &ThreadPool) -> Result<Self, LoadError> {
-        let (cache, kv_heads) = (Self::allocate_cache(shard, byte_count)?, &shard.share.kv_heads);
+        let cache = Self::allocate_cache(shard, byte_count)?;
         Ok(Self {
             prefaulter: KvPrefaulter::new(&cache, pool),
             table: PageTable::new(shard.share.rank, cache.get_page_count()),
             cache,
-            kv_heads: kv_heads.start as KvHead..kv_heads.end as KvHead,
+            first_group_id: shard.share.kv_heads.start as StateGroupId,
             next_scrubbed_page: 0,
             has_damaged_import: false,
         })
@@ -50,14 +49,6 @@ impl KvMemory {
 
     pub fn get_table(&self) -> &PageTable {
         &self.table
-    }
-
-    pub fn get_kv_heads(&self) -> Range<KvHead> {
-        self.kv_heads.clone()
-    }
-
-    pub fn get_head_page_byte_count(&self) -> usize {
-        self.cache.get_shape().get_head_page_byte_count()
     }
 
     pub fn apply_operation(&mut self, operation: PageOperation, now_ns: u64) {
@@ -68,18 +59,18 @@ impl KvMemory {
         self.table.restore_pages(recovered_pages, get_monotonic_ns());
     }
 
-    /// Appends a head page to `output`, unless it is damaged, which fails `check_integrity`.
-    /// `kv_head` must be one of `get_kv_heads`.
-    pub fn export_head_page(&self, page: PageId, kv_head: KvHead, output: &mut Vec<u8>) {
-        self.cache.export_head_page(page, (kv_head - self.kv_heads.start).into(), output);
+    /// Appends a page part to `output`, unless it is damaged, which fails `check_integrity`.
+    /// This rank must hold `group_id`.
+    pub fn export_part(&self, page: PageId, group_id: StateGroupId, output: &mut Vec<u8>) {
+        self.cache.export_head_page(page, (group_id - self.first_group_id).into(), output);
     }
 
-    /// `bytes` must be a whole head page. The page counts as missing until `record_transfer`, or until it is sealed.
+    /// `bytes` must be a whole page part. The page counts as missing until `record_transfer`, or until it is sealed.
     /// Returns false for damaged `bytes`, which fail `check_integrity`.
-    pub fn import_head_page(&mut self, page: PageId, kv_head: KvHead, bytes: &[u8]) -> bool {
+    pub fn import_part(&mut self, page: PageId, group_id: StateGroupId, bytes: &[u8]) -> bool {
         self.table.begin_write(page);
-        let result = self.cache.import_head_page(page, (kv_head - self.kv_heads.start).into(), bytes);
-        assert!(!matches!(result, Err(KvImportError::WrongSize { .. })), "reads and messages have whole head pages");
+        let result = self.cache.import_head_page(page, (group_id - self.first_group_id).into(), bytes);
+        assert!(!matches!(result, Err(KvImportError::WrongSize { .. })), "reads and messages have whole page parts");
         self.cache.get_mismatch_flag().record_check(result.is_ok());
         self.has_damaged_import |= result.is_err();
         result.is_ok()
@@ -122,7 +113,7 @@ impl KvMemory {
         (damaged_pages, std::mem::take(&mut self.has_damaged_import))
     }
 
-    /// Records that every local KV head of `page` has arrived.
+    /// Records that every local state group of `page` has arrived.
     pub fn record_transfer(&mut self, page: PageId) {
         self.table.record_transfer(page);
     }

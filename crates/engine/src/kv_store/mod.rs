@@ -19,7 +19,7 @@ pub use self::prefaulter::MAX_HEADROOM_BYTE_COUNT;
 pub use self::transfer::EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
 use self::transfer::PageCopier;
 use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
-use crate::context::RankContext;
+use crate::context::{EpochGroup, RankContext};
 use crate::error::{EpochError, LoadError};
 use crate::kv_disk::KvDisk;
 use crate::monitor::RankMonitor;
@@ -34,7 +34,7 @@ pub struct KvStore {
 }
 
 impl KvStore {
-    /// The pages in memory never exceed `byte_count`, apart from the lookahead pages.
+    /// The pages in memory never exceed `byte_count`, apart from the lookapage parts.
     pub fn new(shard: &ModelShard, byte_count: usize, pool: &ThreadPool) -> Result<Self, LoadError> {
         Ok(Self {
             memory: KvMemory::new(shard, byte_count, pool)?,
@@ -49,7 +49,7 @@ impl KvStore {
         self.disk.set_disk(disk);
     }
 
-    /// Returns the number of pages without the lookahead pages.
+    /// Returns the number of pages without the lookapage parts.
     pub fn get_page_count(&self) -> usize {
         self.memory.get_table().get_page_count() - LOOKAHEAD_PAGE_COUNT
     }
@@ -107,14 +107,14 @@ impl KvStore {
     }
 
     /// Executes the operations of `plan` that hold even if its step is abandoned. Every member does so once, in order.
-    pub fn apply_operations(&mut self, monitor: &RankMonitor, plan: &StepPlan) {
+    pub fn apply_operations(&mut self, context: &RankContext, plan: &StepPlan) {
         let now_ns = get_monotonic_ns();
         for (index, &operation) in plan.page_operations.iter().enumerate() {
-            monitor.record_progress();
+            context.monitor.record_progress();
             self.memory.apply_operation(operation, now_ns);
             self.disk.record_page_operation(self.memory.get_table(), &operation, plan.page_operations[..index].last());
         }
-        plan.disk.operations.iter().for_each(|operation| self.disk.apply_operation(&self.memory, operation));
+        plan.disk.operations.iter().for_each(|operation| self.disk.apply_operation(&context.group.state, operation));
     }
 
     /// Executes the transfers, loads, backups and saves of `plan`, after its operations. The participants and the leader
@@ -125,14 +125,14 @@ impl KvStore {
         communicator: &mut Communicator,
         plan: &StepPlan,
     ) -> Result<(), EpochError> {
-        self.validate_transfers(context.group.rank, &plan.transfers)?;
+        self.validate_transfers(&context.group, &plan.transfers)?;
         self.copier.transfer_pages(context, communicator, &mut self.memory, plan)?;
         self.disk.execute_plan(context, communicator, &mut self.memory, plan)
     }
 
     /// Replaces `move_pages` on an excluded follower.
-    pub fn save_pages(&mut self, plan: &StepPlan) {
-        self.disk.save_pages(&self.memory, plan);
+    pub fn save_pages(&mut self, group: &EpochGroup, plan: &StepPlan) {
+        self.disk.save_pages(&group.state, &self.memory, plan);
     }
 
     /// Readies the pages that the segments of `plan` write, and returns the cache for their forward pass.
@@ -147,8 +147,12 @@ impl KvStore {
 
     /// Fails if the leader takes this node for a holder of a page that it lacks, or if a load also writes the page.
     /// Stale memory has a valid checksum, so no later check would notice either.
-    fn validate_transfers(&self, rank: usize, transfers: &[PageTransfer]) -> Result<(), EpochError> {
-        if transfers.is_empty() || self.memory.get_kv_heads().is_empty() {
+    fn validate_transfers(
+        &self,
+        &EpochGroup { rank, ref state, .. }: &EpochGroup,
+        transfers: &[PageTransfer],
+    ) -> Result<(), EpochError> {
+        if transfers.is_empty() || !state.get_holders().contains(rank) {
             return Ok(());
         }
         let (table, unloaded_pages) = (self.memory.get_table(), self.disk.list_unloaded_pages());

@@ -113,7 +113,7 @@ impl PageTable {
         }
     }
 
-    /// Records that every local KV head of `page` has arrived.
+    /// Records that every local state group of `page` has arrived.
     pub fn record_transfer(&mut self, page: PageId) {
         let state = &mut self.pages[page as usize];
         state.is_present = state.identity.is_some();

@@ -18,8 +18,8 @@ impl PageLocator {
     }
 }
 
-/// The index of a KV head in the whole model, so that it is the same in every partition.
-pub type KvHead = u16;
+/// Names a part of every page. It is the same in every partition.
+pub type StateGroupId = u16;
 
 /// Unique within an epoch.
 pub type LoadId = u64;
@@ -61,23 +61,23 @@ pub enum DiskOperation {
 pub struct PageLoad {
     pub page: PageId,
     pub hash: PageHash,
-    pub reads: Vec<HeadRead>,
+    pub reads: Vec<PartRead>,
 }
 
 /// `source` reads a file, and `targets` get it into their memory.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct HeadRead {
-    pub kv_head: KvHead,
+pub struct PartRead {
+    pub group_id: StateGroupId,
     pub source: NodeId,
     pub targets: NodeSet,
 }
 
-/// Gives a KV head that only `source` has in memory a copy on the disk of `target`.
+/// Gives a state group that only `source` has in memory a copy on the disk of `target`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PageBackup {
     pub page: PageId,
     pub hash: PageHash,
-    pub kv_head: KvHead,
+    pub group_id: StateGroupId,
     pub source: NodeId,
     pub target: NodeId,
 }
@@ -85,7 +85,7 @@ pub struct PageBackup {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FileChange {
     pub locator: PageLocator,
-    pub kv_head: KvHead,
+    pub group_id: StateGroupId,
     pub is_stored: bool,
 }
 
@@ -94,7 +94,7 @@ pub struct FileChange {
 pub struct ReadId {
     pub load_id: LoadId,
     pub page_index: usize,
-    pub kv_head: KvHead,
+    pub group_id: StateGroupId,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -116,13 +116,13 @@ pub struct DiskReport {
 /// What a node has on its disk at the start of an epoch.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DiskInventory {
-    pub files: Vec<(PageLocator, KvHead)>,
+    pub files: Vec<(PageLocator, StateGroupId)>,
     pub request_tags: Vec<RequestTag>,
 }
 
-/// In an exchange, each is followed by a head page.
+/// In an exchange, each is followed by a page part.
 #[derive(Serialize, Deserialize)]
 pub enum PageHeader {
     Loaded(ReadId),
-    Backup { hash: PageHash, kv_head: KvHead },
+    Backup { hash: PageHash, group_id: StateGroupId },
 }

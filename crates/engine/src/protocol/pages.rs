@@ -57,7 +57,7 @@ pub enum PageOperation {
     },
 }
 
-/// Restores a page on the participants that lack it, from the other holders of their KV heads.
+/// Restores a page on the participants that lack it, from the other holders of their state groups.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PageTransfer {
     pub page: PageId,

@@ -51,8 +51,8 @@ pub struct StepPlan {
     /// `Some` if the only segment is a prefill chunk, which samples nothing and gets only the inputs of these stages.
     /// It begins at stage 0 and replaces the previous chunk. Later plans repeat the segment with the next stages.
     pub chunk_stages: Option<Range<usize>>,
-    /// `Some` if each wait for the links computes a slice of about this duration of the paused chunk's next stage.
-    pub slice_ns: Option<u64>,
+    /// `Some` if each wait for the links computes a task of about this duration of the paused chunk's next stage.
+    pub task_ns: Option<u64>,
 }
 
 /// Consecutive positions of one request.
@@ -112,9 +112,9 @@ pub struct NodeLoad {
     /// The longest time since the last report for which another program had the core of a compute thread.
     pub run_delay_ns: u64,
     pub is_standby_loaded: bool,
-    /// The slices of the chunk, which are no part of `busy_ns`, and whether its next stage has more.
+    /// The prefill tasks of the chunk, which are no part of `busy_ns`, and whether its next stage has more.
     pub background_ns: u64,
-    pub has_slices: bool,
+    pub has_prefill_tasks: bool,
 }
 
 /// What the leader learns from a step.

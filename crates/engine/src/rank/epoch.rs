@@ -6,10 +6,11 @@ use caldera_model::{ModelShard, Partition};
 use caldera_system::{NodeId, NodeSet};
 
 use crate::api::GroupLimits;
-use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, merge_reports, merge_tails};
+use crate::block_manager::{GroupMemory, merge_reports, merge_tails};
 use crate::error::EpochError;
 use crate::protocol::{DiskInventory, EpochStart, RankReport, decode_message};
 use crate::scheduler::{GroupPlacement, GroupShape};
+use crate::state::StateLayout;
 
 /// The KV that one step copies for sequences that wait for it. It bounds the gap of the other streams.
 const STEP_TRANSFER_BYTE_COUNT: usize = 96 << 20;
@@ -98,7 +99,7 @@ impl EpochPlanner<'_> {
             layer_count: shard.config.layer_count,
             max_step_row_count,
             link_latency_ns: if reports.0.len() > 1 { 1e3 * communicator.get_link_model().latency_us } else { 0.0 },
-            has_attention_slices: caldera_model::can_slice_attention(&shard.config),
+            has_attention_tasks: caldera_model::can_slice_attention(&shard.config),
             memory,
             placement: self.describe_placement(reports),
         };
@@ -109,17 +110,13 @@ impl EpochPlanner<'_> {
         let Self { shard: ModelShard { config, .. }, partition, communicator, .. } = self;
         let members = communicator.get_topology().get_members();
         let page_count = reports.list_reports().map(|report| report.kv.page_count).min().expect("a group has a rank");
-        let kv_holders: Vec<_> =
-            (0..config.kv_head_count).map(|head| partition.get_kv_holders(head) & members).collect();
+        let state = StateLayout::new(config, self.shard.numerics.kv_type, partition, members);
         let sealed_pages = reports.0.iter().map(|(node, report)| (*node, &report.kv.sealed_pages[..]));
-        let recovered_pages =
-            if has_diverged { Vec::new() } else { merge_reports(sealed_pages, &kv_holders, page_count) };
+        let recovered_pages = if has_diverged { Vec::new() } else { merge_reports(sealed_pages, &state, page_count) };
         let tails = reports.0.iter().map(|(node, report)| (*node, &report.kv.tails[..]));
-        let recovered_tails = merge_tails(tails, &recovered_pages, &kv_holders, page_count);
+        let recovered_tails = merge_tails(tails, &recovered_pages, &state, page_count);
 
-        let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
-        let max_head_count = members.iter().map(|node| partition.get_share(node).kv_heads.len()).max().unwrap_or(1);
-        let count_pages = |byte_count: usize| (byte_count / (max_head_count * head_page_byte_count)).max(1);
+        let count_pages = |byte_count| state.count_fitting_pages(byte_count, members).max(1);
         let background_byte_count =
             communicator.get_link_model().gbps.min(MAX_TRANSFER_GBPS) / 8.0 * BACKGROUND_TRANSFER_NS;
         let get_inventory = |(node, report): &(NodeId, RankReport)| {
@@ -134,14 +131,12 @@ impl EpochPlanner<'_> {
             page_count,
             unused_start: reports.list_reports().map(|report| report.kv.unused_start).max().unwrap_or(0),
             max_transfer_count: count_pages(STEP_TRANSFER_BYTE_COUNT),
-            recovered_pages: recovered_pages.clone(),
+            background_transfer_count: count_pages(background_byte_count as usize),
+            recovered_pages,
             recovered_tails,
-            replicas: GroupReplicas {
-                members,
-                replica_sets: partition.list_replica_sets(),
-                background_transfer_count: count_pages(background_byte_count as usize),
-            },
-            disks: GroupDisks { inventories, kv_holders, head_page_byte_count },
+            inventories,
+            members,
+            state,
         }
     }
 

@@ -120,7 +120,7 @@ impl LeaderLoop {
                 scheduler.abandon_step(silent_node, end_ns);
                 communicator.set_excluded_rank(Some(silent_node))?;
                 let disk = DiskPlan { operations: plan.disk.operations, ..DiskPlan::default() };
-                let operations = StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), slice_ns: None, ..plan };
+                let operations = StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), task_ns: None, ..plan };
                 executor.broadcast_message(communicator, &LeaderMessage::Abandoned(Box::new(operations)))?;
             }
         }

@@ -132,7 +132,7 @@ impl Rank {
         let mut runner = ModelRunner::new(shard, draft_model);
         runner.allocate_buffers(&pool, kv_store.begin_segments(&pool, &StepPlan::default()), &options.scheduler);
         let (members, max_step_row_count) = (NodeSet::from_count(rank_count), options.scheduler.max_step_row_count);
-        let group = EpochGroup { rank: options.rank, members, partition, max_step_row_count };
+        let group = EpochGroup::new(runner.get_shard(), members, partition, max_step_row_count);
         Ok(Self {
             executor: StepExecutor::new(RankContext { pool, monitor, group }, runner, kv_store),
             leader_loop: LeaderLoop::new(options.scheduler, cost_models),
@@ -242,12 +242,7 @@ impl Rank {
         let start: EpochStart = decode_message(&message, leader)?;
         let limits = compute_limits(shard, start.page_count, start.queue_limit);
         let partition = self.create_partition(start.standby_nodes);
-        self.executor.begin_epoch(EpochGroup {
-            rank,
-            members,
-            partition,
-            max_step_row_count: start.max_step_row_count,
-        });
+        self.executor.begin_epoch(EpochGroup::new(shard, members, partition, start.max_step_row_count));
         self.executor.get_kv_store_mut().begin_epoch(&start);
         self.is_divergence_unrepaired = None;
         Ok(limits)

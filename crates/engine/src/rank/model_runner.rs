@@ -109,7 +109,7 @@ impl ModelRunner {
             output_row_count: planned.sampling.len(),
         });
         let segments: Vec<_> = segments.collect();
-        let mut slice_timer = StepTimer::default();
+        let mut task_timer = StepTimer::default();
         let mut executor = Executor {
             shard: &self.shard,
             pool: &context.pool,
@@ -123,10 +123,10 @@ impl ModelRunner {
         let stage_count = count_stages(self.shard.config.layer_count);
         let stages = plan.chunk_stages.clone().unwrap_or(0..stage_count);
         if plan.chunk_stages.is_none() {
-            executor.background = plan.slice_ns.map(|slice_ns| BackgroundWork {
+            executor.background = plan.task_ns.map(|slice_ns| BackgroundWork {
                 batch: &mut self.chunk,
                 slice_ns,
-                timer: &mut slice_timer,
+                timer: &mut task_timer,
             });
             executor.run_step(&mut self.batch, &segments)?;
         } else {

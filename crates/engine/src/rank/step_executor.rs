@@ -137,7 +137,7 @@ impl StepExecutor {
     /// Executes the operations of `plan` that hold even if its step is abandoned. Every member does so once, in order.
     pub fn apply_operations(&mut self, plan: &StepPlan) {
         self.runner.release_draft_contexts(&plan.released_draft_ids);
-        self.kv_store.apply_operations(&self.context.monitor, plan);
+        self.kv_store.apply_operations(&self.context, plan);
     }
 
     /// Returns `None` if the step was abandoned.
@@ -170,7 +170,7 @@ impl StepExecutor {
         } else {
             self.report_excluded_status(plan.step_id);
             if !self.context.group.is_leader() {
-                self.kv_store.save_pages(plan);
+                self.kv_store.save_pages(&self.context.group, plan);
                 self.context.monitor.set_in_step(false);
                 return self.check_integrity().map(|()| StepOutcome::default());
             }
@@ -276,7 +276,7 @@ impl StepExecutor {
             run_delay_ns: self.run_delay_meter.take_delay_ns(&self.context.pool),
             is_standby_loaded: is_standby_loaded(self.runner.get_shard()),
             background_ns: get_increase(|times| times.background_ns),
-            has_slices: self.runner.has_prefill_tasks(),
+            has_prefill_tasks: self.runner.has_prefill_tasks(),
         }
     }
 }

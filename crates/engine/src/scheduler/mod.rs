@@ -63,7 +63,7 @@ pub struct GroupShape {
     /// 0 without links.
     pub link_latency_ns: f64,
     /// Whether a rank can compute the attention stage of a chunk in tasks.
-    pub has_attention_slices: bool,
+    pub has_attention_tasks: bool,
     pub memory: GroupMemory,
     pub placement: GroupPlacement,
     /// The sequences that each node's draft model can serve.
@@ -124,7 +124,7 @@ impl<'a> Scheduler<'a> {
             prefill_planner: PrefillPlanner::new(
                 group.layer_count,
                 group.link_latency_ns,
-                group.has_attention_slices,
+                group.has_attention_tasks,
                 chunk_costs,
             ),
             time_share: TimeShare::default(),
@@ -243,7 +243,7 @@ impl<'a> Scheduler<'a> {
                 plan.segments = plan_segments(workload, assigner, &batch);
                 draft_planner.request_drafts(workload, costs, assigner.get_participants(), &batch, &mut plan.segments);
                 let is_decode_only = !plan.segments.is_empty() && !batch.load.has_prefill;
-                plan.slice_ns = prefill_planner.plan_task_ns(workload, assigner, time_share).filter(|_| is_decode_only);
+                plan.task_ns = prefill_planner.plan_task_ns(workload, assigner, time_share).filter(|_| is_decode_only);
                 StepWork::Batch(batch)
             }
         };
@@ -265,7 +265,7 @@ impl<'a> Scheduler<'a> {
         let (work, plan) = self.plan_work(now_ns);
         let Self { workload, prefill_planner, time_share, .. } = self;
         self.wait_estimator.report_queue_positions(workload, prefill_planner, time_share, now_ns);
-        let page_operations = workload.blocks.take_operations(prefill_planner.get_paused_id());
+        let page_operations = workload.blocks.take_operations();
         let disk = workload.blocks.take_disk_plan(&page_operations);
         let released_draft_ids = self.draft_planner.take_released_ids();
         if !self.participants.take_exclusion_poll(now_ns)

@@ -26,7 +26,7 @@ pub struct SchedulerOptions {
     pub is_step_retry_enabled: bool,
     /// Computes chunks in the waits of decode even where that is predicted to lose time, so that tests do not depend on
     /// the machine's speed. See journal/background-prefill.md.
-    pub should_force_slices: bool,
+    pub should_force_prefill_tasks: bool,
 }
 
 impl Default for SchedulerOptions {
@@ -40,7 +40,7 @@ impl Default for SchedulerOptions {
             is_speculation_enabled: true,
             stall_limits: Some(StallLimits::default()),
             is_step_retry_enabled: true,
-            should_force_slices: false,
+            should_force_prefill_tasks: false,
         }
     }
 }

@@ -24,7 +24,7 @@ fn list_excludable_nodes(workload: &Workload, assigner: &Assigner) -> NodeSet {
     assigner.list_replaceable_nodes().iter().filter(|&node| workload.blocks.can_exclude_node(node)).collect()
 }
 
-/// Decides which members compute, and owns the division of the work among them.
+/// Decides which members compute, and divides the work among them.
 pub struct Participants {
     assigner: Assigner,
     stall_tracker: StallTracker,
@@ -130,7 +130,7 @@ impl Participants {
 
     fn set_excluded_node(&mut self, workload: &mut Workload, prefill: &mut PrefillPlanner, node: Option<NodeId>) {
         self.discarded_chunk = prefill.get_chunk_start().or(self.discarded_chunk);
-        prefill.discard_chunk();
+        prefill.discard_chunk(workload);
         workload.statistics.excluded_node = node;
         self.assigner.set_excluded_node(node);
         workload.blocks.set_participants(self.assigner.get_participants());

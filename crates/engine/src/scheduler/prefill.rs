@@ -147,13 +147,10 @@ impl<'a> PrefillPlanner<'a> {
         self.chunk.as_ref().map(|chunk| (chunk.id, chunk.segment.first_position))
     }
 
-    /// Returns the sequence whose chunk has passed only some layers.
-    pub fn get_paused_id(&self) -> Option<GenerationId> {
-        self.chunk.as_ref().filter(|chunk| chunk.next_stage_index > 0).map(|chunk| chunk.id)
-    }
-
-    pub fn discard_chunk(&mut self) {
-        self.chunk = None;
+    pub fn discard_chunk(&mut self, workload: &mut Workload) {
+        if let Some(chunk) = self.chunk.take() {
+            workload.blocks.discard_tokens(chunk.id);
+        }
     }
 
     /// Discards the chunk if its sequence has lost its pages. It must follow each removal and each preemption.
@@ -181,7 +178,7 @@ impl<'a> PrefillPlanner<'a> {
     fn can_use_tasks(&self, workload: &Workload, assigner: &Assigner, id: GenerationId) -> bool {
         let row_count = MAX_CHUNK_ROW_COUNT;
         let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
-        (workload.options.should_force_slices
+        (workload.options.should_force_prefill_tasks
             || predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0)
             && (workload.blocks.get_missing_nodes(id) & assigner.get_participants()).is_empty()
     }
@@ -218,6 +215,7 @@ impl<'a> PrefillPlanner<'a> {
                     > max_pause_ns
         };
         if self.chunk.as_ref().is_none_or(|chunk| has_streams && is_too_large(chunk)) {
+            self.discard_chunk(workload);
             self.chunk = self.create_chunk(workload, assigner, max_pause_ns, has_streams);
         }
         let Some(chunk) = &self.chunk else {
@@ -274,7 +272,7 @@ impl<'a> PrefillPlanner<'a> {
         let total_ns: u64 = loads.iter().map(|load| load.background_ns).sum();
         let mean_ns = total_ns as f64 / assigner.get_participants().len() as f64;
         chunk.background_ns += mean_ns;
-        chunk.has_tasks = loads.iter().any(|load| load.has_slices);
+        chunk.has_tasks = loads.iter().any(|load| load.has_prefill_tasks);
         workload.statistics.background_ns_total += mean_ns as u64;
         mean_ns
     }
@@ -356,13 +354,15 @@ impl<'a> PrefillPlanner<'a> {
         for (stage_ns, weight) in chunk.stage_ns.iter_mut().zip(weigh_stages(&stages, self.layer_count)) {
             *stage_ns *= if weight >= 1.0 || is_first_sample { ratio } else { 1.0 };
         }
-        (chunk.next_stage_index, chunk.has_tasks) = (stages.end, outcome.loads.iter().any(|load| load.has_slices));
+        (chunk.next_stage_index, chunk.has_tasks) =
+            (stages.end, outcome.loads.iter().any(|load| load.has_prefill_tasks));
         // Time that no stream waited for is no debt.
         if workload.has_batch() {
             time_share.spend_chunk_credit(duration_ns);
         }
         if stages.end < count_stages(self.layer_count) {
             workload.statistics.chunk_pause_total += 1;
+            workload.blocks.hold_tokens(chunk.id);
             self.chunk = Some(chunk);
             return None;
         }

@@ -307,7 +307,7 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
         group.scheduler_options.stall_limits = rng.random_bool(0.5).then_some(STRICT_STALL_LIMITS);
         group.draft_model = rng.random_bool(0.5).then(|| model.create_draft_model(rng.random_range(1..3)));
-        group.scheduler_options.should_force_slices = rng.random_bool(0.7);
+        group.scheduler_options.should_force_prefill_tasks = rng.random_bool(0.7);
         if is_slow {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
         }

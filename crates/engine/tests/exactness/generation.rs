@@ -107,7 +107,7 @@ fn chunks_that_pause_between_stages_give_the_reference_output() {
             .for_each(|generation| generation.policy.class = caldera_engine::ServiceClass::Batch);
         let mut group = Group::load_edited(&model, Topology::mesh(8).unwrap(), 64, |group| {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.max_prefill_row_count) = (1e6, 200);
-            (group.link_latency_us, group.scheduler_options.should_force_slices) = (1000.0, true);
+            (group.link_latency_us, group.scheduler_options.should_force_prefill_tasks) = (1000.0, true);
         });
         assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
         assert!(group.get_statistics().chunk_pause_total > 0);

@@ -25,8 +25,8 @@ pub struct Disks {
     loads: BTreeMap<LoadId, Vec<PageLoad>>,
 }
 
-fn get_kv_head(node: NodeId) -> KvHead {
-    node as KvHead / 2
+fn get_group_id(node: NodeId) -> StateGroupId {
+    node as StateGroupId / 2
 }
 
 impl Disks {
@@ -48,7 +48,7 @@ impl Disks {
     pub fn take_inventories(&mut self, members: NodeSet) -> Vec<(NodeId, DiskInventory)> {
         self.loads.clear();
         let create_inventory = |node: NodeId| {
-            let files = self.files[node].keys().map(|hash| (PageLocator::from_hash(hash), get_kv_head(node)));
+            let files = self.files[node].keys().map(|hash| (PageLocator::from_hash(hash), get_group_id(node)));
             (node, DiskInventory { files: files.collect(), request_tags: Vec::new() })
         };
         members.iter().map(create_inventory).collect()
@@ -95,7 +95,7 @@ impl Disks {
                     continue;
                 }
                 let Some(content) = self.files[source].get(hash) else {
-                    failed_reads.push(ReadId { load_id, page_index, kv_head: get_kv_head(source) });
+                    failed_reads.push(ReadId { load_id, page_index, group_id: get_group_id(source) });
                     continue;
                 };
                 for target in reads.remove(index).targets {
@@ -112,7 +112,7 @@ impl Disks {
         for page in table.list_sealed_pages(0).into_iter().filter(|page| page.is_present) {
             if self.files[node].insert(page.identity.hash, memory.0[page.page as usize]).is_none() {
                 let locator = PageLocator::from_hash(&page.identity.hash);
-                changes.push(FileChange { locator, kv_head: get_kv_head(node), is_stored: true });
+                changes.push(FileChange { locator, group_id: get_group_id(node), is_stored: true });
             }
         }
         changes

@@ -15,13 +15,14 @@ use rand_chacha::ChaCha8Rng;
 use super::disks::Disks;
 use super::node::Node;
 use crate::api::*;
-use crate::block_manager::{GroupDisks, GroupMemory, GroupReplicas, LOOKAHEAD_PAGE_COUNT, merge_reports, merge_tails};
+use crate::block_manager::{GroupMemory, LOOKAHEAD_PAGE_COUNT, merge_reports, merge_tails};
 use crate::monitor::SchedulerStatistics;
 use crate::protocol::{
     CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, GenerationId, NodeLoad, PlannedSegment, RequestTag, SegmentOutcome,
     StepOutcome, StepPlan,
 };
 use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
+use crate::state::StateLayout;
 
 pub const RANK_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;
@@ -137,11 +138,11 @@ fn form_epoch(
     let page_count =
         members.iter().map(|node| nodes[node].table.get_page_count()).min().unwrap() - LOOKAHEAD_PAGE_COUNT;
     let reports: Vec<_> = members.iter().map(|node| nodes[node].table.list_sealed_pages(now_ns)).collect();
-    let kv_holders = list_kv_holders().map(|holders| holders & members);
-    let recovered_pages = merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &kv_holders, page_count);
+    let state = StateLayout::from_replicas(&list_kv_holders(), members);
+    let recovered_pages = merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &state, page_count);
     let tails: Vec<_> = members.iter().map(|node| nodes[node].table.list_tails()).collect();
     let recovered_tails =
-        merge_tails(members.iter().zip(tails.iter().map(Vec::as_slice)), &recovered_pages, &kv_holders, page_count);
+        merge_tails(members.iter().zip(tails.iter().map(Vec::as_slice)), &recovered_pages, &state, page_count);
     members.iter().for_each(|node| nodes[node].table.restore_pages(&recovered_pages, now_ns));
     let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start()).max().unwrap();
     let replica_sets = Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes }));
@@ -153,15 +154,17 @@ fn form_epoch(
         layer_count: LAYER_COUNT,
         max_step_row_count: options.max_step_row_count,
         link_latency_ns: 0.0,
-        has_attention_slices: true,
+        has_attention_tasks: true,
         memory: GroupMemory {
             page_count,
             unused_start,
             max_transfer_count: 8,
             recovered_pages,
             recovered_tails,
-            replicas: GroupReplicas { members, replica_sets: replica_sets.clone(), background_transfer_count: 2 },
-            disks: GroupDisks { inventories, kv_holders: kv_holders.into(), head_page_byte_count: 0 },
+            background_transfer_count: 2,
+            inventories,
+            members,
+            state,
         },
         placement: GroupPlacement {
             members,

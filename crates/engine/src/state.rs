@@ -1,0 +1,130 @@
+//! How the state of a sequence is divided among layers and ranks. See journal/engine-parts.md.
+//!
+//! A page has one part for each `StateGroup`. Recovery, transfers, backups and the disk know only these groups, and
+//! neither layers nor heads. `KvMemory` alone turns a group into bytes.
+
+use caldera_checkpoint::ModelConfig;
+use caldera_kernels::KvType;
+use caldera_model::{LayerState, Partition, ReplicaSet, list_layer_states};
+use caldera_system::{NodeId, NodeSet};
+
+use crate::protocol::StateGroupId;
+
+/// The state of some layers that the same ranks hold, and that is copied and saved as one piece.
+#[derive(Clone, Copy)]
+pub struct StateGroup {
+    /// The members that keep it in memory.
+    pub holders: NodeSet,
+    /// Of its part of one page.
+    pub byte_count: usize,
+}
+
+impl StateGroup {
+    fn from_layers(layers: &[LayerState], kv_type: KvType, holders: NodeSet) -> Self {
+        let get_byte_count = |LayerState::Paged(layer): &LayerState| layer.get_page_byte_count(kv_type);
+        Self { holders, byte_count: layers.iter().map(get_byte_count).sum() }
+    }
+}
+
+/// The state groups of one epoch. It is equal on all members.
+#[derive(Clone, Default)]
+pub struct StateLayout {
+    /// By `StateGroupId`.
+    groups: Vec<StateGroup>,
+    replica_sets: Vec<ReplicaSet>,
+}
+
+impl StateLayout {
+    /// Group `i` is KV head `i` of all layers.
+    pub fn new(config: &ModelConfig, kv_type: KvType, partition: &Partition, members: NodeSet) -> Self {
+        let layers = list_layer_states(config);
+        let create_group =
+            |kv_head| StateGroup::from_layers(&layers, kv_type, partition.get_kv_holders(kv_head) & members);
+        Self {
+            groups: (0..config.kv_head_count).map(create_group).collect(),
+            replica_sets: partition.list_replica_sets(),
+        }
+    }
+
+    /// Each of `replicas` holds one group without bytes.
+    #[cfg(test)]
+    pub fn from_replicas(replicas: &[NodeSet], members: NodeSet) -> Self {
+        Self {
+            groups: replicas.iter().map(|&nodes| StateGroup { holders: nodes & members, byte_count: 0 }).collect(),
+            replica_sets: replicas.iter().map(|&nodes| ReplicaSet { nodes, full_nodes: nodes }).collect(),
+        }
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// `id` may come from a message or a disk.
+    pub fn find_group(&self, id: StateGroupId) -> Option<StateGroup> {
+        self.groups.get(usize::from(id)).copied()
+    }
+
+    pub fn list_groups(&self) -> impl Iterator<Item = (StateGroupId, StateGroup)> {
+        (0..).zip(self.groups.iter().copied())
+    }
+
+    pub fn list_held_groups(&self, node: NodeId) -> impl Iterator<Item = (StateGroupId, StateGroup)> {
+        self.list_groups().filter(move |(_, group)| group.holders.contains(node))
+    }
+
+    /// Returns the members that hold any group.
+    pub fn get_holders(&self) -> NodeSet {
+        self.groups.iter().fold(NodeSet::EMPTY, |nodes, group| nodes | group.holders)
+    }
+
+    /// Returns the size of the parts of one page that `node` holds.
+    pub fn get_page_byte_count(&self, node: NodeId) -> usize {
+        self.list_held_groups(node).map(|(_, group)| group.byte_count).sum()
+    }
+
+    /// Returns how many pages fit in `byte_count` on each of `nodes`.
+    pub fn count_fitting_pages(&self, byte_count: usize, nodes: NodeSet) -> usize {
+        byte_count / nodes.iter().map(|node| self.get_page_byte_count(node)).fold(1, usize::max)
+    }
+
+    /// Returns how many parts of any groups fit in `byte_count`, or 1 if that is more.
+    pub fn count_fitting_parts(&self, byte_count: usize) -> usize {
+        (byte_count / self.groups.iter().map(|group| group.byte_count).fold(1, usize::max)).max(1)
+    }
+
+    /// Returns whether a page that only `nodes` have is complete, so that transfers can restore it on the others.
+    pub fn is_covered_by(&self, nodes: NodeSet) -> bool {
+        self.groups.iter().all(|group| !(group.holders & nodes).is_empty())
+    }
+
+    /// Returns whether `nodes` alone can do all reads of the state that `readers` and their replicas usually share.
+    pub fn can_replace_readers(&self, readers: NodeSet, nodes: NodeSet) -> bool {
+        let mut sets = self.replica_sets.iter().filter(|set| !(set.nodes & readers).is_empty());
+        sets.all(|set| !set.select_widest_split(nodes).is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use caldera_checkpoint::{Checkpoint, GeneratedShape};
+    use caldera_model::get_kv_shape;
+
+    use super::*;
+
+    #[test]
+    fn the_groups_of_each_rank_add_up_to_a_page_of_its_cache() {
+        for (shape_name, rank_count) in
+            ["narrow-96", "glm-5", "mimo-pro"].into_iter().flat_map(|name| [1, 3, 8].map(|count| (name, count)))
+        {
+            let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name(shape_name).unwrap()).unwrap();
+            let (config, members) = (checkpoint.get_config(), NodeSet::from_count(rank_count));
+            let partition = Partition::new(config, rank_count).unwrap();
+            let layout = StateLayout::new(config, KvType::K12V8, &partition, members);
+            for node in members {
+                let shape = get_kv_shape(config, KvType::K12V8, partition.get_share(node).kv_heads.len());
+                assert_eq!(layout.get_page_byte_count(node), shape.get_page_byte_count(), "{shape_name}, rank {node}");
+            }
+            assert!(layout.is_covered_by(members) && !layout.is_covered_by(members - partition.get_kv_holders(0)));
+        }
+    }
+}
