@@ -3,8 +3,8 @@
 use caldera_collective::CollectiveError;
 use caldera_system::NodeSet;
 
+use crate::integrity::RepairError;
 use crate::protocol::DecodeError;
-use crate::rank::RepairError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {

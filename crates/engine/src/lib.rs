@@ -7,6 +7,7 @@ mod control;
 mod cost_model;
 mod draft;
 mod error;
+mod integrity;
 mod kv_disk;
 mod kv_store;
 mod monitor;
@@ -24,6 +25,7 @@ pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogpr
 pub use control::EpochControl;
 pub use draft::DraftModelOptions;
 pub use error::{EpochError, LoadError};
+pub use integrity::{ErrorLocation, RepairError};
 pub use kv_disk::{KvDisk, KvDiskOptions, predict_queue_byte_count};
 pub use kv_store::{EXCHANGE_BYTE_COUNT_PER_STEP_ROW, MAX_HEADROOM_BYTE_COUNT, RELOAD_BYTE_COUNT_PER_STEP_ROW};
 pub use monitor::{
@@ -34,9 +36,7 @@ pub use protocol::{
     CHUNK_ROWS_PER_STEP_ROW, ControlMessage, GenerationId, MAX_BUFFERED_ROW_COUNT, MAX_DRAFT_COUNT, MAX_STEP_ROW_COUNT,
     OwnerId, RequestTag,
 };
-pub use rank::{
-    BenchmarkError, ErrorLocation, Rank, RankOptions, RepairError, StandbyLoader, StepBenchmark, StepSeries, StepShape,
-};
+pub use rank::{BenchmarkError, Rank, RankOptions, StandbyLoader, StepBenchmark, StepSeries, StepShape};
 pub use reference::Reference;
 pub use scheduler::{
     DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,

@@ -7,10 +7,10 @@ use std::time::Duration;
 use caldera_collective::Communicator;
 use caldera_system::get_monotonic_ns;
 
-use super::integrity::SCRUB_INTERVAL_NS;
 use super::step_executor::StepExecutor;
 use crate::api::SchedulerPort;
 use crate::error::EpochError;
+use crate::integrity::SCRUB_INTERVAL_NS;
 use crate::monitor::{RankMonitor, SchedulerStatistics};
 use crate::protocol::{DiskPlan, LeaderMessage, StepPlan};
 use crate::scheduler::{CostModels, GroupShape, Scheduler, SchedulerOptions};

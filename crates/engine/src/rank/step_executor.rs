@@ -6,7 +6,6 @@ use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator};
 use caldera_model::{ModelError, StepTimer, StepTimes};
 
-use super::integrity::{ErrorLocation, get_scrub_byte_count};
 use super::model_runner::{ForwardResult, ModelRunner};
 use super::outcome::merge_step_reports;
 use super::row_sampler::RowSampler;
@@ -16,6 +15,7 @@ use super::thread_probe::ThreadProbe;
 use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::error::EpochError;
+use crate::integrity::{ErrorLocation, get_scrub_byte_count};
 use crate::kv_store::KvStore;
 use crate::protocol::{
     ExcludedStatus, LeaderMessage, NodeLoad, StepOutcome, StepPlan, StepReport, decode_message, encode_message,
