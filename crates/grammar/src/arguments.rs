@@ -14,6 +14,7 @@ use crate::members::{Member, NamedMember, count_ordered_members, write_members};
 use crate::numbers::{NumberSet, is_number_byte, is_number_start};
 use crate::schema::SchemaResult;
 use crate::terminals::CountRange;
+use crate::terminators::FORCED_END;
 
 fn describe_format_limit(cause: &str) -> String {
     format!("{cause}, which this model's tool format cannot enforce")
@@ -121,11 +122,13 @@ fn starts_like_json(text: &str) -> bool {
 fn write_free_value(writer: &mut GrammarWriter, tags: &ArgumentTags, terminators: &Member) -> Member {
     let [key_start, value_end] = [tags.key_start, tags.value_end].map(quote_literal);
     let any_terminator = quote_alternatives(&tags.get_terminators());
+    let forced_end = format!(r"/\x{FORCED_END:02x}/");
     // The decoder takes the second text for a value that has run into the next call.
-    let excluded =
-        format!(r#"{value_end} /\s*/ {any_terminator} | "</tool_call>" TEXT "<tool_call>" TEXT {key_start}"#);
+    let excluded = format!(
+        r#"{value_end} /\s*/ ({any_terminator} | {forced_end}) | "</tool_call>" TEXT "<tool_call>" TEXT {key_start}"#
+    );
     let text = writer.add_terminal(&format!("TEXT & ~(TEXT ({excluded}) TEXT)"));
-    let closed_text = writer.add_terminal(&format!(r"{text} & TEXT {value_end} /[ \t\r\n]*/"));
+    let closed_text = writer.add_terminal(&format!(r"({text} & TEXT {value_end} /[ \t\r\n]*/) {forced_end}?"));
     let [continued, last] =
         [(tags.key_start, &terminators.continued), (tags.call_end, &terminators.last)].map(|(tag, rule)| {
             let mut expression = writer.add_marked_rule(&closed_text, &[tag]);

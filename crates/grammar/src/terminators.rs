@@ -1,8 +1,8 @@
 //! The masks at the end tag of an unquoted string, which ends the string only before a key tag or the call's end.
 //!
 //! If the schema forbids one of those two terminators, its start is still valid text, as `</` is in `</b>`. Masking only
-//! its last byte would leave the rest in the string. Its tokens are therefore tentative, and the other terminator
-//! replaces them if the model completes the forbidden one.
+//! its last byte would leave the rest in the string. Its tokens are therefore tentative. If the model completes the
+//! forbidden terminator, `FORCED_END` replaces them.
 
 use caldera_text::{ArgumentTags, GLM_TAGS, QWEN_CODER_TAGS};
 use llguidance::toktrie::{SimpleVob, TokTrie};
@@ -10,10 +10,14 @@ use llguidance::toktrie::{SimpleVob, TokTrie};
 use crate::recognizer::ValueRecognizer;
 use crate::vocabulary::MaskFactory;
 
+/// Whitespace after an end tag, which only a terminator may follow. A mask depends only on the tokens, so the start of the
+/// allowed terminator could not serve as the substitute: the model could continue it as text.
+pub const FORCED_END: u8 = 0x0c;
+
 /// Returns false if `token` can be no part of an end tag or of a terminator.
 pub fn may_overlap_tag(token: &[u8]) -> bool {
     let tags = [GLM_TAGS, QWEN_CODER_TAGS].map(|tags| [tags.value_end, tags.key_start, tags.call_end]);
-    token.iter().any(|byte| b"<>=".contains(byte))
+    token.iter().any(|byte| [b'<', b'>', b'=', FORCED_END].contains(byte))
         || tags.as_flattened().iter().any(|tag| contains_bytes(tag.as_bytes(), token))
 }
 
@@ -64,16 +68,16 @@ impl TagSuffix {
         completions.into_iter().flatten().filter(|completion| !completion.is_empty())
     }
 
-    /// Returns whether the reply, with `token` appended, ends inside a terminator that the grammar forbids.
+    /// Returns whether the reply, with `token` appended, ends with the start of a terminator that the grammar forbids.
     pub fn is_tentative(&self, recognizer: &mut ValueRecognizer, token: &[u8]) -> bool {
         if self.bytes.len() + token.len() <= self.tags.value_end.len() {
             return false;
         }
         let text = [&self.bytes, token].concat();
         let completions = Vec::from_iter((0..text.len()).flat_map(|start| self.list_completions(&text[start..])));
-        !completions.is_empty()
+        completions.iter().any(|completion| !completion.starts_with(b"<"))
             && recognizer.is_in_free_text(token)
-            && !completions.iter().any(|completion| recognizer.accepts_bytes(&[token, completion].concat()))
+            && !completions.iter().all(|completion| recognizer.accepts_bytes(&[token, completion].concat()))
     }
 
     /// Removes the tentative tokens from both sets. At the end tag of a string, it also replaces `substitutes`.
@@ -96,13 +100,16 @@ impl TagSuffix {
         }
     }
 
-    /// Returns the tokens of `allowed` that continue the end tag and a terminator. Any other would extend the string.
+    /// Returns the tokens of `allowed` that continue the end tag or a started terminator, or that end the string.
     fn select_substitutes(&self, factory: &MaskFactory, allowed: &SimpleVob) -> SimpleVob {
         let overlaps_tag = |text: &[u8], tag: &str| text.iter().zip(tag.bytes()).all(|(&left, right)| left == right);
+        let is_in_terminator = self.strip_end_tag(&self.bytes).is_some_and(|start| !start.is_empty());
         factory.select_tag_tokens(allowed, |token| {
             let text = [&self.bytes, token.strip_prefix(&[TokTrie::SPECIAL_TOKEN_MARKER]).unwrap_or(token)].concat();
             match self.strip_end_tag(&text) {
-                Some(start) => self.tags.get_terminators().iter().any(|tag| overlaps_tag(start, tag)),
+                Some([]) => true,
+                Some(start) => (self.tags.get_terminators().iter())
+                    .any(|tag| overlaps_tag(start, tag) && (is_in_terminator || start.len() >= tag.len())),
                 None => overlaps_tag(&text, self.tags.value_end),
             }
         })

@@ -241,7 +241,7 @@ impl Fixture {
     }
 
     /// Favours the pieces and the end of the turn, so that replies are short. Between steps it verifies random drafts.
-    /// At every second index and inside a tag, it selects like a model whose preferred token is masked.
+    /// At every second index, it selects like a model whose preferred token is masked.
     fn try_sample_reply(&self, definition: &str, chat: &ChatOutputOptions, seed: u64) -> Result<Reply, WalkError> {
         let (constraint, mut random) = (self.compiler.start_constraint(definition), ChaCha8Rng::seed_from_u64(seed));
         let mut token_ids = Vec::new();
@@ -249,7 +249,7 @@ impl Fixture {
             let sets = compute_token_sets(&constraint, generated)?;
             let mask = sets
                 .fallback
-                .filter(|_| (seed + generated.len() as u64) % 2 == 1 || self.is_inside_tag(generated))
+                .filter(|_| (seed + generated.len() as u64) % 2 == 1)
                 .map(|fallback| fallback.substitutes)
                 .or(sets.allowed);
             let token_ids = 0..self.text_model.get_token_count() as u32;
@@ -281,12 +281,6 @@ impl Fixture {
             token_ids.push(token_id);
         }
         Ok(self.decode_reply(chat, token_ids))
-    }
-
-    /// A random walk would hardly ever spell the whole terminator that ends an unquoted string.
-    fn is_inside_tag(&self, token_ids: &[u32]) -> bool {
-        let text = self.spell_tokens(&token_ids[token_ids.len().saturating_sub(16)..]);
-        text.rfind('<') > text.rfind('>')
     }
 
     fn spell_tokens(&self, token_ids: &[u32]) -> String {

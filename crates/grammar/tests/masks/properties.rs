@@ -102,7 +102,7 @@ fn optional_properties_keep_their_names_in_any_order() {
     assert!(counts_by_validity.iter().all(|&count| count > 50), "{counts_by_validity:?}");
 }
 
-/// Returns whether docs/api.md excludes `text` as an unquoted string.
+/// Returns whether docs/models.md excludes `text` as an unquoted string.
 fn has_terminator(text: &str, format: ToolCallFormat) -> bool {
     let tags = format.get_argument_tags().unwrap();
     let starts_terminator = |rest: &str| tags.get_terminators().iter().any(|tag| rest.trim_start().starts_with(tag));

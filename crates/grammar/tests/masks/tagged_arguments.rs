@@ -67,7 +67,7 @@ fn a_line_of_a_string_may_end_with_its_end_tag() {
 /// The model tries to end the call without a required argument, or to add an argument after the last one.
 #[test]
 fn the_allowed_terminator_replaces_a_forbidden_one_after_a_string() {
-    let special_tags = ["</arg_value>", "<arg_key>", "</tool_call>"];
+    let (special_tags, mut forced_count) = (["</arg_value>", "<arg_key>", "</tool_call>"], 0);
     for fixture in [Fixture::new(), Fixture::with_tag_pieces(), Fixture::with_pieces(&[], &special_tags)] {
         for (format, start) in [
             (ToolCallFormat::Glm, "<tool_call>chart<arg_key>text</arg_key><arg_value>a"),
@@ -82,21 +82,34 @@ fn the_allowed_terminator_replaces_a_forbidden_one_after_a_string() {
                 let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
                 for seed in 0..30 {
                     let intended = format!("{start}{}{}{forbidden_tag}", tags.value_end, ["", "\n"][seed as usize % 2]);
-                    let intended_ids = fixture.encode_randomly(&intended, &mut ChaCha8Rng::seed_from_u64(seed));
-                    let output = fixture
-                        .spell_tokens(&fixture.generate_until_substitute(&call.constraint, &intended_ids).unwrap());
-                    // A single token for the end tag and the terminator is masked inside the string.
-                    if fixture.text_model.get_token_bytes(*intended_ids.last().unwrap()).len() <= forbidden_tag.len() {
-                        let (rest, expected) = (
-                            output[start.len()..].replace(char::is_whitespace, ""),
-                            [tags.value_end, allowed_tag].concat(),
-                        );
-                        assert!(!rest.is_empty() && expected.starts_with(&rest), "{intended:?} gives {output:?}");
+                    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+                    let intended_ids = fixture.encode_randomly(&intended, random);
+                    let mut generated = fixture.generate_until_substitute(&call.constraint, &intended_ids).unwrap();
+                    let spell_rest = |token_ids: &[u32]| {
+                        fixture.spell_tokens(token_ids)[start.len()..].replace(char::is_whitespace, "")
+                    };
+                    let expected = [tags.value_end, allowed_tag].concat();
+                    if spell_rest(&generated[..generated.len() - 1]) == tags.value_end {
+                        // After this substitute, no choice of the model extends the string.
+                        while spell_rest(&generated).len() < expected.len() {
+                            let mask = compute_mask(&call.constraint, &generated).unwrap().unwrap();
+                            let token_ids =
+                                (0..fixture.text_model.get_token_count() as u32).filter(|&id| mask.contains_token(id));
+                            generated.push(*Vec::from_iter(token_ids).choose(random).unwrap());
+                        }
+                        assert!(spell_rest(&generated).starts_with(&expected), "{intended:?}");
+                        forced_count += 1;
+                    } else if fixture.text_model.get_token_bytes(*intended_ids.last().unwrap()).len()
+                        <= forbidden_tag.len()
+                    {
+                        // The discarded token had a part of the end tag, so its substitute continues that tag.
+                        assert!(expected.starts_with(&spell_rest(&generated)), "{intended:?}");
                     }
                 }
             }
         }
     }
+    assert!(forced_count > 200, "{forced_count}");
 }
 
 #[test]
