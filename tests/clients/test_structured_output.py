@@ -64,7 +64,7 @@ def test_openai_sdk_parses_chat_completions_and_responses(group: Group) -> None:
 
 def test_openai_sdk_parses_a_stream_across_a_crash(group: Group, tmp_path: Path) -> None:
     token_ids: list[int] = []
-    request = REQUEST | {"response_format": Ticket, "temperature": 0.7, "seed": 1}
+    request: dict[str, Any] = REQUEST | {"response_format": Ticket, "temperature": 0.7, "seed": 1}
     with group.create_client(rank=1).chat.completions.stream(**request) as stream:
         for event in stream:
             choice = event.chunk.choices[0].model_dump() if event.type == "chunk" else {}
@@ -81,7 +81,7 @@ def test_openai_sdk_parses_a_stream_across_a_crash(group: Group, tmp_path: Path)
 
 def test_anthropic_sdk_parses_a_stream_across_a_crash(group: Group) -> None:
     client = anthropic.Anthropic(base_url=group.get_url(1), api_key="none", max_retries=0)
-    request = REQUEST | {"output_format": Trip, "extra_body": {"temperature": 0}}
+    request: dict[str, Any] = REQUEST | {"output_format": Trip, "extra_body": {"temperature": 0}}
     expected = client.messages.parse(**request).parsed_output
     assert isinstance(expected, Trip)
     with client.messages.stream(**request) as stream:
@@ -94,7 +94,7 @@ def test_anthropic_sdk_parses_a_stream_across_a_crash(group: Group) -> None:
 
 def test_invalid_reply_is_an_error_before_and_after_a_crash(group: Group, tmp_path: Path) -> None:
     response_format = {"type": "json_schema", "json_schema": {"name": "value", "schema": UNSATISFIABLE_SCHEMA}}
-    body = REQUEST | {"response_format": response_format, "temperature": 0}
+    body: dict[str, Any] = REQUEST | {"response_format": response_format, "temperature": 0}
     outputs = []
     for has_crash in (False, True):
         token_ids: list[int] = []
