@@ -90,9 +90,12 @@ The machine had a load average of 45 to 55 on 32 cores, so small differences are
 | Measurement | 0.6.0 | With the rule |
 |---|---|---|
 | `tools/measure_mask_cost.py`, 8 of 12 constrained, 20 rounds, `tiny` with 152,576 tokens: mean rate of the others (±3 to 6) | 100.0, 92.8, 95.3% | 102.7, 93.6, 100.2% |
-| CPU time of the mask threads for each token of SmolLM2-135M: JSON | 150, 160, 162 µs | 151, 150, 154 µs |
-| Free text beside a strict GLM tool | 131, 141, 135 µs | 235, 208, 236 µs |
-| A GLM string argument | 191, 195, 235 µs | 280, 249, 293 µs |
+| CPU time of the mask threads for each token of SmolLM2-135M: JSON | 128, 147, 128 µs | 163, 155, 127 µs |
+| Free text beside a strict GLM tool | 184, 122, 95 µs | 197, 172, 172 µs |
+| A GLM string argument | 224, 227, 172 µs | 247, 209, 212 µs |
 | A request with 500 strict tools of 10 strings and 60 tokens, one run | 1.24 s | 1.50 s |
 
-The fuzz target `schema` ran 7,000 inputs in 6 minutes of CPU time without a finding.
+The first and last rows are of the first version, which examined all tokens with parts of tags for every mask. Its two GLM rows were 54 to
+104 µs above 0.6.0, so it now does that only near an end tag.
+
+The fuzz target `schema` ran 7,000 inputs on the first version, in 6 minutes of CPU time without a finding.
