@@ -200,6 +200,29 @@ fn upgraded_group_refuses_a_data_directory_of_version_0_5_0_and_imports_only_its
 }
 
 #[test]
+fn api_keys_of_a_refused_directory_do_not_reach_the_group_through_an_empty_node() {
+    let mut site = Site::start(3, "mesh", "");
+    let key = create_key(&site, 0, "alice --name ws0");
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    let (legacy_key, _) = install_legacy_directory(&site, 2);
+    (1..3).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "ws1 and ws2 are connected", || {
+        let status = String::from_utf8(site.run_on_machine(1, "status --name ws1").stdout).unwrap();
+        status.matches(" waiting ").count() == 2
+    });
+    site.start_node(0);
+    wait_until(TIMEOUT, "ws0 refuses ws2", || {
+        get_text(site.run_on_machine(0, "status --name ws0"), false).contains("store import")
+    });
+    site.stop_node(2, Signal::KILL);
+    std::fs::remove_dir_all(site.get_path("data/ws2")).unwrap();
+    site.start_node(2);
+    site.wait_until_serving();
+    assert_eq!([&key, &legacy_key].map(|key| get_status_code(&site, 0, "/v1/requests", key)), [200, 401]);
+}
+
+#[test]
 fn node_that_was_absent_during_the_upgrade_joins_with_its_api_keys() {
     let mut site = Site::install(3, "mesh", "max_missing_nodes = 1");
     let directories = [0, 1, 2].map(|index| install_legacy_directory(&site, index));
