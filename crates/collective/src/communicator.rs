@@ -130,9 +130,14 @@ impl Communicator {
         let measured_model = combine_measurements(&measurements);
         let LinkModel { thread_count, shared_core_count, .. } = measured_model;
         let model = LinkModel { thread_count, shared_core_count, ..reused_model.unwrap_or(measured_model) };
+        self.set_link_model(model);
+        Ok(())
+    }
+
+    /// Replaces the result of the calibration. All ranks must pass the same `model`.
+    pub fn set_link_model(&mut self, model: LinkModel) {
         self.routes.estimator.set_link_model(model);
         self.inactive_routes.clear();
-        Ok(())
     }
 
     /// Returns the `report` of each rank, and the default for one that is no member.

@@ -26,7 +26,9 @@ mod transport;
 pub use channel::Wait;
 pub use communicator::{Communicator, CommunicatorOptions, MAX_VALUE_COUNT};
 pub use error::{CollectiveError, LinkError};
-pub use loopback::{connect_local_group, connect_local_links, connect_process_links, generate_key};
+pub use loopback::{
+    connect_local_group, connect_local_links, connect_process_links, connect_recorded_group, generate_key,
+};
 pub use prefetch::IdleCallback;
 pub use reduction::{packed_sum, packing};
 pub use schedule::{AllReduceEstimator, CostEstimate, LinkModel};
@@ -34,4 +36,5 @@ pub use times::CollectiveTimes;
 pub use topology::{MAX_RANK_COUNT, Topology, TopologyError, TopologyKind};
 pub use transport::frame::{self, CHANNEL_COUNT, LinkKeys, MAX_PAYLOAD_BYTE_COUNT};
 pub use transport::monitor::{LinkMonitor, LinkStatistics};
+pub use transport::replay::{LinkRecorder, LinkRecording, ReplayScript, ReplayedPeers};
 pub use transport::{Interest, Link, LinkEmulation, LinkStream, PollSet};

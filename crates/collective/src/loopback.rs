@@ -9,6 +9,7 @@ use caldera_system::WaitPolicy;
 use crate::communicator::{Communicator, CommunicatorOptions};
 use crate::topology::Topology;
 use crate::transport::frame::LinkKeys;
+use crate::transport::replay::LinkRecorder;
 use crate::transport::{Link, LinkEmulation};
 
 /// Returns 32 bytes from the system's random number generator.
@@ -58,6 +59,26 @@ pub fn connect_local_group(
         .filter(|&(rank, _)| topology.get_members().contains(rank))
         .map(create_communicator)
         .collect()
+}
+
+/// Returns one communicator per rank, without encryption or emulation, and the recorder of the links of `recorded_rank`.
+pub fn connect_recorded_group(
+    topology: &Topology,
+    recorded_rank: usize,
+) -> io::Result<(LinkRecorder, Vec<Communicator>)> {
+    let (mut links, epoch) = (connect_local_links(topology, false)?, 1);
+    let create_options = |rank| CommunicatorOptions {
+        rank,
+        topology: topology.clone(),
+        epoch,
+        emulation: LinkEmulation::default(),
+        wait_policy: WaitPolicy::Park,
+    };
+    let (recorder, recorded_links) = LinkRecorder::wrap_links(std::mem::take(&mut links[recorded_rank]), epoch);
+    let peers = links.into_iter().enumerate().filter(|&(rank, _)| rank != recorded_rank);
+    let mut group: Vec<_> = peers.map(|(rank, links)| Communicator::new(create_options(rank), links)).collect();
+    group.insert(recorded_rank, Communicator::new(create_options(recorded_rank), recorded_links));
+    Ok((recorder, group.into_iter().collect::<Result<_, _>>().map_err(io::Error::other)?))
 }
 
 /// Connects one rank process to its neighbors, which listen on the loopback `ports`. Keys are derived from `secret`,

@@ -93,9 +93,11 @@ impl MessageRouter {
         connections: &mut [CachePadded<Connection>],
         get_outgoing: impl Fn(usize) -> &'a [u8] + Sync,
     ) -> Result<(), CollectiveError> {
-        // The messages of a round are numbered, so that a frame of another message is detected.
-        let get_id = |message: MessageId| id.with_round(message.source * MAX_RANK_COUNT + message.destination);
         for round in phases.start / 2..phases.end.div_ceil(2) {
+            // The messages of a round are numbered, so that a frame of another message is detected.
+            let get_id = |message: MessageId| {
+                id.with_round(round).with_message_index(message.source * MAX_RANK_COUNT + message.destination)
+            };
             let (earlier_rounds, later_rounds) = self.rounds.split_at_mut(round);
             let run_links = |connections: &mut [CachePadded<Connection>], links: &mut [LinkRound]| {
                 if phases.contains(&(2 * round)) {

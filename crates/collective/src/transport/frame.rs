@@ -3,7 +3,7 @@
 //! | Bytes | Field |
 //! |---|---|
 //! | 0..4 | payload length |
-//! | 4..6 | round within the operation |
+//! | 4..6 | round within the operation in the low 6 bits, and the index of a message within that round above them |
 //! | 6 | operation |
 //! | 7 | protocol version, with bit 7 set if the payload is encrypted |
 //! | 8..16 | epoch |
@@ -20,6 +20,7 @@ use std::fmt;
 use std::mem;
 
 use aegis::aegis256x4::{Aegis256X4, Key, Nonce};
+use caldera_system::MAX_RANK_COUNT;
 
 use crate::bytes::{SLACK_BYTE_COUNT, read_array, reserve_bytes};
 use crate::error::LinkError;
@@ -29,6 +30,10 @@ pub const TAG_BYTE_COUNT: usize = 16;
 pub const MAX_PAYLOAD_BYTE_COUNT: usize = 256 << 20;
 const AUTHENTICATED_BYTE_COUNT: usize = 32;
 const PROTOCOL_VERSION: u8 = 3;
+const ROUND_INDEX_BIT_COUNT: u32 = 6;
+const _: () = assert!(
+    2 * MAX_RANK_COUNT <= 1 << ROUND_INDEX_BIT_COUNT && MAX_RANK_COUNT.pow(2) <= 1 << (16 - ROUND_INDEX_BIT_COUNT)
+);
 const ENCRYPTED_FLAG: u8 = 0x80;
 /// The size of a read while the length of the next frame is unknown. Decode-sized frames need one system call.
 const SPECULATIVE_READ_BYTE_COUNT: usize = 64 << 10;
@@ -82,6 +87,28 @@ impl FrameId {
     pub(crate) fn with_round(self, round: usize) -> Self {
         Self { round: round as u16, ..self }
     }
+
+    /// Distinguishes the frames of one round on one link. Call it after `with_round`.
+    pub(crate) fn with_message_index(self, message_index: usize) -> Self {
+        Self { round: self.round | (message_index as u16) << ROUND_INDEX_BIT_COUNT, ..self }
+    }
+
+    /// A frame depends only on frames of earlier rounds and operations of its channel.
+    pub(crate) fn get_round_index(self) -> u16 {
+        self.round % (1 << ROUND_INDEX_BIT_COUNT)
+    }
+}
+
+/// Returns the ID and the payload length in the `HEADER_BYTE_COUNT` bytes of `header`, without validation.
+pub(crate) fn parse_header(header: &[u8]) -> (FrameId, usize) {
+    let id = FrameId {
+        step_id: u64::from_le_bytes(read_array(header, 16)),
+        channel: header[31],
+        sequence: u64::from_le_bytes(read_array(header, 24)) << 8 >> 8,
+        operation: header[6],
+        round: u16::from_le_bytes(read_array(header, 4)),
+    };
+    (id, u32::from_le_bytes(read_array(header, 0)) as usize)
 }
 
 /// The state of one direction of a link.
@@ -121,6 +148,12 @@ pub struct FrameWriter {
 impl FrameWriter {
     pub fn new(key: Option<&[u8; 32]>, epoch: u64) -> Self {
         Self { cipher: Cipher::new(key, epoch), buffer: Vec::new(), start: 0, end: 0, last_frame_start: 0 }
+    }
+
+    /// Continues a stream that already has `frame_count` frames.
+    pub(super) fn with_frame_count(mut self, frame_count: u64) -> Self {
+        self.cipher.frame_count = frame_count;
+        self
     }
 
     /// Queues a frame and returns its size. `write_payload` gets at least `max_byte_count + SLACK_BYTE_COUNT` bytes, and
@@ -271,14 +304,7 @@ impl FrameReader {
             let result = cipher.decrypt_in_place(payload, tag, &header[..AUTHENTICATED_BYTE_COUNT]);
             result.map_err(|_| LinkError::Authentication)?;
         }
-        frame.id = FrameId {
-            step_id: u64::from_le_bytes(read_array(header, 16)),
-            channel: header[31],
-            sequence: u64::from_le_bytes(read_array(header, 24)) << 8 >> 8,
-            operation: header[6],
-            round: u16::from_le_bytes(read_array(header, 4)),
-        };
-        frame.payload_byte_count = byte_count - HEADER_BYTE_COUNT - TAG_BYTE_COUNT;
+        (frame.id, frame.payload_byte_count) = parse_header(header);
         mem::swap(&mut self.buffer, &mut frame.buffer);
         self.buffered_count -= byte_count;
         reserve_bytes(&mut self.buffer, SPECULATIVE_READ_BYTE_COUNT + SLACK_BYTE_COUNT, 0);

@@ -4,6 +4,7 @@ pub(crate) mod connection;
 mod emulation;
 pub mod frame;
 pub(crate) mod monitor;
+pub(crate) mod replay;
 mod stream;
 mod tcp;
 pub(crate) mod wait;
