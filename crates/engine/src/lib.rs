@@ -36,7 +36,10 @@ pub use protocol::{
     CHUNK_ROWS_PER_STEP_ROW, ControlMessage, GenerationId, MAX_BUFFERED_ROW_COUNT, MAX_DRAFT_COUNT, MAX_STEP_ROW_COUNT,
     OwnerId, RequestTag,
 };
-pub use rank::{BenchmarkError, Rank, RankOptions, StandbyLoader, StepBenchmark, StepSeries, StepShape};
+pub use rank::{
+    BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, Rank, RankOptions, StandbyLoader,
+    StepBenchmark, StepSeries, StepShape,
+};
 pub use reference::Reference;
 pub use scheduler::{
     DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,

@@ -9,7 +9,7 @@ use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
 use caldera_cluster::{
     ByteSize, LocalCluster, LocalClusterOptions, Settings, create_private_directory, write_local_cluster,
 };
-use caldera_collective::TopologyKind;
+use caldera_collective::{LinkEmulation, Topology, TopologyKind};
 use caldera_kernels::WeightType;
 use caldera_model::{MAX_RANK_COUNT, Partition};
 use caldera_node::open_draft_model;
@@ -56,10 +56,10 @@ pub struct GroupArguments {
     pub threads: Option<NonZeroUsize>,
     /// How compute threads wait [default: spin if each rank has 2 cores or more]
     #[arg(long, value_name = "MODE", ignore_case = true, value_parser = create_wait_parser())]
-    wait: Option<WaitPolicy>,
+    pub wait: Option<WaitPolicy>,
     /// Do not pin spinning threads to cores
     #[arg(long)]
-    no_pin: bool,
+    pub no_pin: bool,
     /// KV cache per rank, such as 2GiB [default: a share of the free memory]
     #[arg(long, value_name = "SIZE")]
     kv_memory: Option<ByteSize>,
@@ -70,7 +70,7 @@ pub struct GroupArguments {
     pub kernels: KernelArguments,
     /// Quantize a safetensors model at load, for example to q8_0
     #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
-    quantize: Option<WeightType>,
+    pub quantize: Option<WeightType>,
     /// A Jinja file that replaces the model's chat template
     #[arg(long, value_name = "FILE")]
     chat_template: Option<PathBuf>,
@@ -97,7 +97,7 @@ pub struct GroupArguments {
     template_date: Option<String>,
     /// The largest prefill chunk
     #[arg(long, value_name = "N")]
-    max_prefill_tokens: Option<usize>,
+    pub max_prefill_tokens: Option<usize>,
     /// Has no effect. Commands that were written for 0.4.0 may have it
     #[arg(long, hide = true)]
     lanes: Option<usize>,
@@ -112,7 +112,7 @@ pub struct GroupArguments {
     max_missing_nodes: Option<usize>,
     /// Hold no copies of other ranks' weights, which halves the memory. Every step then needs every rank
     #[arg(long)]
-    no_standby_copies: bool,
+    pub no_standby_copies: bool,
     /// Wait for a paused rank instead of planning the step again without it
     #[arg(long)]
     no_step_retry: bool,
@@ -134,11 +134,19 @@ pub struct PreparedGroup {
 }
 
 impl GroupArguments {
-    /// Validates the options and the model, and writes the cluster file. Without `first_port`, free ports are chosen.
-    pub fn prepare_group(&self, directory: &Path, first_port: Option<u16>) -> Result<PreparedGroup> {
+    pub fn build_topology(&self) -> Result<Topology> {
         let rank_count = self.ranks;
         ensure!((1..=MAX_RANK_COUNT).contains(&rank_count), "--ranks is {rank_count}; use 1 to {MAX_RANK_COUNT}");
-        let topology = self.topology.unwrap_or(TopologyKind::Mesh).build_topology(rank_count)?;
+        Ok(self.topology.unwrap_or(TopologyKind::Mesh).build_topology(rank_count)?)
+    }
+
+    pub fn get_link_emulation(&self) -> LinkEmulation {
+        LinkEmulation { latency_us: self.link_latency_us.unwrap_or(0.0), gbps: self.link_gbps }
+    }
+
+    /// Validates the options and the model, and writes the cluster file. Without `first_port`, free ports are chosen.
+    pub fn prepare_group(&self, directory: &Path, first_port: Option<u16>) -> Result<PreparedGroup> {
+        let (rank_count, topology) = (self.ranks, self.build_topology()?);
         self.kernels.select_kernels()?;
         first_port.map(|port| check_ports(port, rank_count)).transpose()?;
         let model_path = match &self.model {

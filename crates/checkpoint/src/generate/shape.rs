@@ -191,6 +191,15 @@ impl GeneratedShape {
         }
     }
 
+    /// Returns the layer count of the model that a result of `from_name` represents.
+    pub fn get_complete_layer_count(&self) -> usize {
+        match self.name.as_str() {
+            "full-width" | "rank-pair" => 96,
+            "wide-moe" => 94,
+            _ => self.layer_count,
+        }
+    }
+
     pub(super) fn validate_distributions(&self) -> Result<()> {
         let Self { routing_skew, successor_logit, .. } = *self;
         ensure!((0.0..=3.0).contains(&routing_skew), "the routing skew is {routing_skew}, expected 0 to 3");

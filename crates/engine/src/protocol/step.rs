@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use caldera_model::{Assignment, AttentionSplit};
+use caldera_model::{Assignment, AttentionSplit, Segment};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
 use caldera_system::{NodeId, NodeSet};
@@ -69,6 +69,18 @@ pub struct PlannedSegment {
 }
 
 impl StepPlan {
+    /// Returns the input of the forward pass.
+    pub fn list_segments(&self) -> Vec<Segment<'_>> {
+        let segments = self.segments.iter().map(|planned| Segment {
+            token_ids: &planned.token_ids,
+            first_position: planned.first_position,
+            pages: &planned.pages,
+            attention_split: planned.attention_split,
+            output_row_count: planned.sampling.len(),
+        });
+        segments.collect()
+    }
+
     /// Returns whether a stream that has begun waits for this step.
     pub fn is_decoding(&self) -> bool {
         self.segments.iter().flat_map(|segment| &segment.sampling).any(|row| row.token_index > 0)

@@ -65,6 +65,19 @@ pub fn compute_limits(shard: &ModelShard, page_count: usize, queue_limit: usize)
     }
 }
 
+/// Returns `GroupPlacement::min_kv_token_count`.
+pub fn compute_min_kv_token_count(shard @ ModelShard { config, .. }: &ModelShard, partition: &Partition) -> usize {
+    let head_page_byte_count = shard.get_kv_shape().get_head_page_byte_count();
+    // Q and the attention output of one query group, at about half a byte per weight.
+    let group_weight_byte_count =
+        config.layer_count * config.hidden_size * config.head_size * config.head_count / config.kv_head_count;
+    match partition.get_replica_count() {
+        Some(_) => MIN_REPLICA_SAVING_RATIO * group_weight_byte_count * PAGE_TOKEN_COUNT / head_page_byte_count,
+        // The replicas are standby copies, which a step reads only if it must.
+        None => usize::MAX,
+    }
+}
+
 /// What the leader knows of a new epoch, besides the reports.
 pub struct EpochPlanner<'a> {
     pub shard: &'a ModelShard,
@@ -141,12 +154,8 @@ impl EpochPlanner<'_> {
     }
 
     fn describe_placement(&self, reports: &Reports) -> GroupPlacement {
-        let Self { shard: ModelShard { config, .. }, partition, communicator, .. } = self;
+        let Self { shard, partition, communicator, .. } = self;
         let members = communicator.get_topology().get_members();
-        let head_page_byte_count = self.shard.get_kv_shape().get_head_page_byte_count();
-        // Q and the attention output of one query group, at about half a byte per weight.
-        let group_weight_byte_count =
-            config.layer_count * config.hidden_size * config.head_size * config.head_count / config.kv_head_count;
         // An excluded node could not report that it is ready without an `EpochControl`.
         let is_removable =
             |&node: &NodeId| self.has_control && communicator.get_topology().remove_member(node).is_some();
@@ -156,11 +165,7 @@ impl EpochPlanner<'_> {
             work_shares: reports.0[0].1.work_shares.clone(),
             replica_sets: partition.list_replica_sets(),
             standby_nodes: reports.select_nodes(|report| report.is_standby_loaded),
-            min_kv_token_count: match partition.get_replica_count() {
-                Some(_) => MIN_REPLICA_SAVING_RATIO * group_weight_byte_count * PAGE_TOKEN_COUNT / head_page_byte_count,
-                // The replicas are standby copies, which a step reads only if it must.
-                None => usize::MAX,
-            },
+            min_kv_token_count: compute_min_kv_token_count(shard, partition),
         }
     }
 }

@@ -25,7 +25,9 @@ use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{LoadOptions, Numerics, Partition, RankWeights, StandbyWeights};
 use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns};
 
-pub use self::benchmark::{BenchmarkError, StepBenchmark, StepSeries, StepShape};
+pub use self::benchmark::{
+    BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, StepBenchmark, StepSeries, StepShape,
+};
 use self::epoch::{EpochPlanner, Reports, compute_limits};
 use self::follower_loop::follow_leader;
 use self::leader_loop::LeaderLoop;

@@ -101,14 +101,7 @@ impl ModelRunner {
         timer: &mut StepTimer,
         plan: &StepPlan,
     ) -> Result<ForwardResult, CollectiveError> {
-        let segments = plan.segments.iter().map(|planned| Segment {
-            token_ids: &planned.token_ids,
-            first_position: planned.first_position,
-            pages: &planned.pages,
-            attention_split: planned.attention_split,
-            output_row_count: planned.sampling.len(),
-        });
-        let segments: Vec<_> = segments.collect();
+        let segments = plan.list_segments();
         let mut task_timer = StepTimer::default();
         let mut executor = Executor {
             shard: &self.shard,

@@ -28,7 +28,7 @@ pub use self::executor::Executor;
 pub use self::layout::{BatchLayout, LayoutEstimate};
 pub use self::prefill_tasks::{BackgroundWork, can_slice_attention};
 pub use self::segment::{AttentionSplit, Segment};
-pub use self::times::{StepTimer, StepTimes};
+pub use self::times::{LayerTimes, StepTimer, StepTimes};
 use crate::ModelShard;
 
 /// Returns the number of stages of a model: two for each layer, and the output head.

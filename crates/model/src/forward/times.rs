@@ -1,5 +1,7 @@
 //! Where the time of a step goes.
 
+use std::ops::Range;
+
 use caldera_collective::CollectiveTimes;
 use caldera_system::get_monotonic_ns;
 use serde::{Deserialize, Serialize};
@@ -52,14 +54,84 @@ impl StepTimes {
     }
 }
 
+/// The time of some layers, and its parts.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LayerTimes {
+    #[serde(skip)]
+    pub duration_ns: u64,
+    /// With a dense MLP or a shared expert.
+    pub experts_ns: u64,
+    pub attention_ns: u64,
+    pub projections_ns: u64,
+    pub collectives_ns: u64,
+    pub router_ns: u64,
+    /// With residual updates, and the encoding of gathered rows.
+    pub norms_ns: u64,
+    /// Assigning experts to ranks, and grouping their rows.
+    pub planning_ns: u64,
+    pub expert_byte_count: u64,
+}
+
+/// The totals of a `StepTimer` at the start of a layer.
+#[derive(Clone, Copy)]
+struct TimerSnapshot {
+    times: StepTimes,
+    last_ns: u64,
+    planning_ns: u64,
+}
+
 /// Attributes consecutive intervals to the parts of a step.
 #[derive(Default)]
 pub struct StepTimer {
     pub times: StepTimes,
     last_ns: u64,
+    /// A part of `times.mlp_ns`. It is measured only with `layer_starts`.
+    planning_ns: u64,
+    /// `None` while serving, which then reads no further clock.
+    layer_starts: Option<Vec<TimerSnapshot>>,
 }
 
 impl StepTimer {
+    /// Returns a timer for one step that supports `add_layer_times`.
+    pub fn with_layer_times(layer_count: usize) -> Self {
+        Self { layer_starts: Some(Vec::with_capacity(layer_count)), ..Self::default() }
+    }
+
+    fn take_snapshot(&self) -> TimerSnapshot {
+        TimerSnapshot { times: self.times, last_ns: self.last_ns, planning_ns: self.planning_ns }
+    }
+
+    /// A layer starts when the first micro-batch reaches it.
+    pub(crate) fn record_layer_start(&mut self, layer_index: usize) {
+        if let Some(mut starts) = self.layer_starts.take_if(|starts| starts.len() == layer_index) {
+            starts.push(self.take_snapshot());
+            self.layer_starts = Some(starts);
+        }
+    }
+
+    /// Ends an interval that the next `record_part` would add to `mlp_ns`.
+    pub(crate) fn record_planning(&mut self) {
+        if self.layer_starts.is_some() {
+            self.planning_ns += self.record_part(|times| &mut times.mlp_ns);
+        }
+    }
+
+    /// Adds the mean over `layers` of the completed step to `total`. Panics unless the timer is from `with_layer_times`.
+    pub fn add_layer_times(&self, layers: Range<usize>, total: &mut LayerTimes) {
+        let starts = self.layer_starts.as_ref().expect("the timer records no layer times");
+        let (start, end) = (starts[layers.start], starts.get(layers.end).copied().unwrap_or(self.take_snapshot()));
+        let get_mean = |get_total: fn(TimerSnapshot) -> u64| (get_total(end) - get_total(start)) / layers.len() as u64;
+        total.duration_ns += get_mean(|totals| totals.last_ns - totals.times.sampling_ns);
+        total.experts_ns += get_mean(|totals| totals.times.mlp_ns - totals.times.router_ns - totals.planning_ns);
+        total.attention_ns += get_mean(|totals| totals.times.attention_ns);
+        total.projections_ns += get_mean(|totals| totals.times.projection_ns);
+        total.collectives_ns += get_mean(|totals| totals.times.wait_ns);
+        total.router_ns += get_mean(|totals| totals.times.router_ns);
+        total.norms_ns += get_mean(|totals| totals.times.norm_ns);
+        total.planning_ns += get_mean(|totals| totals.planning_ns);
+        total.expert_byte_count += get_mean(|totals| totals.times.expert_byte_count);
+    }
+
     pub fn start_step(&mut self) {
         self.last_ns = get_monotonic_ns();
     }

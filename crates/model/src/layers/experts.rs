@@ -75,7 +75,7 @@ impl Experts {
     /// `routes` has the active experts of each entry of `row_multipliers`.
     pub fn list_pairs(
         &self,
-        &LayerContext { shard, assignment, .. }: &LayerContext,
+        &LayerContext { shard, assignment, ref timer, .. }: &LayerContext,
         layer_index: usize,
         routes: &[Route],
         row_multipliers: &[f32],
@@ -103,6 +103,7 @@ impl Experts {
                 }));
             }
         }
+        timer.borrow_mut().record_planning();
     }
 
     /// Takes the pairs of the next `project_gated` and `project_down`, with a counting sort.
@@ -154,6 +155,7 @@ impl Experts {
         let matrices = parts.flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
         let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
         context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
+        context.timer.borrow_mut().record_planning();
         let get_job = |index: usize| {
             let (part_index, ref pairs) = jobs[index];
             describe_gated_job(get_part(context.shard, layer_index, part_index), &self.rows[pairs.clone()], pairs.start)

@@ -11,7 +11,7 @@ mod standby;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use caldera_checkpoint::Checkpoint;
+use caldera_checkpoint::{Checkpoint, run_in_parallel};
 use caldera_kernels::{ActivationForms, Matrix, WeightType, compute_checksum, dequantize_row};
 use caldera_system::HugeBuffer;
 
@@ -156,6 +156,36 @@ impl RankWeights {
             region::fill_arena(&plan.regions, &mut arena, options.thread_count, &start_progress())?;
         }
         let arena = Arena::new(arena, &plan.regions);
+        let weights = Self::from_arena(checkpoint, share, &plan, arena.clone())?;
+        let cache_writer = cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena));
+        Ok(Self { is_from_cache, cache_writer, ..weights })
+    }
+
+    /// Returns the result of another `load` with the same `checkpoint` and `share`, without reading any matrix from it.
+    pub fn copy_arena(
+        &self,
+        checkpoint: &Checkpoint,
+        share: &RankShare,
+        thread_count: usize,
+    ) -> Result<Self, ModelError> {
+        const JOB_BYTE_COUNT: usize = 8 << 20;
+        let plan = ArenaPlan::new(checkpoint, share);
+        let byte_count = plan.arena_byte_count;
+        let mut arena = HugeBuffer::new(byte_count).map_err(|cause| ModelError::Allocation { byte_count, cause })?;
+        let jobs = arena.chunks_mut(JOB_BYTE_COUNT).zip(self.get_arena().chunks(JOB_BYTE_COUNT));
+        run_in_parallel(thread_count, jobs, |(): &mut (), (target, source)| {
+            target.copy_from_slice(source);
+            Ok::<_, ModelError>(())
+        })?;
+        Self::from_arena(checkpoint, share, &plan, Arena::new(arena, &plan.regions))
+    }
+
+    fn from_arena(
+        checkpoint: &Checkpoint,
+        share: &RankShare,
+        plan: &ArenaPlan,
+        arena: Arena,
+    ) -> Result<Self, ModelError> {
         let AssembledModel {
             model: SplitModel { prediction, layers, output_norm, output },
             vectors,
@@ -163,7 +193,7 @@ impl RankWeights {
         } = assemble_weights(checkpoint, share, &arena)?;
         checkpoint.verify_unchanged()?;
         Ok(Self {
-            embedding: Embedding { arena: arena.clone(), weight_type: plan.regions[0].tensor.weight_type },
+            embedding: Embedding { arena, weight_type: plan.regions[0].tensor.weight_type },
             prediction,
             layers,
             output_norm,
@@ -175,8 +205,8 @@ impl RankWeights {
             replicated_checksum,
             vectors,
             scrub_offset: 0,
-            is_from_cache,
-            cache_writer: cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena)),
+            is_from_cache: false,
+            cache_writer: None,
         })
     }
 

@@ -1,35 +1,22 @@
-//! The process of one variant: a group whose ranks are threads, joined by encrypted loopback sockets.
+//! `caldera bench step`: times real steps of given shapes, without a server and without a warm-up. A variant is a group
+//! whose ranks are threads, joined by encrypted loopback sockets.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use caldera_collective::{Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
+use caldera_collective::{Communicator, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{Rank, RankMonitor, StepBenchmark, StepShape};
 use caldera_node::NodePlan;
-use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::commands::bench::process::{read_json_line, write_json_line};
+use super::comparison::{ComparisonArguments, Measurement, MeasurementRequest, answer_requests};
+use super::report::ReportFormat;
 use crate::group::GroupArguments;
 
+const REPORT_FORMAT: ReportFormat =
+    ReportFormat { duration_name: "median", unit: "ms", unit_ns: 1e6, output_name: "tokens" };
 /// Unmeasured decode steps, which wake the threads and let the balance between ranks settle.
 const WARMUP_STEP_COUNT: usize = 2;
-
-#[derive(Serialize, Deserialize)]
-pub struct MeasurementRequest {
-    pub shape: StepShape,
-    pub step_count: u16,
-    pub seed: u32,
-}
-
-/// For one decode step, or for a whole prefill.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Measurement {
-    pub duration_ns: f64,
-    /// The mean over the ranks of each counter. A name ends in `_ns` or `_byte_count`.
-    pub counters: Vec<(String, f64)>,
-    pub sampled_token_ids: Vec<u32>,
-}
 
 struct RankMonitors {
     rank: Arc<RankMonitor>,
@@ -61,8 +48,12 @@ fn load_rank(plan: &NodePlan, communicator: &mut Communicator) -> Result<Rank> {
     Ok(rank)
 }
 
+pub fn run(arguments: &ComparisonArguments) -> Result<()> {
+    if arguments.worker { run_group(&arguments.group) } else { arguments.compare_variants(&REPORT_FORMAT) }
+}
+
 /// Answers requests on stdin until it is closed.
-pub fn run_group(arguments: &GroupArguments) -> Result<()> {
+fn run_group(arguments: &GroupArguments) -> Result<()> {
     let directory = tempfile::Builder::new().prefix("caldera-").tempdir().context("cannot create a directory")?;
     let prepared = arguments.prepare_group(directory.path(), None)?;
     let mut plans = Vec::new();
@@ -73,7 +64,7 @@ pub fn run_group(arguments: &GroupArguments) -> Result<()> {
     }
     directory.close()?;
     let topology = Topology::from_links(arguments.ranks, &prepared.cluster.config.list_cable_ranks())?;
-    let emulation = LinkEmulation { latency_us: arguments.link_latency_us.unwrap_or(0.0), gbps: arguments.link_gbps };
+    let emulation = arguments.get_link_emulation();
     let mut communicators = connect_local_group(&topology, emulation, plans[0].rank_options.pool.wait_policy);
     let link_monitors: Vec<_> = communicators.iter().map(Communicator::get_monitor).collect();
     let (leader_communicator, follower_communicators) = communicators.split_first_mut().expect("a group has a rank");
@@ -94,23 +85,16 @@ pub fn run_group(arguments: &GroupArguments) -> Result<()> {
         let result = load_rank(&plans[0], leader_communicator).and_then(|mut rank| {
             let leader_monitors = RankMonitors { rank: rank.get_monitor(), links: leader_communicator.get_monitor() };
             let monitors: Vec<_> = follower_monitors.into_iter().chain([leader_monitors]).collect();
-            caldera_system::fix_allocator_thresholds();
-            write_json_line(
-                std::io::stdout(),
-                &format!("{} on {}", prepared.checkpoint.get_name(), prepared.description),
-            )?;
+            let description = format!("{} on {}", prepared.checkpoint.get_name(), prepared.description);
             let mut benchmark = StepBenchmark::new(&mut rank, leader_communicator);
-            while let Some(request) = read_json_line(std::io::stdin().lock())? {
-                let measurement = measure_shape(&mut benchmark, &monitors, &request);
-                write_json_line(std::io::stdout(), &measurement.map_err(|error| format!("{error:#}")))?;
-            }
-            Ok(())
+            answer_requests(&description, |request| measure_shape(&mut benchmark, &monitors, request))
         });
         link_monitors.iter().for_each(|monitor| monitor.abort());
         result
     })
 }
 
+/// Each counter is the mean over the ranks.
 fn measure_shape(
     benchmark: &mut StepBenchmark,
     monitors: &[RankMonitors],
@@ -145,5 +129,5 @@ fn measure_shape(
         _ => (name.clone(), get_mean(name)),
     };
     let counters = current_counters[0].keys().map(describe_counter).collect();
-    Ok(Measurement { duration_ns, counters, sampled_token_ids: series.sampled_token_ids })
+    Ok(Measurement { duration_ns, complete_layer_count: None, counters, output: series.sampled_token_ids })
 }
