@@ -43,3 +43,5 @@ file demanded a failed revocation, and now demands that no printed key survives.
 of an isolated or starting node, and now expect 503.
 One fault test made the empty list `{}` unreadable, which no version writes, and expected
 access without a key. It now creates a key and uses it.
+The reproduction of [the oversized list](bug-key-count-stops-group.md) created its keys on four
+stopped nodes, and now creates them in four groups of one.

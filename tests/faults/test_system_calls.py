@@ -40,10 +40,10 @@ def test_group_serves_after_an_unreadable_block_on_one_node(
             await group.start("mesh")
             await wait_for_health(client, 0, True)
             if file_name == "api-keys.json":
-                options = ["--name=node-0", f"--config={tmp_path / 'node-0.toml'}"]
+                command = [str(BINARY), "keys", "create", "alice", "--name=node-0", f"--config={tmp_path}/node-0.toml"]
                 # The links between the nodes run on this event loop.
-                output = await asyncio.to_thread(subprocess.check_output, [BINARY, "keys", "create", "alice", *options])
-                client.api_key = output.decode().strip()
+                output = await asyncio.to_thread(subprocess.check_output, command, text=True)
+                client.api_key = output.strip()
             body = {"prompt": [300], "max_tokens": 50, "ignore_eos": True}
             async with client.send_request(0, "POST", "/v1/completions", body, "key") as response:
                 request_path = f"/v1/requests/{response.headers['x-request-id']}"
