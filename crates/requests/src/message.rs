@@ -58,6 +58,8 @@ pub(crate) enum Operation {
     },
     /// The leader's own call. It erases the request, if the record still has this version. There is no reply.
     Expire(Version),
+    /// The leader's own call. It resumes an interrupted request whose cancellation is pending. There is no reply.
+    ContinueCancellation,
     /// Deletes the expired requests that the filter selects. It ignores the call's request ID and owner.
     DeleteTombstones(Arc<RequestFilter>),
     /// `Get`, after which a running request continues without a stream.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::entry::Entry;
 use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
-use crate::api::{Admission, Idempotency, NewRequest, RequestError, RequestId};
-use crate::message::{Call, Message, Operation, ProtocolError, Reply};
+use crate::api::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId};
+use crate::message::{Call, LEADER_RANK, Message, Operation, ProtocolError, Reply};
 use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
 use crate::store::{ReadRange, StoreCommand};
 use crate::tombstone::Erasure;
@@ -23,7 +23,7 @@ impl Leader {
             &Operation::ExtendWindow { end_index } => {
                 self.extend_window(call.call.request_id, rank, call.call.call_id, end_index);
             }
-            Operation::Expire(_) => return Err(ProtocolError),
+            Operation::Expire(_) | Operation::ContinueCancellation => return Err(ProtocolError),
             Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
             Operation::Close { .. } => self.route_call(call),
             _ => self.hold_call(call),
@@ -126,6 +126,12 @@ impl Leader {
         record
     }
 
+    /// `operation` needs no owner, and has no reply.
+    pub(super) fn route_own_call(&mut self, request_id: RequestId, operation: Operation) {
+        let call = Call { call_id: 0, request_id, owner: Owner([0; 32]), operation, admission: Admission::Open };
+        self.route_call(RankCall { rank: LEADER_RANK, call });
+    }
+
     pub(super) fn route_call(&mut self, call: RankCall) {
         self.route_call_to(call.call.request_id, call);
     }
@@ -166,7 +172,7 @@ impl Leader {
     pub(super) fn reply_not_found(&mut self, call: RankCall, error: Option<RequestError>) {
         match call.call.operation {
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
-            Operation::Close { .. } | Operation::Expire(_) => {}
+            Operation::Close { .. } | Operation::Expire(_) | Operation::ContinueCancellation => {}
             Operation::Delete if self.duplicate_ids.contains_key(&call.get_key()) => self.continue_deletion(call),
             Operation::Delete if error.is_none() => self.send_reply(&call, Ok(None)),
             _ => self.send_reply(&call, Err(error.unwrap_or(RequestError::NotFound))),
@@ -184,8 +190,8 @@ impl Leader {
                 continue;
             }
             let entry = self.get_entry(id);
-            let is_expiry = matches!(call.call.operation, Operation::Expire(_));
-            if !is_expiry && call.call.owner != entry.body.request.owner {
+            let is_own_call = matches!(call.call.operation, Operation::Expire(_) | Operation::ContinueCancellation);
+            if !is_own_call && call.call.owner != entry.body.request.owner {
                 self.send_reply(&call, Err(self.get_unknown_id_error()));
                 continue;
             }
@@ -271,8 +277,10 @@ impl Leader {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }
             Operation::Cancel if entry.state.is_running() || is_interrupted && !entry.state.is_cancelling => {
-                self.start_cancellation(id)
+                self.start_cancellation(id, is_drained)
             }
+            Operation::ContinueCancellation if is_resumable => self.start_cancellation(id, is_drained),
+            Operation::ContinueCancellation => {}
             Operation::Submit(..) | Operation::Join(_)
                 if call.operation.get_idempotency() != entry.body.request.idempotency.as_ref() =>
             {

@@ -19,7 +19,7 @@ mod shortage;
 mod subscription;
 mod token_sync;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ use self::entry::Entry;
 use self::read_barrier::ReadBarrier;
 use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
-use crate::api::{Admission, Owner, RequestId};
+use crate::api::RequestId;
 use crate::epoch::LeaderLoad;
 use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
@@ -99,6 +99,8 @@ pub(crate) struct Leader {
     pub is_draining: bool,
     /// (deadline, last delivered index) of each request whose last stream closed during a drain.
     delayed_interruptions: BTreeMap<RequestId, (Duration, i64)>,
+    /// Interrupted requests whose cancellation generates their lost tokens after the drain.
+    delayed_cancellations: BTreeSet<RequestId>,
     /// (destination rank, message).
     outbox: Vec<(usize, Message)>,
     /// By rank, stream events that leave as one message.
@@ -159,6 +161,7 @@ impl Leader {
             now,
             is_draining: false,
             delayed_interruptions: BTreeMap::new(),
+            delayed_cancellations: BTreeSet::new(),
             outbox: Vec::new(),
             merge: Some(merge),
             serving_since: None,
@@ -226,7 +229,7 @@ impl Leader {
 
     /// Returns when `handle_timeout` is due.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let is_idle = self.entries.is_empty();
+        let is_idle = self.entries.is_empty() && self.delayed_cancellations.is_empty();
         let deadline = if is_idle { self.next_expiry_at } else { self.next_backup_at };
         self.serving_since.map(|_| deadline.min(self.token_sync.get_deadline().unwrap_or(deadline)))
     }
@@ -238,6 +241,7 @@ impl Leader {
         let now = self.now;
         self.next_backup_at = now + BACKUP_INTERVAL;
         self.apply_delayed_interruptions();
+        self.continue_delayed_cancellations();
         self.advance_trials();
         self.interrupt_overdue_requests();
         self.answer_cancel_calls();
@@ -352,15 +356,7 @@ impl Leader {
                     self.query_expired_requests(rank + 1);
                 }
                 for summary in summaries {
-                    let operation = Operation::Expire(summary.state.version);
-                    let call = Call {
-                        call_id: 0,
-                        request_id: summary.id,
-                        owner: Owner([0; 32]),
-                        operation,
-                        admission: Admission::Open,
-                    };
-                    self.route_call(RankCall { rank: LEADER_RANK, call });
+                    self.route_own_call(summary.id, Operation::Expire(summary.state.version));
                 }
             }
             (Pending::ListErased, StoreReply::Ids(ids)) => {

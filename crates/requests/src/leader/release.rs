@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Leader;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId, RequestStatus};
-use crate::message::{CallId, Event, Message};
+use crate::message::{CallId, Event, Message, Operation};
 use crate::record::Phase;
 
 /// How far a new limit is ahead of the tokens, and so the most that a cancellation generates beyond the saved ones.
@@ -109,16 +109,25 @@ impl Leader {
         }
     }
 
-    /// The request is running or interrupted.
-    pub(super) fn start_cancellation(&mut self, id: RequestId) {
+    /// The request is running or interrupted. If `is_drained` is true, nothing may start, so the cancellation stays pending.
+    pub(super) fn start_cancellation(&mut self, id: RequestId, is_drained: bool) {
         let entry = &self.entries[&id];
         if !entry.may_lack_delivered_tokens() || self.check_fingerprint(entry).is_some() {
             return self.write_phase(id, Phase::Failed(RequestError::Cancelled));
         }
-        let phase = entry.get_running_phase();
-        self.get_entry(id).state.is_cancelling = true;
-        self.write_phase(id, phase);
-        self.update_generations();
+        let phase = if is_drained { entry.state.phase.clone() } else { entry.get_running_phase() };
+        self.delayed_cancellations.extend(is_drained.then_some(id));
+        if !std::mem::replace(&mut self.get_entry(id).state.is_cancelling, true) || !is_drained {
+            self.write_phase(id, phase);
+            self.update_generations();
+        }
+    }
+
+    pub(super) fn continue_delayed_cancellations(&mut self) {
+        if !self.is_draining {
+            let ids = std::mem::take(&mut self.delayed_cancellations);
+            ids.into_iter().for_each(|id| self.route_own_call(id, Operation::ContinueCancellation));
+        }
     }
 
     pub(super) fn delay_cancel_reply(&mut self, id: RequestId, rank: usize, call_id: CallId) {

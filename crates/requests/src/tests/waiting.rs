@@ -221,3 +221,31 @@ fn shortage_that_only_the_scheduler_sees_ends_each_stream_with_its_refusal() {
     group.run_steps(40);
     assert_eq!(read_stream(&mut group, call).0.len(), 30);
 }
+
+#[test]
+fn cancellation_after_the_end_of_a_drain_generates_its_lost_tokens_only_once_the_group_admits_work() {
+    for has_restart in [false, true] {
+        let mut group = Group::start(2);
+        let (id, call) = group.submit_request(0, create_request(1, 5000)).unwrap();
+        group.run_steps(10);
+        let (delivered_tokens, _) = read_stream(&mut group, call);
+        restart_all_nodes(&mut group);
+        let call = group.open_stream(0, id, None).unwrap();
+        group.close_call(call);
+        group.deliver_all();
+        group.update_node(0, |node| node.set_draining(true));
+        group.run_steps(1);
+        group.engine.as_mut().unwrap().started_tags.clear();
+        let call = group.start_call(1, id, OWNER, Operation::Cancel, None).unwrap();
+        group.run_steps(300);
+        assert!(group.engine.as_ref().unwrap().started_tags.is_empty(), "a request started after the drain");
+        assert_eq!(group.wait_for_reply(call).unwrap().unwrap().status, RequestStatus::Cancelling);
+        match has_restart {
+            true => restart_all_nodes(&mut group),
+            false => group.update_node(0, |node| node.set_draining(false)),
+        }
+        group.run_steps(300);
+        let RequestSnapshot { status, tokens, .. } = group.get_snapshot(id).unwrap();
+        assert!(status == RequestStatus::Failed(RequestError::Cancelled) && tokens.starts_with(&delivered_tokens));
+    }
+}
