@@ -193,8 +193,7 @@ fn restart_without_current_stores(site: &mut Site) {
 }
 
 #[test]
-#[should_panic(expected = "the retry created a second request")]
-fn known_issue_retry_after_failover_on_stale_stores_creates_a_second_request() {
+fn retry_after_failover_on_stale_stores_gets_a_new_id_and_its_deletion_erases_both_requests() {
     let mut site = start_site(3, "mesh", 1);
     let submit_request = |site: &Site| {
         let request = site.http.post(site.get_url(1, "/v1/completions")).header("Idempotency-Key", "draft-1");
@@ -207,7 +206,13 @@ fn known_issue_retry_after_failover_on_stale_stores_creates_a_second_request() {
     restart_without_current_stores(&mut site);
     get_text(site.run_on_machine(1, "failover --without ws0 --accept-stale-stores"), true);
     site.wait_until_serving();
-    assert!(submit_request(&site).is_none_or(|id| id == first_id), "the retry created a second request");
+    let paths = [first_id, submit_request(&site).unwrap()].map(|id| format!("/v1/requests/{}", id.to_str().unwrap()));
+    assert_ne!(paths[0], paths[1]);
+    site.start_node(0);
+    let get_codes = || paths.each_ref().map(|path| site.send_get(1, path).unwrap().status());
+    wait_until(TIMEOUT, "the group has both requests", || get_codes() == [200; 2]);
+    assert_eq!(site.http.delete(site.get_url(1, &paths[1])).send().unwrap().status(), 200);
+    assert_eq!(get_codes(), [404; 2]);
 }
 
 #[test]

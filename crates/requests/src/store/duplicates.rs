@@ -38,7 +38,13 @@ impl<D: Database> Store<D> {
             if let Some(key) = &body.request.idempotency {
                 let (binding_limit, bindings) =
                     (body.get_binding_counter(&state), self.list_key_bindings(&key.key_hash)?);
-                ids.extend(bindings.iter().filter(|binding| binding.0 < binding_limit).map(|binding| binding.2));
+                for &(binding_counter, _, other_id) in bindings.iter().filter(|binding| binding.2 != id) {
+                    // Epoch counters on stale disks do not order a request and its retry. But a request of format 3 or
+                    // earlier may be unacknowledged, and must not take its acknowledged retry with it.
+                    let is_same_call = state.released_count.is_some()
+                        && self.database.read_body(other_id)?.request.idempotency.as_ref() == Some(key);
+                    ids.extend((is_same_call || binding_counter < binding_limit).then_some(other_id));
+                }
                 // The marker must not select another request that the group has.
                 marker_ids.extend((bindings.len() == 1).then(|| compute_retry_marker_id(&key.body_hash)));
             }
