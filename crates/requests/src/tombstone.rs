@@ -20,7 +20,7 @@ pub(crate) struct RequestHeader {
     /// From `NewRequest::count_usage_prompt_tokens`.
     pub prompt_token_count: u32,
     pub forced_token_count: u32,
-    /// Replaces a `State::released_count` that is unknown.
+    /// Replaces a `State::released_count` that is unknown. Otherwise 0, so that all copies are equal.
     pub output_token_count: u32,
 }
 
@@ -42,7 +42,7 @@ impl State {
             first_choice_id: request.metadata.get_first_choice_id(),
             prompt_token_count: request.count_usage_prompt_tokens(),
             forced_token_count: request.sampling.forced_token_ids.len() as u32,
-            output_token_count: self.released_count.unwrap_or(token_count),
+            output_token_count: if self.released_count.is_none() { token_count } else { 0 },
         }));
     }
 

@@ -47,6 +47,8 @@ pub struct Group {
     pub machines: Vec<Machine>,
     /// With its index among all nodes.
     absent_machine: Option<(usize, Machine)>,
+    /// (names, `is_full`) of the next epochs, for a caller that keeps the absent nodes itself.
+    pub fixed_members: Option<(Vec<String>, bool)>,
     /// Also the ID of the latest epoch.
     pub epoch_count: u64,
     pub options: RequestOptions,
@@ -175,13 +177,9 @@ impl Group {
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
         let indexes = (0..).filter(|index| self.absent_machine.iter().all(|(absent_index, _)| absent_index != index));
         let node_names: Vec<_> = indexes.take(self.machines.len()).map(|index| format!("node-{index}")).collect();
+        let (node_names, is_full) = self.fixed_members.clone().unwrap_or((node_names, self.absent_machine.is_none()));
         self.epoch_count += 1;
-        let epoch = EpochIdentity {
-            counter,
-            id: self.epoch_count,
-            may_lack_writes: self.may_lack_writes,
-            is_full: self.absent_machine.is_none(),
-        };
+        let epoch = EpochIdentity { counter, id: self.epoch_count, may_lack_writes: self.may_lack_writes, is_full };
         let kv_token_capacity = self.kv_token_capacity.unwrap_or(LIMITS.kv_token_capacity);
         let (handle, port) = create_scheduler(GroupLimits { kv_token_capacity, ..LIMITS }, drop);
         let engine = self.engine.insert(ScriptedEngine::new(port));

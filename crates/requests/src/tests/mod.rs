@@ -3,14 +3,16 @@
 mod absences;
 mod bit_flips;
 mod chat_templates;
+mod counterexamples;
 mod directory;
 mod engine;
+mod fault_sequences;
 mod final_counts;
 mod group;
+mod history;
 mod load;
 mod model;
 mod old_disks;
-mod open_faults;
 mod random_schedules;
 mod release;
 mod retention;
@@ -18,6 +20,7 @@ mod scenarios;
 mod service;
 mod stalls;
 mod token_sync;
+mod tombstones;
 mod waiting;
 
 use std::sync::Arc;

@@ -1,0 +1,259 @@
+//! For each rule of journal/run-counts.md, the shortest history that breaks a promise without it. `history` also checks
+//! every reply on the way.
+
+use super::final_counts::convert_to_format;
+use super::history::{Action, CANCELLED, System};
+use super::scenarios::COMPLETED;
+use crate::api::{RequestError, RequestStatus};
+use crate::record::{Phase, State};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const D: usize = 3;
+const E: usize = 4;
+
+const TOKEN_COUNT: u32 = 4;
+const COMPLETE: Action = Action::Stream(TOKEN_COUNT);
+const INTERRUPT: Action = Action::Stream(0);
+const MODEL_CHANGED: RequestStatus = RequestStatus::Failed(RequestError::ModelChanged);
+
+fn create_running_request() -> System {
+    System::create(3, TOKEN_COUNT).run_epoch(&[A, B, C], Action::Submit)
+}
+
+fn create_interrupted_request() -> System {
+    create_running_request().run_epoch(&[A, B, C], INTERRUPT)
+}
+
+fn is_interrupted(state: &State) -> bool {
+    matches!(state.phase, Phase::Interrupted { .. })
+}
+
+fn is_completed(state: &State) -> bool {
+    matches!(state.phase, Phase::Completed(_))
+}
+
+fn is_failed(state: &State) -> bool {
+    matches!(state.phase, Phase::Failed(_))
+}
+
+impl System {
+    /// Only the first member syncs the first write of the epoch that has the request.
+    fn sync_first_write(&self, members: &[usize], action: Action) -> Self {
+        let counter = members.iter().map(|&node| self.disks[node].metadata.epoch_counter).max().unwrap();
+        self.sync_on_first_member(members, action, |state| state.version.epoch_counter > counter)
+    }
+
+    /// Only the first member syncs the next write that raises the run count.
+    fn sync_run_count(&self, members: &[usize], action: Action) -> Self {
+        let run_count = members.iter().filter_map(|&node| self.get_state(node)).map(State::get_run_count).max();
+        self.sync_on_first_member(members, action, |state| state.get_run_count() > run_count.unwrap_or(0))
+    }
+
+    /// Asserts that a group of `members`, and then the full group, answer a read with `expected`.
+    #[track_caller]
+    fn assert_answer(mut self, members: &[usize], expected: Result<(RequestStatus, u32), RequestError>) {
+        assert_eq!(self.read_request(members), expected);
+        assert_eq!(self.read_request(&Vec::from_iter(0..self.disks.len())), expected);
+        self.check_full_merge();
+    }
+}
+
+/// Rule 1.
+#[test]
+fn later_run_inherits_no_age_from_an_interruption_with_a_higher_version() {
+    let backup = create_running_request();
+    let mut system = backup.sync_on_first_member(&[A, B], INTERRUPT, is_interrupted).restore_disks(&backup, A);
+    // Epochs without a running request raise the counter and no run count.
+    system = (0..4).fold(system, |system, _| system.run_epoch(&[A], Action::Read));
+    system = system.run_epoch(&[B, C], Action::Read).run_epoch(&[B, C], Action::Read);
+    system.copy_records(B, A, true).expire_locally(A).assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
+}
+
+/// Rule 2.
+#[test]
+fn unconfirmed_deletion_counts_the_tokens_that_the_others_deliver() {
+    let system = create_running_request().sync_on_first_member(&[A, B], Action::Delete, |state| state.is_deleted);
+    assert_eq!(system.run_epoch(&[B, C], COMPLETE).check_full_merge().output_token_count, u64::from(TOKEN_COUNT));
+}
+
+/// Rule 2, for the cancellation.
+#[test]
+fn rerun_on_restored_disks_does_not_undo_a_cancellation() {
+    let backup = create_interrupted_request();
+    let mut system = backup.run_epoch(&[A, B], Action::Cancel).restore_disks(&backup, A).run_epoch(&[B, C], INTERRUPT);
+    let (status, _) = system.read_request(&[A, B]).unwrap();
+    assert!([CANCELLED, RequestStatus::Cancelling].contains(&status), "{status:?}");
+}
+
+/// Rules 3 and 8. With another model, no token can be generated again.
+#[test]
+fn rerun_on_restored_disks_discards_neither_a_completion_nor_its_tokens() {
+    for action in [Action::Read, INTERRUPT, Action::Cancel, Action::ChangeModel] {
+        let backup = create_running_request();
+        let system = backup.run_epoch(&[A, B], COMPLETE).restore_disks(&backup, A);
+        let system = system.run_epoch(&[B, C], Action::Read).run_epoch(&[B, C], action);
+        system.run_epoch(&[B, A], Action::ChangeModel).assert_answer(&[A, B], Ok((COMPLETED, TOKEN_COUNT)));
+    }
+}
+
+/// Rule 3.
+#[test]
+fn merge_keeps_the_tokens_of_a_copy_that_precedes_a_replaced_tombstone() {
+    let backup = create_interrupted_request();
+    let mut system = backup.run_epoch(&[A, B], Action::Stream(3)).restore_disks(&backup, A);
+    system = (0..2).fold(system, |system, _| system.run_epoch(&[C], INTERRUPT));
+    system = system.copy_records(A, B, true).expire_locally(B);
+    assert_eq!(system.read_request(&[A, B, C]).unwrap().1, 3);
+}
+
+/// Rule 4.
+#[test]
+fn unconfirmed_resume_revives_no_expired_request() {
+    let system = create_interrupted_request().sync_on_first_member(&[A, B], COMPLETE, State::is_running);
+    system.run_epoch(&[B, C], Action::Expire).assert_answer(&[B, C], Err(RequestError::NotFound));
+}
+
+/// Rule 4.
+#[test]
+fn expiry_of_an_unconfirmed_interruption_erases_no_request_that_the_others_continue() {
+    let system = create_running_request().sync_on_first_member(&[A, B], INTERRUPT, is_interrupted);
+    let system = system.run_epoch(&[B, C], Action::Read).expire_locally(A);
+    assert!(system.disks[A].bodies.is_empty());
+    system.run_epoch(&[B, C], COMPLETE).assert_answer(&[A, B], Ok((COMPLETED, TOKEN_COUNT)));
+}
+
+/// Rules 4 and 13.
+#[test]
+fn unconfirmed_formation_revises_no_failure_that_a_client_has_read() {
+    let system = create_running_request().sync_on_first_member(&[A, B], Action::ChangeModel, is_failed);
+    system.sync_first_write(&[B, C], Action::Read).assert_answer(&[A, C], Ok((MODEL_CHANGED, 0)));
+}
+
+/// Rule 5.
+#[test]
+fn unconfirmed_second_write_of_a_resume_revises_no_failure_at_formation() {
+    let system = create_interrupted_request().sync_run_count(&[A, B], COMPLETE);
+    system.run_epoch(&[B, C], Action::ChangeModel).assert_answer(&[B, C], Ok((MODEL_CHANGED, 0)));
+}
+
+/// Rule 5.
+#[test]
+fn expiry_of_an_unconfirmed_failure_at_formation_erases_no_later_run() {
+    let system = create_running_request().sync_on_first_member(&[A, B], Action::ChangeModel, is_failed);
+    system.run_epoch(&[B, C], Action::Read).expire_locally(A).assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
+}
+
+/// Rule 6, and trace 1.
+#[test]
+fn unconfirmed_second_write_of_a_formation_revives_no_request_after_a_404() {
+    let system = create_running_request().sync_on_first_member(&[A, B], INTERRUPT, is_interrupted);
+    system.sync_run_count(&[B, C], Action::Read).expire_locally(A).assert_answer(&[A, C], Err(RequestError::NotFound));
+}
+
+/// Trace 1, with tombstones that join a count of started runs.
+#[test]
+fn copy_between_the_two_writes_of_a_formation_erases_no_acknowledged_run() {
+    let system = create_running_request().sync_on_first_member(&[A, B], INTERRUPT, is_interrupted).expire_locally(A);
+    let copied_disk = system.sync_first_write(&[B, C], Action::Read).copy_records(B, A, true).disks.remove(A);
+    let mut system = system.run_epoch(&[B, C], Action::Read);
+    system.disks[A] = copied_disk;
+    system.assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
+}
+
+/// Trace 2.
+#[test]
+fn unconfirmed_resume_gives_an_expiry_no_priority_over_the_next_run() {
+    let system = create_interrupted_request().sync_on_first_member(&[A, B], COMPLETE, State::is_running);
+    let system = system.run_epoch(&[B, C], Action::Read).copy_records(B, A, true).expire_locally(A);
+    assert!(system.disks[A].bodies.is_empty());
+    system.run_epoch(&[B, C], COMPLETE).assert_answer(&[A, B], Ok((COMPLETED, TOKEN_COUNT)));
+}
+
+/// Rule 7, and trace 3.
+#[test]
+fn interrupted_formation_rejects_no_submission_whose_second_write_an_absent_node_has() {
+    let system = System::create(3, TOKEN_COUNT).sync_run_count(&[A, B, C], Action::Submit);
+    system.sync_first_write(&[B, C], Action::Read).assert_answer(&[B, C], Ok((RequestStatus::Running, 0)));
+}
+
+/// Rule 7.
+#[test]
+fn copied_marker_rejects_no_submission_that_a_formation_has_accepted() {
+    let system = System::create(3, TOKEN_COUNT).sync_first_write(&[A, B, C], Action::Submit);
+    let system = system.sync_run_count(&[A, B], Action::Read).copy_records(A, B, false);
+    system.assert_answer(&[B, C], Ok((RequestStatus::Running, 0)));
+}
+
+/// Rule 7.
+#[test]
+fn partial_merge_among_five_nodes_rejects_no_submission_whose_second_write_an_absent_node_has() {
+    let system = System::create(5, TOKEN_COUNT).sync_run_count(&[A, B, C, D, E], Action::Submit);
+    let system = system.sync_first_write(&[B, C, D], Action::Read).copy_records(B, C, false);
+    system.assert_answer(&[C, D, E], Ok((RequestStatus::Running, 0)));
+}
+
+/// Rule 8.
+#[test]
+fn unconfirmed_completion_revises_no_failure() {
+    let system = create_running_request().sync_on_first_member(&[A, B], COMPLETE, is_completed);
+    assert_eq!(system.run_epoch(&[B, C], Action::ChangeModel).read_request(&[A, B]).unwrap().0, MODEL_CHANGED);
+}
+
+/// Rule 8.
+#[test]
+fn expired_completion_does_not_complete_a_rerun_that_lacks_its_tokens() {
+    for (action, is_resumable) in [(Action::Read, true), (Action::Stream(1), true), (Action::ChangeModel, false)] {
+        let backup = create_running_request();
+        let system = backup.run_epoch(&[A, B], COMPLETE).expire_locally(A).restore_disks(&backup, A);
+        let mut system = system.run_epoch(&[B, C], Action::Read).run_epoch(&[B, C], action);
+        assert_ne!(system.read_request(&[A, B]).unwrap().0, COMPLETED);
+        let expected = if is_resumable { (COMPLETED, TOKEN_COUNT) } else { (MODEL_CHANGED, 0) };
+        system.run_epoch(&[A, B], COMPLETE).assert_answer(&[A, B], Ok(expected));
+    }
+}
+
+/// Rule 9.
+#[test]
+fn unconfirmed_formation_releases_no_token_that_a_cancellation_excludes() {
+    const RELEASE_LIMIT: u32 = 256;
+    let mut system = System::create(3, 400).run_epoch(&[A, B, C], Action::Submit);
+    system.save_unreleased_tokens(A, 300);
+    let system =
+        system.sync_on_first_member(&[B, C], Action::Cancel, is_failed).sync_first_write(&[A, C], Action::Read);
+    system.assert_answer(&[B, C], Ok((CANCELLED, RELEASE_LIMIT)));
+}
+
+/// Rule 10.
+#[test]
+fn run_on_restored_disks_revives_an_expired_request_only_without_a_deletion() {
+    for (action, expected) in
+        [(Action::Read, Ok((RequestStatus::Running, 0))), (Action::Delete, Err(RequestError::NotFound))]
+    {
+        let backup = create_running_request();
+        let system = backup.run_epoch(&[A, B], INTERRUPT).run_epoch(&[A, B], Action::Expire).run_epoch(&[A, B], action);
+        let system = system.restore_disks(&backup, A).run_epoch(&[B, C], Action::Read).run_epoch(&[B, C], Action::Read);
+        system.assert_answer(&[A, B], expected);
+    }
+}
+
+/// Rule 11.
+#[test]
+fn store_of_format_4_expires_nothing_before_its_first_merge() {
+    let system = create_running_request().sync_on_first_member(&[A, B], INTERRUPT, is_interrupted);
+    let mut system = system.run_epoch(&[B, C], Action::Read);
+    system.disks.iter_mut().for_each(|disk| convert_to_format(disk, 4));
+    system.expire_locally(A).assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
+}
+
+/// Rule 12.
+#[test]
+fn restored_disks_answer_503_for_an_expired_request_whose_later_run_the_absent_node_has() {
+    let backup = create_interrupted_request();
+    let mut system =
+        backup.sync_run_count(&[A, B], COMPLETE).restore_disks(&backup, A).run_epoch(&[B, C], Action::Expire);
+    assert!(system.disks[B].bodies.is_empty());
+    assert_eq!(system.read_request(&[B, C]), Err(RequestError::Unavailable));
+    system.assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
+}
