@@ -83,7 +83,7 @@ fn assert_call_replays(group: &TestGroup, call: &Value) {
     let ids: Vec<&str> = call["ids"].as_array().unwrap().iter().map(|id| id.as_str().unwrap()).collect();
     let read_request = |id: &str| group.send_get(0, &format!("/v1/requests/{id}")).unwrap();
     if call["status"] != "deleted" {
-        let expected_status = if call["status"] == "interrupted" { "interrupted" } else { "completed" };
+        let expected_status = call["status"].as_str().filter(|&status| status != "running").unwrap_or("completed");
         let convert_event = if call["status"] == "completed" { std::convert::identity } else { remove_usage };
         let mut event_count = 0;
         for (id, events) in ids.iter().zip(call["events"].as_array().unwrap()) {
@@ -141,11 +141,35 @@ fn requests_of_version_0_5_0_replay_and_continue_with_the_same_events() {
     assert_killed_group_replays("0.5.0");
 }
 
-/// With another KV type, no token can be generated again, so a stream has only those of the files.
 #[test]
-fn token_log_of_version_0_5_0_supplies_the_tokens_that_its_store_lacks() {
+fn requests_of_version_0_6_0_replay_and_continue_with_the_same_events_and_usage() {
+    let (mut group, calls) = restart_killed_group("0.6.0", true, &[]);
+    calls.iter().for_each(|call| assert_call_replays(&group, call));
+    let get_counts = |usage: Value| {
+        let select_fields = |total: &Value| {
+            ["requests", "prompt_tokens", "completion_tokens"].map(|name| total[name].as_u64().unwrap())
+        };
+        Vec::from_iter(usage["data"].as_array().unwrap().iter().map(select_fields))
+    };
+    let expected_counts = get_counts(include_str!("fixtures/0.6.0/replies/usage.json").parse().unwrap());
+    // The totals then come from the saved usage marker and tombstones.
+    group.restart(2, &[]);
+    assert_eq!(
+        get_counts(group.send_get(0, "/v1/usage?from=2020-01-01&to=2999-01-01").unwrap().json().unwrap()),
+        expected_counts
+    );
+    assert!(!group.read_log().contains("corrupt"));
+}
+
+#[test]
+fn token_logs_of_old_versions_supply_the_tokens_that_their_stores_lack() {
+    ["0.5.0", "0.6.0"].into_iter().for_each(assert_token_log_supplies_tokens);
+}
+
+/// With another KV type, no token can be generated again, so a stream has only those of the files.
+fn assert_token_log_supplies_tokens(version: &str) {
     let [stored_count, logged_count] = [false, true].map(|keeps_token_log| {
-        let (group, calls) = restart_killed_group("0.5.0", keeps_token_log, &["--kv-type", "k8v8"]);
+        let (group, calls) = restart_killed_group(version, keeps_token_log, &["--kv-type", "k8v8"]);
         let call = calls.iter().find(|call| call["status"] == "running").unwrap();
         let mut events = Vec::from_iter(group.resume_stream(1, call["ids"][0].as_str().unwrap(), -1));
         assert_eq!(events.pop().unwrap()["error"]["code"], "model_changed");
