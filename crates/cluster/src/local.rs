@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use caldera_checkpoint::is_generated_model;
-use caldera_requests::{OfflineStore, RequestOptions, import_store, is_unmerged_legacy_store};
+use caldera_requests::{OfflineStore, import_store, is_unmerged_legacy_store};
 use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
@@ -100,7 +100,7 @@ pub fn write_local_cluster(
             directory.display()
         );
     }
-    let retention = settings.request_retention_s.map_or(RequestOptions::default().retention, Duration::from_secs);
+    let retention = settings.get_request_retention();
     check_legacy_directories(&directory, &names[..previous_rank_count.max(rank_count)], retention)?;
     let target = directory.join(&names[0]);
     // A remaining node may have been absent when a removed one confirmed a request or a deletion.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub use bytesize::ByteSize;
+use caldera_requests::RequestOptions;
 use caldera_system::WaitPolicy;
 use caldera_text::{SamplingDefaults, TemplateClock};
 use serde::{Deserialize, Serialize};
@@ -110,7 +112,7 @@ define_settings! {
     standby_copies: bool,
     /// Whether a step that waits for a paused node is planned again without it. It needs standby copies. Default: true.
     step_retry: bool,
-    /// Time from the end of a request to its erasure.
+    /// Time from the end of a request to its erasure. The group uses the longest value of its nodes, absent ones included.
     request_retention_s: u64,
     /// Time for which a stream stays open without a group.
     outage_grace_s: u64,
@@ -119,6 +121,10 @@ define_settings! {
 impl Settings {
     pub fn get_template_clock(&self) -> Result<TemplateClock, String> {
         TemplateClock::new(self.time_zone.as_deref(), self.template_date.as_deref())
+    }
+
+    pub fn get_request_retention(&self) -> Duration {
+        self.request_retention_s.map_or(RequestOptions::default().retention, Duration::from_secs)
     }
 
     pub fn get_text_options(&self) -> Result<caldera_text::TextOptions, String> {

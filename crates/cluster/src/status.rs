@@ -128,6 +128,16 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Returns `None` if all reachable nodes have the same `request_retention_s`.
+    pub fn describe_retention_difference(&self) -> Option<String> {
+        let settings =
+            Vec::from_iter(self.nodes.iter().filter_map(|node| Some((&node.name, node.request_retention_s?))));
+        settings.iter().any(|setting| setting.1 != settings[0].1).then(|| {
+            let values = Vec::from_iter(settings.iter().map(|(name, retention_s)| format!("{retention_s} on {name}")));
+            format!("request_retention_s differs ({}), so the group uses the longest", values.join(", "))
+        })
+    }
+
     /// Returns the tokens that the smallest known KV memory holds.
     pub fn find_kv_token_capacity(&self) -> Option<usize> {
         let rank_counts = self.nodes.iter().filter_map(|node| Some(node.statistics.as_ref()?.kv_page_count));
@@ -162,6 +172,8 @@ pub struct NodeStatus {
     pub version: Option<String>,
     pub kernels: Option<String>,
     pub thread_count: Option<usize>,
+    /// The node's own setting. The group uses the longest.
+    pub request_retention_s: Option<u64>,
     pub is_draining: bool,
     /// The group refuses new requests while this is true of any node.
     pub is_disk_nearly_full: bool,

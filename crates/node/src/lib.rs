@@ -243,7 +243,7 @@ async fn open_services(
     membership.report_identity(identity.map(|(name, value)| (name.to_owned(), value)).into());
 
     let mut options = RequestOptions::default();
-    options.retention = plan.settings.request_retention_s.map_or(options.retention, Duration::from_secs);
+    options.retention = plan.settings.get_request_retention();
     options.grace_period = plan.settings.outage_grace_s.map_or(options.grace_period, Duration::from_secs);
     let (data_directory, store_text_model) =
         (config.get_data_directory(plan.rank_options.rank), Arc::clone(&text_model));

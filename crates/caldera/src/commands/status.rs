@@ -87,6 +87,9 @@ fn print_group(status: &ClusterStatus) {
         let names: Vec<_> = uncovered_nodes.map(|node| node.name.as_str()).collect();
         println!("warning: the group cannot yet continue without {}", names.join(", "));
     }
+    if let Some(difference) = status.describe_retention_difference() {
+        println!("warning: {difference}");
+    }
     if let Some(problem) = &status.problem {
         println!("problem: {problem}");
     }

@@ -63,3 +63,17 @@ fn failed_load_of_standby_copies_fails_the_check_and_is_in_the_status() {
     let text = get_text(site.run_on_machine(1, "doctor"), false);
     assert!(text.contains("FAIL  ws0: cannot load the standby copies: model.gguf is damaged"), "{text}");
 }
+
+#[test]
+fn status_and_doctor_name_differing_retentions() {
+    let mut site = Site::start(2, "mesh", "");
+    assert!(!get_text(site.run_on_machine(0, "status"), true).contains("request_retention_s"));
+    site.stop_node(1, Signal::TERM);
+    site.edit_config(1, |config| config.settings.request_retention_s = Some(60));
+    site.start_node(1);
+    site.wait_until_serving();
+    for command in ["status", "doctor"] {
+        let text = get_text(site.run_on_machine(0, command), true);
+        assert!(text.contains("request_retention_s differs (86400 on ws0, 60 on ws1)"), "{text}");
+    }
+}

@@ -157,6 +157,7 @@ impl Membership {
         let (rank_count, neighbors, incarnation) = (config.nodes.len(), config.list_neighbors(rank), rand::random());
         let mut reports = vec![None; rank_count];
         reports[rank] = Some(NodeReport {
+            request_retention_s: config.get_settings(rank).get_request_retention().as_secs(),
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             links: neighbors.iter().map(|&peer_rank| LinkReport { peer_rank, ..LinkReport::default() }).collect(),

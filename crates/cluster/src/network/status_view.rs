@@ -136,6 +136,7 @@ impl Membership {
             control_round_trip_us: state.link_qualities.get(&id).and_then(LinkQuality::get_round_trip_us),
             version: report.map(|report| report.version.clone()),
             kernels: report.map(|report| report.kernels.clone()),
+            request_retention_s: report.map(|report| report.request_retention_s),
             thread_count: report.map(|report| report.thread_count),
             is_draining: report.is_some_and(|report| report.drain_command.is_draining),
             is_disk_nearly_full: report.is_some_and(|report| report.is_disk_nearly_full),

@@ -98,6 +98,8 @@ pub struct NodeReport {
     pub version: String,
     pub kernels: String,
     pub thread_count: usize,
+    /// The node's own setting. The group uses the longest.
+    pub request_retention_s: u64,
     /// The (name, value) pairs that must be equal on all nodes. Empty until the model is hashed.
     pub identity: Vec<(String, String)>,
     /// Of the API keys that are in effect, and of those on disk.

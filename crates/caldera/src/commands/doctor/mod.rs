@@ -211,6 +211,13 @@ async fn check_group(client: &OperatorClient, arguments: &DoctorArguments, findi
     let is_in_no_group = |status: &ClusterStatus| status.state == GroupState::Forming;
     if let Some(status) = statuses.into_iter().flatten().min_by_key(is_in_no_group) {
         check_epoch(&status, findings);
+        if let Some(difference) = status.describe_retention_difference() {
+            findings.add_warning(
+                "group",
+                difference,
+                "set one value in every cluster file, and restart the changed nodes",
+            );
+        }
     }
 }
 
