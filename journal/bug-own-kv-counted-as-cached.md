@@ -50,7 +50,7 @@ Preemption, a resumed request and a new epoch can inflate the count in the same 
 | **Count only KV that another request retains** | Chosen. The retention index already knows, also across epochs |
 
 A deletion frees exactly the pages that do not count. The leader does not know who retains a page on disk. So a request
-that spans a restart of all nodes before its count is saved reports no hit from the disks, even a true one.
+that starts again before its count is saved reports no hit from the disks, even a true one.
 
 The rank now also reports its recovered cache before the coordinator exists. A submission passes the leader's store after
 the query for deleted requests, so the purge precedes it. A request that was acknowledged before a crash may still share

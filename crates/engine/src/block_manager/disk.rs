@@ -51,8 +51,8 @@ pub struct DiskCatalog {
     excluded_nodes: NodeSet,
     /// By state group, the nodes that have a file.
     files: HashMap<PageLocator, Vec<NodeSet>>,
-    /// The requests that retained a page at the start of the epoch.
-    pub recovered_tags: HashSet<RequestTag>,
+    /// The requests that may retain a page on a disk.
+    pub retaining_tags: HashSet<RequestTag>,
     loads: BTreeMap<GenerationId, Load>,
     /// Sequences whose next page is part of another's load.
     followers: BTreeSet<GenerationId>,
@@ -90,7 +90,7 @@ impl DiskCatalog {
             files.iter().for_each(|&(locator, group_id)| {
                 catalog.apply_change(*node, FileChange { locator, group_id, is_stored: true })
             });
-            catalog.recovered_tags.extend(request_tags);
+            catalog.retaining_tags.extend(request_tags);
         }
         for page in &memory.recovered_pages {
             catalog.is_writing = !catalog.disk_nodes.is_empty();
@@ -161,6 +161,7 @@ impl DiskCatalog {
     }
 
     pub fn release_request(&mut self, request_tag: RequestTag) {
+        self.retaining_tags.remove(&request_tag);
         self.operations.extend((!self.disk_nodes.is_empty()).then_some(DiskOperation::Release { request_tag }));
     }
 
@@ -333,8 +334,12 @@ impl BlockManager {
     pub fn take_disk_plan(&mut self, page_operations: &[PageOperation]) -> DiskPlan {
         let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
         for operation in page_operations {
-            if let PageOperation::Seal { identity, .. } = operation {
-                disks.queue_backup(identity.hash);
+            match *operation {
+                PageOperation::Seal { identity, .. } => disks.queue_backup(identity.hash),
+                PageOperation::Retain { request_tag, .. } if !disks.disk_nodes.is_empty() => {
+                    disks.retaining_tags.insert(request_tag);
+                }
+                _ => {}
             }
         }
         // With a disk that hangs, most of the queued pages have left the memory.

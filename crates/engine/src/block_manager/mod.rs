@@ -117,12 +117,12 @@ impl BlockManager {
 
     /// Returns the position from which only the request of the added `generation` has kept its KV cached, or `None` if
     /// that request has no such KV. The leader does not know who retains a page on disk, so those all count as its own
-    /// if it retained any when the epoch began.
+    /// if it may retain any.
     pub fn find_exclusive_start(&self, &Generation { id, request_tag, .. }: &Generation) -> Option<usize> {
         let exclusive_pages = self.pool.list_exclusive_pages(request_tag);
         let count_shared_pages =
             || self.tables[&id].count_cached_pages(&self.pool, |page| !exclusive_pages.contains(&page));
-        (!exclusive_pages.is_empty() || self.disks.recovered_tags.contains(&request_tag))
+        (!exclusive_pages.is_empty() || self.disks.retaining_tags.contains(&request_tag))
             .then(|| PAGE_TOKEN_COUNT * count_shared_pages())
     }
 

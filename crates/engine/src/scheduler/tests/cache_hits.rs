@@ -60,3 +60,14 @@ fn a_preempted_request_that_reloads_its_pages_from_disk_reports_no_cached_token(
     let [first, second] = [0, 1].map(|id| get_token_counts(&simulation, id));
     assert!(first.0 + second.0 == 0 && first.1 + second.1 > 0, "{first:?}, {second:?}");
 }
+
+#[test]
+fn a_restarted_request_whose_pages_are_only_on_disk_reports_no_cached_token() {
+    let (mut simulation, prompt) = (Simulation::new(40, disable_speculation()), create_prompt(0, 315));
+    simulation.disks = Some(Disks::new(0));
+    simulation.restart_epoch(&[], 40);
+    simulation.run_request(0, 0, &prompt);
+    simulation.run_request(1, 0, &create_prompt(1, 40 * PAGE_TOKEN_COUNT - 10));
+    simulation.run_request(0, 0, &prompt);
+    assert_eq!(get_token_counts(&simulation, 0), (0, 256));
+}
