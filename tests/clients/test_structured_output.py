@@ -33,7 +33,8 @@ class Stop(pydantic.BaseModel):
 class Trip(pydantic.BaseModel):
     origin: Stop
     destination: Stop
-    duration: datetime.timedelta
+    # RFC 3339 allows any number of leading zeros, and a small model can repeat them until its token limit.
+    duration: datetime.timedelta = pydantic.Field(json_schema_extra={"maxLength": 16})
     is_direct: bool | None
 
 
