@@ -13,8 +13,8 @@ fn run_benchmark(options: &[&str]) -> Output {
 
 #[test]
 fn report_has_the_parts_the_link_latency_and_the_rate_of_each_variant() {
-    let variants =
-        [PROGRAM, "--topology cliques", "--ranks 1", "--precision high"].map(|variant| ["--variant", variant]);
+    let variants = [PROGRAM, "--topology cliques", "--ranks 1 --micro-batches 2 --row-owners true", "--precision high"]
+        .map(|variant| ["--variant", variant]);
     let options = ["700,90x3", "prefill-150@300", "--json", "--link-latency-us", "5000", "--complete-layers", "50"];
     let output = run_benchmark(&[&options, variants.as_flattened()].concat());
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -22,6 +22,7 @@ fn report_has_the_parts_the_link_latency_and_the_rate_of_each_variant() {
         serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect();
     assert_eq!(reports.len(), 10);
     for (reports, (case, row_count)) in reports.chunks(5).zip([("700,90x3", 3.0), ("prefill-150@300", 150.0)]) {
+        assert!(reports[3]["micro_batches"] == 2.0 && reports[3]["row_owners"] == 1.0, "{}", reports[3]);
         // A layer has two reductions, each of which crosses the diameter of the topology.
         for (report, (has_equal_logits, hop_count)) in
             reports.iter().zip([(true, 2.0), (true, 2.0), (true, 4.0), (true, 0.0), (false, 2.0)])

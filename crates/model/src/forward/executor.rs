@@ -65,7 +65,16 @@ impl<'a> Executor<'a> {
     /// Takes `segments` through all layers and the output head, and stores their KV. No segment may read a KV page
     /// that another one writes.
     pub fn run_step(&mut self, batch: &mut BatchState, segments: &[Segment]) -> Result<(), CollectiveError> {
-        self.begin_balanced_batch(batch, segments, self.choose_layout(segments));
+        self.run_step_with_layout(batch, segments, self.choose_layout(segments))
+    }
+
+    pub fn run_step_with_layout(
+        &mut self,
+        batch: &mut BatchState,
+        segments: &[Segment],
+        layout: BatchLayout,
+    ) -> Result<(), CollectiveError> {
+        self.begin_balanced_batch(batch, segments, layout);
         self.run_batches(&mut [(batch, 0..count_stages(self.shard.config.layer_count))])?;
         self.compute_logits(batch);
         Ok(())

@@ -36,6 +36,16 @@ pub struct BatchLayout {
     pub has_joint_experts: bool,
 }
 
+impl BatchLayout {
+    /// With `is_split`, it has two micro-batches if segments of `segment_lengths` rows can be divided.
+    pub fn new(config: &ModelConfig, segment_lengths: &[usize], is_split: bool, has_row_owners: bool) -> Self {
+        let row_count = segment_lengths.iter().sum();
+        let split_row = if is_split { find_split_row(segment_lengths, row_count) } else { None };
+        let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
+        Self { split_row, has_row_owners, has_joint_experts }
+    }
+}
+
 /// The predicted times of one rank in one layer, in microseconds, without attention to the KV cache.
 #[derive(Clone, Copy, Debug)]
 pub struct LayoutEstimate {
@@ -191,14 +201,12 @@ impl LayoutEstimate {
         segment_lengths: &[usize],
     ) -> Self {
         let (model, row_count): (_, usize) = (LayerModel::new(config, work, estimator), segment_lengths.iter().sum());
-        let split_row = find_split_row(segment_lengths, row_count);
-        let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
-        let layouts =
-            [(None, false), (split_row, has_joint_experts)].into_iter().flat_map(|(split_row, has_joint_experts)| {
-                [false, true].map(|has_row_owners| BatchLayout { split_row, has_row_owners, has_joint_experts })
-            });
-        let must_split = split_row.is_some() && row_count * config.hidden_size > MAX_VALUE_COUNT;
+        let layouts = [(false, false), (false, true), (true, false), (true, true)]
+            .map(|(is_split, has_row_owners)| BatchLayout::new(config, segment_lengths, is_split, has_row_owners));
+        let must_split =
+            layouts.iter().any(|layout| layout.split_row.is_some()) && row_count * config.hidden_size > MAX_VALUE_COUNT;
         let estimates = layouts
+            .into_iter()
             .filter(|layout| layout.split_row.is_some() || !must_split)
             .map(|layout| model.estimate_layout(row_count, layout));
         estimates.min_by(|left, right| left.get_total_us().total_cmp(&right.get_total_us())).expect("there is a layout")

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape};
 use caldera_cluster::resources::get_available_memory;
+use caldera_collective::LinkModel;
 use caldera_engine::{LayerBenchmark, LayerBenchmarkOptions, LayerSample, SchedulerOptions, StepShape};
 use caldera_system::{CpuTopology, MAX_THREAD_COUNT, Placement, PoolOptions, WaitPolicy};
 use clap::Args;
@@ -10,6 +11,7 @@ use serde_json::Value;
 
 use super::comparison::{ComparisonArguments, Measurement, MeasurementRequest, answer_requests};
 use super::report::{ReportFormat, get_median};
+use crate::capacity::get_zen5_link_costs;
 use crate::group::GroupArguments;
 use crate::model_source::{open_checkpoint, resolve_model};
 
@@ -30,6 +32,12 @@ pub struct LayerArguments {
     /// The layers of the complete model, for tokens/s [default: those that a generated shape represents, or the model's]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     complete_layers: Option<u16>,
+    /// The micro-batches of a step whose rows can be divided [default: the engine's choice]
+    #[arg(long, value_name = "1|2", value_parser = clap::value_parser!(u8).range(1..=2))]
+    micro_batches: Option<u8>,
+    /// Whether one rank normalizes and routes each row for all [default: the engine's choice]
+    #[arg(long, value_name = "true|false")]
+    row_owners: Option<bool>,
     #[command(flatten)]
     comparison: ComparisonArguments,
 }
@@ -66,10 +74,18 @@ impl LayerArguments {
             if wait_policy == WaitPolicy::Spin && !group.no_pin { placement.rank_cores.concat() } else { Vec::new() };
         let emulation = group.get_link_emulation();
         emulation.validate()?;
+        // A calibration would vary between runs, and with it the layouts and schedules that are compared.
+        let link_costs = get_zen5_link_costs();
+        let (latency_us, gbps) =
+            (emulation.latency_us.max(link_costs.message_cpu_us), emulation.gbps.unwrap_or(link_costs.gbps));
+        let link_model = LinkModel { latency_us, gbps, thread_count, ..link_costs };
         Ok(LayerBenchmarkOptions {
             rank,
             topology,
             emulation,
+            link_model,
+            has_two_micro_batches: self.micro_batches.map(|count| count == 2),
+            has_row_owners: self.row_owners,
             pool: PoolOptions { thread_count, wait_policy, cores },
             kernels: group.kernels.select_kernels()?,
             numerics: group.kernels.resolve_numerics(checkpoint),

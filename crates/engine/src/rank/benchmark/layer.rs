@@ -59,7 +59,7 @@ impl Replayer {
         let LayerBenchmarkOptions { rank, topology, emulation, pool, .. } = options.clone();
         let link_options = CommunicatorOptions { rank, topology, epoch: 1, emulation, wait_policy: pool.wait_policy };
         let (peers, links) = ReplayedPeers::connect_links(&link_options, FRAME_TIMEOUT).map_err(LinkError::from)?;
-        let runner = StepRunner::new(&pool, Communicator::new(link_options, links)?, options.get_link_model());
+        let runner = StepRunner::new(&pool, Communicator::new(link_options, links)?, options);
         Ok(Self { runner, peers, step_id: 0 })
     }
 

@@ -25,7 +25,12 @@ pub struct LayerBenchmarkOptions {
     pub rank: usize,
     pub topology: Topology,
     pub emulation: LinkEmulation,
-    /// The threads of the measured rank. Layouts and schedules are chosen as if every rank had as many.
+    /// It selects the layouts and the schedules.
+    pub link_model: LinkModel,
+    /// These two override the selected layout.
+    pub has_two_micro_batches: Option<bool>,
+    pub has_row_owners: Option<bool>,
+    /// The threads of the measured rank.
     pub pool: PoolOptions,
     pub kernels: Kernels,
     pub numerics: Numerics,
@@ -35,19 +40,6 @@ pub struct LayerBenchmarkOptions {
     pub max_prefill_row_count: usize,
     /// The steps of a decode shape that are recorded, each with other tokens. At least 1.
     pub decode_recording_count: usize,
-}
-
-impl LayerBenchmarkOptions {
-    /// A calibration would vary between runs, and with it the layouts and schedules that are compared.
-    pub(super) fn get_link_model(&self) -> LinkModel {
-        let default_model = LinkModel::default();
-        LinkModel {
-            latency_us: self.emulation.latency_us.max(default_model.message_cpu_us),
-            gbps: self.emulation.gbps.unwrap_or(default_model.gbps),
-            thread_count: self.pool.thread_count,
-            ..default_model
-        }
-    }
 }
 
 /// What a replay must reproduce.
@@ -110,12 +102,13 @@ pub struct StepRunner {
     pub pool: ThreadPool,
     pub communicator: Communicator,
     pub batch: BatchState,
+    options: LayerBenchmarkOptions,
 }
 
 impl StepRunner {
-    pub fn new(pool: &PoolOptions, mut communicator: Communicator, link_model: LinkModel) -> Self {
-        communicator.set_link_model(link_model);
-        Self { pool: ThreadPool::new(pool), communicator, batch: BatchState::default() }
+    pub fn new(pool: &PoolOptions, mut communicator: Communicator, options: &LayerBenchmarkOptions) -> Self {
+        communicator.set_link_model(options.link_model);
+        Self { pool: ThreadPool::new(pool), communicator, batch: BatchState::default(), options: options.clone() }
     }
 
     pub fn run_step(
@@ -132,8 +125,14 @@ impl StepRunner {
         timer.start_step();
         let mut executor = Executor::with_single_rank(shard, &self.pool, kv_cache, &mut timer);
         (executor.communicator, executor.assignment) = (Some(&mut self.communicator), plan.assignment);
-        let layout = executor.choose_layout(&segments);
-        executor.run_step(&mut self.batch, &segments)?;
+        let BatchLayout { split_row, has_row_owners, .. } = executor.choose_layout(&segments);
+        let layout = BatchLayout::new(
+            &shard.config,
+            &Vec::from_iter(segments.iter().map(|segment| segment.token_ids.len())),
+            self.options.has_two_micro_batches.unwrap_or(split_row.is_some()),
+            self.options.has_row_owners.unwrap_or(has_row_owners),
+        );
+        executor.run_step_with_layout(&mut self.batch, &segments, layout)?;
         if shard.weights.has_mismatch() || kv_cache.get_mismatch_flag().has_mismatch() {
             return Err(EpochError::DamagedMemory.into());
         }
@@ -220,7 +219,7 @@ impl RecordingGroup {
         let (recorder, communicators) =
             connect_recorded_group(&options.topology, options.rank).map_err(LinkError::from)?;
         let pool = PoolOptions::with_parked_threads(thread_count.min(caldera_system::MAX_THREAD_COUNT));
-        let runners = communicators.into_iter().map(|links| StepRunner::new(&pool, links, options.get_link_model()));
+        let runners = communicators.into_iter().map(|links| StepRunner::new(&pool, links, options));
         Ok(Self { memories, runners: runners.collect(), recorder, recorded_rank: options.rank, step_id: 0 })
     }
 

@@ -1,5 +1,5 @@
 use caldera_checkpoint::{Architecture, Checkpoint, GeneratedShape, OpenOptions, generate_model};
-use caldera_collective::{CollectiveError, LinkEmulation, TopologyKind};
+use caldera_collective::{CollectiveError, LinkEmulation, LinkModel, TopologyKind};
 use caldera_kernels::Kernels;
 use caldera_model::Numerics;
 use caldera_system::PoolOptions;
@@ -17,6 +17,9 @@ fn create_options(kind: TopologyKind, rank_count: usize) -> LayerBenchmarkOption
         rank: (rank_count - 1) / 2,
         topology: kind.build_topology(rank_count).unwrap(),
         emulation: LinkEmulation { latency_us: 50.0, gbps: Some(1.0) },
+        link_model: LinkModel { gbps: 1.0, thread_count: 2, ..LinkModel::default() },
+        has_two_micro_batches: None,
+        has_row_owners: None,
         pool: PoolOptions::with_parked_threads(2),
         kernels: Kernels::detect(),
         numerics: Numerics::default(),
@@ -49,7 +52,6 @@ fn every_attention_kind_replays_on_every_topology_with_the_logits_of_one_rank() 
     latent_shape.architecture = Architecture::Deepseek2;
     generate_model(&latent_path, &latent_shape, 1).unwrap();
     let latent_model = Checkpoint::open(latent_path, OpenOptions::default()).unwrap();
-    let mut layouts = Vec::new();
     for checkpoint in ["tiny", "tiny-moe,layers=1", "tiny-mtp", "tiny-sparse", "tiny-windowed"]
         .map(open_model)
         .iter()
@@ -58,13 +60,23 @@ fn every_attention_kind_replays_on_every_topology_with_the_logits_of_one_rank() 
         let expected_hashes = list_hashes(&replay_shapes(checkpoint, &create_options(TopologyKind::Mesh, 1)));
         assert_ne!(expected_hashes[5], expected_hashes[6], "two decode steps have the same tokens");
         for (kind, rank_count) in [(TopologyKind::Mesh, 8), (TopologyKind::Cliques, 8), (TopologyKind::Ring, 5)] {
-            let samples = replay_shapes(checkpoint, &create_options(kind, rank_count));
-            assert_eq!(list_hashes(&samples), expected_hashes, "{} on {kind}", checkpoint.get_name());
-            layouts
-                .extend(samples.iter().map(|sample| (sample.layout.split_row.is_some(), sample.layout.has_row_owners)));
+            for (has_two_micro_batches, has_row_owners) in [(false, false), (true, kind != TopologyKind::Ring)] {
+                let options = LayerBenchmarkOptions {
+                    has_two_micro_batches: Some(has_two_micro_batches),
+                    has_row_owners: Some(has_row_owners),
+                    ..create_options(kind, rank_count)
+                };
+                let samples = replay_shapes(checkpoint, &options);
+                assert_eq!(list_hashes(&samples), expected_hashes, "{} with {options:?}", checkpoint.get_name());
+                for LayerSample { layout, .. } in samples {
+                    assert_eq!(
+                        (layout.split_row.is_some(), layout.has_row_owners),
+                        (has_two_micro_batches, has_row_owners)
+                    );
+                }
+            }
         }
     }
-    assert!(layouts.contains(&(false, false)) && layouts.contains(&(true, true)), "{layouts:?}");
 }
 
 #[test]
