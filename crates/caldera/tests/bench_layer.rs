@@ -22,7 +22,7 @@ fn report_has_the_parts_the_link_latency_and_the_rate_of_each_variant() {
         serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect();
     assert_eq!(reports.len(), 10);
     for (reports, (case, row_count)) in reports.chunks(5).zip([("700,90x3", 3.0), ("prefill-150@300", 150.0)]) {
-        assert!(reports[3]["micro_batches"] == 2.0 && reports[3]["row_owners"] == 1.0, "{}", reports[3]);
+        assert!(reports[3]["micro_batches"] == 2.0 && reports[3]["scattered_rows"] == 1.0, "{}", reports[3]);
         // A layer has two reductions, each of which crosses the diameter of the topology.
         for (report, (has_equal_logits, hop_count)) in
             reports.iter().zip([(true, 2.0), (true, 2.0), (true, 4.0), (true, 0.0), (false, 2.0)])

@@ -71,18 +71,18 @@ fn split_vocabulary(vocabulary_size: usize, rank_count: usize, rank: usize) -> R
 impl RankShare {
     /// Returns the channels that this rank owns of an MLP of width `ffn_size`: a run of whole slices, possibly empty.
     pub fn get_ffn_channels(&self, ffn_size: usize) -> Range<usize> {
-        self.get_owner_channels(self.rank, ffn_size)
+        self.get_primary_channels(self.rank, ffn_size)
     }
 
-    pub(crate) fn get_owner_channels(&self, owner: usize, ffn_size: usize) -> Range<usize> {
+    pub(crate) fn get_primary_channels(&self, primary: usize, ffn_size: usize) -> Range<usize> {
         let slice_width = get_slice_width(ffn_size);
         let slice_counts = apportion_slices(ffn_size.div_ceil(slice_width), &self.work_shares);
         let get_start = |rank: usize| ffn_size.min(slice_counts[..rank].iter().sum::<usize>() * slice_width);
-        get_start(owner)..get_start(owner + 1)
+        get_start(primary)..get_start(primary + 1)
     }
 
-    pub(crate) fn get_owner_vocabulary(&self, owner: usize) -> Range<usize> {
-        split_vocabulary(self.vocabulary_size, self.rank_count, owner)
+    pub(crate) fn get_primary_vocabulary(&self, primary: usize) -> Range<usize> {
+        split_vocabulary(self.vocabulary_size, self.rank_count, primary)
     }
 
     /// Returns the local query heads that this rank computes under `split`.
@@ -161,9 +161,9 @@ impl Partition {
         // Other ranks form pairs, since each further replica would store another KV head.
         let set_size = replica_count.unwrap_or(if is_latent { rank_count } else { rank_count.min(2) });
         // Without whole-group replicas, ranks without heads come last, so the ranks of a KV head are consecutive.
-        let owner_count = if has_replicas { rank_count } else { rank_count.min(head_count) };
+        let primary_count = if has_replicas { rank_count } else { rank_count.min(head_count) };
         let get_first_head =
-            |rank| if rank < owner_count { split_evenly(head_count, owner_count, rank).start } else { head_count };
+            |rank| if rank < primary_count { split_evenly(head_count, primary_count, rank).start } else { head_count };
         let build_share = |rank: usize| {
             // The last set also takes a rank that is left over.
             let first_replica = (rank / set_size).min(rank_count / set_size - 1) * set_size;

@@ -1,5 +1,7 @@
 //! Which rank holds the standby copy of each other rank's MLP slices and vocabulary rows, and which of the two copies a
 //! step computes. Any choice that covers each slice once gives the same bits. See journal/standby-copies.md.
+//!
+//! The *primary* of a slice is the rank that computes it by default.
 
 use std::ops::Range;
 
@@ -12,38 +14,38 @@ use crate::partition::{RankShare, get_slice_width};
 /// Reading an expert's weights takes about as long as multiplying them by this many rows.
 const EXPERT_READ_ROW_COUNT: u64 = 10;
 
-/// Returns the holder of the standby copy of `owner`'s part of an expert. For each expert this is a rotation of the
+/// Returns the holder of the standby copy of `primary`'s part of an expert. For each expert this is a rotation of the
 /// nodes, so a node holds two parts of it: its own and one standby copy.
-pub(crate) fn get_standby_node(owner: NodeId, expert_index: usize, node_count: usize) -> NodeId {
-    (owner + 1 + expert_index % (node_count - 1)) % node_count
+pub(crate) fn get_standby_node(primary: NodeId, expert_index: usize, node_count: usize) -> NodeId {
+    (primary + 1 + expert_index % (node_count - 1)) % node_count
 }
 
 impl RankShare {
-    /// Returns the owner whose part of an expert this rank holds as a standby copy.
-    pub(crate) fn get_standby_owner(&self, expert_index: usize) -> NodeId {
+    /// Returns the primary whose part of an expert this rank holds as a standby copy.
+    pub(crate) fn get_standby_primary(&self, expert_index: usize) -> NodeId {
         (self.rank + self.rank_count - 1 - expert_index % (self.rank_count - 1)) % self.rank_count
     }
 
-    /// Returns the part of `owner`'s `range` that this rank holds, when all peers of `owner` split it in units of
+    /// Returns the part of `primary`'s `range` that this rank holds, when all peers of `primary` split it in units of
     /// `unit_length`.
-    fn split_among_peers(&self, owner: NodeId, range: Range<usize>, unit_length: usize) -> Range<usize> {
-        if owner == self.rank {
+    fn split_among_peers(&self, primary: NodeId, range: Range<usize>, unit_length: usize) -> Range<usize> {
+        if primary == self.rank {
             return 0..0;
         }
-        let peer_index = (self.rank + self.rank_count - 1 - owner) % self.rank_count;
+        let peer_index = (self.rank + self.rank_count - 1 - primary) % self.rank_count;
         let units = split_evenly(range.len().div_ceil(unit_length), self.rank_count - 1, peer_index);
         let get_bound = |unit_index: usize| range.end.min(range.start + unit_index * unit_length);
         get_bound(units.start)..get_bound(units.end)
     }
 
-    /// Returns the channels of a dense MLP that this rank computes for an absent `owner`. They may be empty.
-    pub fn get_standby_channels(&self, owner: NodeId, ffn_size: usize) -> Range<usize> {
-        self.split_among_peers(owner, self.get_owner_channels(owner, ffn_size), get_slice_width(ffn_size))
+    /// Returns the channels of a dense MLP that this rank computes for an absent `primary`. They may be empty.
+    pub fn get_standby_channels(&self, primary: NodeId, ffn_size: usize) -> Range<usize> {
+        self.split_among_peers(primary, self.get_primary_channels(primary, ffn_size), get_slice_width(ffn_size))
     }
 
-    /// Returns the token IDs whose logits this rank computes for an absent `owner`. They may be empty.
-    pub fn get_standby_vocabulary(&self, owner: NodeId) -> Range<usize> {
-        self.split_among_peers(owner, self.get_owner_vocabulary(owner), PANEL_WIDTH)
+    /// Returns the token IDs whose logits this rank computes for an absent `primary`. They may be empty.
+    pub fn get_standby_vocabulary(&self, primary: NodeId) -> Range<usize> {
+        self.split_among_peers(primary, self.get_primary_vocabulary(primary), PANEL_WIDTH)
     }
 
     /// Returns the token IDs of a row of this rank's logits, in their order.
@@ -83,7 +85,7 @@ impl Assignment {
     }
 
     /// Returns the parts that `node` computes of each of `experts`, which are pairs of an expert index and a row count.
-    /// `channel_counts` has the width of each owner's part.
+    /// `channel_counts` has the width of each primary's part.
     ///
     /// Of the nodes that can gain, the slowest passes a part to the holder that would then finish first, until none can.
     /// The arithmetic is on integers, so all nodes reach the same decisions.
@@ -101,42 +103,43 @@ impl Assignment {
         let participants = self.get_participants(node_count);
         let costs = self.expert_costs.unwrap_or([1; _]).map(|cost| u64::from(cost.max(1)));
         let get_work = |row_count: usize| EXPERT_READ_ROW_COUNT + row_count as u64;
-        let get_time = |work: u64, owner: NodeId, holder: NodeId| work * channel_counts[owner] as u64 * costs[holder];
+        let get_time =
+            |work: u64, primary: NodeId, holder: NodeId| work * channel_counts[primary] as u64 * costs[holder];
         let total_work: u64 = experts.iter().map(|&(_, row_count)| get_work(row_count)).sum();
-        let mut times: Vec<_> = (0..node_count).map(|owner| get_time(total_work, owner, owner)).collect();
-        let mut move_part = |times: &mut [u64], index: usize, owner: NodeId, holder: NodeId| {
+        let mut times: Vec<_> = (0..node_count).map(|primary| get_time(total_work, primary, primary)).collect();
+        let mut move_part = |times: &mut [u64], index: usize, primary: NodeId, holder: NodeId| {
             let work = get_work(experts[index].1);
-            times[owner] -= get_time(work, owner, owner);
-            times[holder] += get_time(work, owner, holder);
-            parts[index].has_own_part &= owner != node;
+            times[primary] -= get_time(work, primary, primary);
+            times[holder] += get_time(work, primary, holder);
+            parts[index].has_own_part &= primary != node;
             parts[index].has_standby_part |= holder == node;
         };
-        if let Some(owner) = self.absent_node {
+        if let Some(primary) = self.absent_node {
             for (index, &(expert_index, _)) in experts.iter().enumerate() {
-                move_part(&mut times, index, owner, get_standby_node(owner, expert_index, node_count));
+                move_part(&mut times, index, primary, get_standby_node(primary, expert_index, node_count));
             }
         }
-        // The experts of one class have the same standby nodes. Each owner passes them on in their order.
+        // The experts of one class have the same standby nodes. Each primary passes them on in their order.
         let mut classes = vec![Vec::new(); node_count - 1];
         (0..).zip(experts).for_each(|(index, (expert_index, _))| classes[expert_index % (node_count - 1)].push(index));
         let mut moved_counts = [[0; MAX_RANK_COUNT]; MAX_RANK_COUNT];
         let holders = self.standby_nodes & participants;
-        let mut owners: Vec<_> = participants.iter().collect();
+        let mut primaries: Vec<_> = participants.iter().collect();
         loop {
-            let find_move = |&owner: &NodeId| {
+            let find_move = |&primary: &NodeId| {
                 let moves = classes.iter().enumerate().filter_map(|(class, indexes)| {
-                    let index: usize = *indexes.get(moved_counts[owner][class])?;
-                    let holder = get_standby_node(owner, class, node_count);
-                    let end_time = times[holder] + get_time(get_work(experts[index].1), owner, holder);
-                    (holders.contains(holder) && end_time < times[owner])
-                        .then_some((end_time, owner, class, index, holder))
+                    let index: usize = *indexes.get(moved_counts[primary][class])?;
+                    let holder = get_standby_node(primary, class, node_count);
+                    let end_time = times[holder] + get_time(get_work(experts[index].1), primary, holder);
+                    (holders.contains(holder) && end_time < times[primary])
+                        .then_some((end_time, primary, class, index, holder))
                 });
                 moves.min()
             };
-            owners.sort_by_key(|&node| times[node]);
-            let Some((_, owner, class, index, holder)) = owners.iter().rev().find_map(find_move) else { break };
-            moved_counts[owner][class] += 1;
-            move_part(&mut times, index, owner, holder);
+            primaries.sort_by_key(|&node| times[node]);
+            let Some((_, primary, class, index, holder)) = primaries.iter().rev().find_map(find_move) else { break };
+            moved_counts[primary][class] += 1;
+            move_part(&mut times, index, primary, holder);
         }
         parts
     }
@@ -162,14 +165,14 @@ mod tests {
         let parts: Vec<_> = (0..8).map(|node| assignment.assign_experts(node, &CHANNEL_COUNTS, &experts)).collect();
         let mut times = vec![0; 8];
         for (index, &(expert_index, row_count)) in experts.iter().enumerate() {
-            for owner in 0..8 {
-                let holder = get_standby_node(owner, expert_index, 8);
+            for primary in 0..8 {
+                let holder = get_standby_node(primary, expert_index, 8);
                 let is_moved = parts[holder][index].has_standby_part;
-                assert_ne!(parts[owner][index].has_own_part, is_moved);
+                assert_ne!(parts[primary][index].has_own_part, is_moved);
                 assert!(!is_moved || assignment.standby_nodes.contains(holder));
-                let node = if is_moved { holder } else { owner };
+                let node = if is_moved { holder } else { primary };
                 let cost = assignment.expert_costs.map_or(1, |costs| u64::from(costs[node]));
-                times[node] += (EXPERT_READ_ROW_COUNT + row_count as u64) * CHANNEL_COUNTS[owner] as u64 * cost;
+                times[node] += (EXPERT_READ_ROW_COUNT + row_count as u64) * CHANNEL_COUNTS[primary] as u64 * cost;
             }
         }
         times

@@ -10,7 +10,7 @@ fn describe_model(preset_name: &str) -> (ModelConfig, ModelWork) {
     (checkpoint.get_config().clone(), ModelWork::new(&checkpoint, Default::default()))
 }
 
-/// Returns the split row, and whether the layout has row owners and joint experts.
+/// Returns the split row, and whether the layout has scattered rows and joint experts.
 fn choose_layout(
     (config, work): &(ModelConfig, ModelWork),
     rank_count: usize,
@@ -18,13 +18,13 @@ fn choose_layout(
     segment_lengths: &[usize],
 ) -> (Option<usize>, bool, bool) {
     let estimator = AllReduceEstimator::new(&Topology::mesh(rank_count).unwrap(), model);
-    let BatchLayout { split_row, has_row_owners, has_joint_experts } =
+    let BatchLayout { split_row, has_scattered_rows, has_joint_experts } =
         LayoutEstimate::choose_fastest(config, work, &estimator, segment_lengths).layout;
-    (split_row, has_row_owners, has_joint_experts)
+    (split_row, has_scattered_rows, has_joint_experts)
 }
 
 #[test]
-fn slow_links_are_hidden_and_large_batches_have_row_owners() {
+fn slow_links_are_hidden_and_large_batches_have_scattered_rows() {
     let (config, model) = (
         describe_model("full-width"),
         LinkModel { latency_us: 1200.0, gbps: 3.333, thread_count: 3, ..LinkModel::default() },

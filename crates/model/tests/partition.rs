@@ -1,4 +1,4 @@
-//! Every head, channel and token has exactly one owner, for every rank count.
+//! Every head, channel and token has exactly one primary, for every rank count.
 
 use std::ops::Range;
 

@@ -154,7 +154,7 @@ impl<'a> StepModel<'a> {
             LayoutEstimate::choose_fastest(config, &self.work, &self.all_reduces, &segment_lengths);
         let (row_count, output_row_count) = (segment_lengths.iter().sum::<usize>(), load.count_decode_rows().max(1));
         let micro_batch_count = 1 + usize::from(layout.split_row.is_some());
-        let owner_count = if layout.has_row_owners { share.rank_count } else { 1 };
+        let root_count = if layout.has_scattered_rows { share.rank_count } else { 1 };
         let mut parts = StepParts::default();
         for (layer_index, layer) in self.work.layers.iter().enumerate() {
             // After its last KV is stored, a row without logits is dropped.
@@ -163,7 +163,7 @@ impl<'a> StepModel<'a> {
             let (projection_ns, attention_ns) =
                 self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count, micro_batch_count);
             let norm_ns = [row_count, kept_row_count].map(|count| {
-                self.predict_call_ns(count.div_ceil(owner_count), config.hidden_size) + self.predict_spill_ns(count)
+                self.predict_call_ns(count.div_ceil(root_count), config.hidden_size) + self.predict_spill_ns(count)
             });
             parts.norm_ms += (norm_ns[0] + norm_ns[1]) / 1e6;
             parts.projection_ms += projection_ns / 1e6;
@@ -268,7 +268,7 @@ impl<'a> StepModel<'a> {
             let read_count = if layout.has_joint_experts { 1 } else { micro_batch_count };
             let selected_count = routing.count_selected_experts(row_count / read_count);
             add_mlp(expert, read_count as f64 * selected_count, row_count * active_count);
-            let routed_count = if layout.has_row_owners { row_count.div_ceil(share.rank_count) } else { row_count };
+            let routed_count = if layout.has_scattered_rows { row_count.div_ceil(share.rank_count) } else { row_count };
             call_ns += self.hardware.rates.predict_ns(router.scale(micro_batch_count as f64, routed_count as f64));
         }
         self.predict_stage_ns(work) + call_ns

@@ -112,7 +112,7 @@ impl EpochPlanner<'_> {
             layer_count: shard.config.layer_count,
             max_step_row_count,
             link_latency_ns: if reports.0.len() > 1 { 1e3 * communicator.get_link_model().latency_us } else { 0.0 },
-            has_attention_tasks: caldera_model::can_slice_attention(&shard.config),
+            has_attention_tasks: caldera_model::has_attention_tasks(&shard.config),
             memory,
             placement: self.describe_placement(reports),
         };

@@ -116,11 +116,8 @@ impl ModelRunner {
         let stage_count = count_stages(self.shard.config.layer_count);
         let stages = plan.chunk_stages.clone().unwrap_or(0..stage_count);
         if plan.chunk_stages.is_none() {
-            executor.background = plan.task_ns.map(|slice_ns| BackgroundWork {
-                batch: &mut self.chunk,
-                slice_ns,
-                timer: &mut task_timer,
-            });
+            executor.background =
+                plan.task_ns.map(|task_ns| BackgroundWork { batch: &mut self.chunk, task_ns, timer: &mut task_timer });
             executor.run_step(&mut self.batch, &segments)?;
         } else {
             if stages.start == 0 {
@@ -148,7 +145,7 @@ impl ModelRunner {
 
     /// Returns whether the next stage of the paused chunk has more work for the waits of decode.
     pub fn has_prefill_tasks(&self) -> bool {
-        self.chunk.has_slices(&self.shard)
+        self.chunk.has_prefill_tasks(&self.shard)
     }
 
     /// Returns the number of sequences that the draft model can serve.

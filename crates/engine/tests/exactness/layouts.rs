@@ -15,14 +15,14 @@ use crate::model::{TestModel, create_token_ids};
 
 const RANK_COUNT: usize = 3;
 const SEGMENT_ROW_COUNT: usize = 7;
-const ROW_OWNERS: BatchLayout = BatchLayout { split_row: None, has_row_owners: true, has_joint_experts: false };
+const SCATTERED_ROWS: BatchLayout = BatchLayout { split_row: None, has_scattered_rows: true, has_joint_experts: false };
 /// With it, the executor chooses the segments of each micro-batch, and so changes their order.
-const BALANCED: BatchLayout = BatchLayout { split_row: Some(0), has_row_owners: false, has_joint_experts: true };
+const BALANCED: BatchLayout = BatchLayout { split_row: Some(0), has_scattered_rows: false, has_joint_experts: true };
 const LAYOUTS: [BatchLayout; 4] = [
-    ROW_OWNERS,
+    SCATTERED_ROWS,
     BALANCED,
-    BatchLayout { split_row: Some(10), has_row_owners: false, has_joint_experts: true },
-    BatchLayout { split_row: Some(14), has_row_owners: true, has_joint_experts: true },
+    BatchLayout { split_row: Some(10), has_scattered_rows: false, has_joint_experts: true },
+    BatchLayout { split_row: Some(14), has_scattered_rows: true, has_joint_experts: true },
 ];
 
 struct TestRank {
@@ -105,7 +105,7 @@ fn compute_result(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout
     (list_bits(&ranks[0]), failures, logit_bits)
 }
 
-/// The model has F32 matrices, so row owners send floats. The embedding of token 0 overflows.
+/// The model has F32 matrices, so scattered rows are sent as floats. The embedding of token 0 overflows.
 #[test]
 fn hidden_states_and_failed_rows_do_not_depend_on_the_layout() {
     let model = TestModel::generate_overflowing("tiny-moe", "token_embd.weight");

@@ -181,7 +181,7 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
         Executor { shard, pool: &pool, kv_cache, timer, communicator, assignment, on_progress, background: None };
     let (mut batch, mut other_batch, stage_count) =
         (BatchState::default(), BatchState::default(), count_stages(shard.config.layer_count));
-    let mut slice_rng = ChaCha8Rng::seed_from_u64(shard.share.rank as u64);
+    let mut task_rng = ChaCha8Rng::seed_from_u64(shard.share.rank as u64);
     let other_segment = Segment {
         token_ids: &[3, 4],
         first_position: 0,
@@ -200,10 +200,10 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
                 executor.run_batches(batches).unwrap();
                 // Each rank computes another part of the next stage in the background: none, some or all.
                 for _ in 0..3 {
-                    let slice_ns = [None, Some(1), Some(1), Some(200_000)][slice_rng.random_range(0..4)];
+                    let task_ns = [None, Some(1), Some(1), Some(200_000)][task_rng.random_range(0..4)];
                     let (batch, timer) = (&mut batch, &mut StepTimer::default());
                     let mut executor = Executor {
-                        background: slice_ns.map(|slice_ns| BackgroundWork { batch, slice_ns, timer }),
+                        background: task_ns.map(|task_ns| BackgroundWork { batch, task_ns, timer }),
                         kv_cache: executor.kv_cache,
                         timer: executor.timer,
                         communicator: executor.communicator.as_deref_mut(),
@@ -331,7 +331,7 @@ fn logits_do_not_depend_on_the_thread_count() {
 fn logits_do_not_depend_on_the_layer_ranges() {
     assert_golden_logits([(1, None), (3, Some(20))].map(|(rank_count, split_row)| Scenario {
         rank_count,
-        layout: BatchLayout { split_row, has_row_owners: true, has_joint_experts: true },
+        layout: BatchLayout { split_row, has_scattered_rows: true, has_joint_experts: true },
         is_layer_wise: true,
         ..Scenario::default()
     }));
@@ -375,7 +375,7 @@ fn logits_do_not_depend_on_the_attention_split() {
     }));
 }
 
-/// On 4 ranks a KV head of the grouped models has one owner, and on 7 ranks some have parts of two.
+/// On 4 ranks a KV head of the grouped models has one holder, and on 7 ranks some have parts of two.
 #[test]
 fn logits_do_not_depend_on_an_absent_rank() {
     assert_golden_logits([(2, 1), (3, 1), (4, 0), (7, 5), (8, 0), (8, 7), (16, 9)].map(|(rank_count, absent_rank)| {
@@ -384,13 +384,13 @@ fn logits_do_not_depend_on_an_absent_rank() {
 }
 
 #[test]
-fn row_owners_skip_an_absent_or_excluded_rank() {
+fn scattered_rows_skip_an_absent_or_excluded_rank() {
     assert_golden_logits([(0, true), (3, true), (3, false)].map(|(absent_rank, is_excluded)| Scenario {
         rank_count: 8,
         topology: TopologyKind::Cliques,
         assignment: assign_to_standby_nodes(Some(absent_rank), None),
         is_excluded,
-        layout: BatchLayout { split_row: Some(70), has_row_owners: true, has_joint_experts: true },
+        layout: BatchLayout { split_row: Some(70), has_scattered_rows: true, has_joint_experts: true },
         ..Scenario::default()
     }));
 }
@@ -416,9 +416,9 @@ fn logits_do_not_depend_on_the_micro_batches() {
     assert_golden_logits([1, 21, 37, 100, 206].map(create_scenario));
 }
 
-/// Steps of 1 row per sequence have fewer rows than owners.
+/// Steps of 1 row per sequence have fewer rows than ranks.
 #[test]
-fn logits_do_not_depend_on_the_row_owners() {
+fn logits_do_not_depend_on_the_scattered_rows() {
     use TopologyKind::{Cliques, Mesh, Ring};
     let cases =
         [(2, Mesh, 3, 100, None), (8, Cliques, 1, 23, Some(30)), (5, Ring, 2, 512, Some(521)), (4, Mesh, 1, 1, None)];
@@ -427,7 +427,7 @@ fn logits_do_not_depend_on_the_row_owners() {
         topology,
         thread_count,
         chunk_row_count,
-        layout: BatchLayout { split_row, has_row_owners: true, has_joint_experts: false },
+        layout: BatchLayout { split_row, has_scattered_rows: true, has_joint_experts: false },
         ..Scenario::default()
     }));
 }
@@ -440,7 +440,7 @@ fn logits_do_not_depend_on_joint_experts() {
             rank_count,
             shuffle_seed,
             thread_count: 2,
-            layout: BatchLayout { split_row: Some(row), has_row_owners: false, has_joint_experts: true },
+            layout: BatchLayout { split_row: Some(row), has_scattered_rows: false, has_joint_experts: true },
             ..Scenario::default()
         }
     }));
@@ -467,7 +467,7 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
         shuffle_seed: Some(4),
         attention_nodes: vec![select_nodes(2, 0), select_nodes(1, 0), select_nodes(2, 1)],
         assignment: assign_to_standby_nodes(None, Some(std::array::from_fn(|node| 100 + 50 * node as u16))),
-        layout: BatchLayout { split_row: Some(11), has_row_owners: true, has_joint_experts: true },
+        layout: BatchLayout { split_row: Some(11), has_scattered_rows: true, has_joint_experts: true },
         is_layer_wise: true,
     }));
 }

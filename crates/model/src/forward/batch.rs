@@ -66,7 +66,7 @@ impl BatchState {
     pub(super) fn begin_rows(&mut self, context: &LayerContext, segments: &[Segment], layout: BatchLayout) {
         let row_count = segments.iter().map(|segment| segment.token_ids.len()).sum();
         let split_row = layout.split_row.unwrap_or(row_count).min(row_count);
-        let has_row_owners = layout.has_row_owners && context.get_participants().len() > 1;
+        let has_scattered_rows = layout.has_scattered_rows && context.get_participants().len() > 1;
         self.output_head.row_count = 0;
         self.prefill_tasks.discard_progress();
         self.row_indexes.clear();
@@ -80,7 +80,7 @@ impl BatchState {
                 Some(buffers) => *buffers = create_buffers(),
                 None => self.buffers.push(create_buffers()),
             }
-            self.buffers[self.micro_batch_count].begin_rows(context, segments, rows, has_row_owners);
+            self.buffers[self.micro_batch_count].begin_rows(context, segments, rows, has_scattered_rows);
             self.micro_batch_count += 1;
         }
         self.has_joint_experts = layout.has_joint_experts && self.micro_batch_count == 2;

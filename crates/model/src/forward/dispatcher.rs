@@ -68,7 +68,7 @@ impl Dispatcher<'_> {
         }
         let (mut index, mut blocked_count) = (0, 0);
         while !active_passes.is_empty() {
-            background.take_if(|background| !background.batch.has_slices(self.context.shard));
+            background.take_if(|background| !background.batch.has_prefill_tasks(self.context.shard));
             let is_interleaved = active_passes.len() > 1 || background.is_some();
             index %= active_passes.len();
             let active = &mut active_passes[index];

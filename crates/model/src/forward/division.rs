@@ -55,7 +55,7 @@ impl SegmentDivision {
         estimator: &AllReduceEstimator,
         participants: NodeSet,
         segments: &[Segment],
-        has_row_owners: bool,
+        has_scattered_rows: bool,
     ) -> Option<Self> {
         let model = LayerModel::new(config, work, estimator);
         let describe_segment = |segment: &Segment| {
@@ -68,14 +68,14 @@ impl SegmentDivision {
         };
         let loads: Vec<_> = segments.iter().map(describe_segment).collect();
         let total = loads.iter().fold(Load::default(), Load::add_load);
-        let collective_us = model.estimate_collectives(total.row_count.div_ceil(2), has_row_owners).duration_us;
+        let collective_us = model.estimate_collectives(total.row_count.div_ceil(2), has_scattered_rows).duration_us;
         // Unlike a difference that stops at zero, this also rewards a margin for errors of the estimates.
         let get_exposed_fraction = |stage_us: f64| collective_us / (collective_us + stage_us);
         let compute_cost = |first: &Load| {
             let (second, first_expert_us) = (total.subtract_load(first), model.estimate_expert_us(first.row_count));
             let second_expert_us = model.estimate_expert_us(total.row_count) - first_expert_us;
             let compute_part_cost = |load: &Load, expert_us: f64| -> f64 {
-                let input_us = model.estimate_input_us(load.row_count, has_row_owners);
+                let input_us = model.estimate_input_us(load.row_count, has_scattered_rows);
                 let mlp_fraction = get_exposed_fraction(input_us + model.estimate_dense_us(load.row_count) + expert_us);
                 let projection_us = model.estimate_projection_us(load.row_count);
                 let get_fraction = |node| mlp_fraction + get_exposed_fraction(projection_us + load.attention_us[node]);

@@ -124,7 +124,7 @@ impl<'a> Executor<'a> {
                 links.get_estimator(),
                 participants,
                 segments,
-                layout.has_row_owners,
+                layout.has_scattered_rows,
             )
         });
         match division {

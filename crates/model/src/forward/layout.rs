@@ -10,13 +10,13 @@ use crate::cost::{ACTIVATION_VALUE_NS, LayerWork, MachineRates, ModelWork, Proje
 const NORMALIZED_VALUE_NS: f64 = 1.3 * ACTIVATION_VALUE_NS;
 /// The size of an 8-bit value in an all-gather of normalized rows.
 const BYTES_PER_GATHERED_VALUE: f64 = 1.25;
-/// The fork-joins and polls that row owners, or a second micro-batch, add to a layer.
-const ROW_OWNER_OVERHEAD_US: f64 = 30.0;
+/// The fork-joins and polls that scattered rows, or a second micro-batch, add to a layer.
+const SCATTERED_ROW_OVERHEAD_US: f64 = 30.0;
 const MICRO_BATCH_OVERHEAD_US: f64 = 100.0;
 /// Between kernels, small frames cost more CPU time than in a blocking collective, whose caches are warm.
 const OVERLAPPED_CPU_RATIO: f64 = 1.5;
 /// In decode, a further round starts only between two kernels, and the longer wait makes joint experts repeat more reads.
-/// This is the cost in a layer, relative to the idle time that row owners add to an all-reduce.
+/// This is the cost in a layer, relative to the idle time that scattered rows add to an all-reduce.
 const LATE_ROUND_RATIO: f64 = 1.8;
 /// The skew between ranks that a second micro-batch of a large batch absorbs, as a fraction of the products' time.
 const ABSORBED_SKEW_FRACTION: f64 = 0.04;
@@ -31,18 +31,18 @@ pub struct BatchLayout {
     /// The rows from this index on form a second micro-batch, which computes while the first waits for other ranks.
     pub split_row: Option<usize>,
     /// Whether one rank normalizes and routes each row for all.
-    pub has_row_owners: bool,
+    pub has_scattered_rows: bool,
     /// Whether one read of an expert serves both micro-batches.
     pub has_joint_experts: bool,
 }
 
 impl BatchLayout {
     /// With `is_split`, it has two micro-batches if segments of `segment_lengths` rows can be divided.
-    pub fn new(config: &ModelConfig, segment_lengths: &[usize], is_split: bool, has_row_owners: bool) -> Self {
+    pub fn new(config: &ModelConfig, segment_lengths: &[usize], is_split: bool, has_scattered_rows: bool) -> Self {
         let row_count = segment_lengths.iter().sum();
         let split_row = if is_split { find_split_row(segment_lengths, row_count) } else { None };
         let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
-        Self { split_row, has_row_owners, has_joint_experts }
+        Self { split_row, has_scattered_rows, has_joint_experts }
     }
 }
 
@@ -137,20 +137,20 @@ impl<'a> LayerModel<'a> {
     }
 
     /// Returns the time of both norms and the router.
-    pub fn estimate_input_us(&self, row_count: usize, has_row_owners: bool) -> f64 {
+    pub fn estimate_input_us(&self, row_count: usize, has_scattered_rows: bool) -> f64 {
         let own_row_count =
-            if has_row_owners { (row_count as f64 / self.member_count).ceil() } else { row_count as f64 };
+            if has_scattered_rows { (row_count as f64 / self.member_count).ceil() } else { row_count as f64 };
         let norm_us = 2.0 * own_row_count * self.config.hidden_size as f64 * NORMALIZED_VALUE_NS / 1e3;
         let router_us =
             self.layer.experts.map_or(0.0, |experts| self.predict_us(experts.router.scale(1.0, own_row_count)));
-        let overhead_us = if has_row_owners { ROW_OWNER_OVERHEAD_US } else { 0.0 };
+        let overhead_us = if has_scattered_rows { SCATTERED_ROW_OVERHEAD_US } else { 0.0 };
         overhead_us + norm_us / self.thread_count + router_us
     }
 
     /// Returns the cost of the collectives between two stages.
-    pub fn estimate_collectives(&self, row_count: usize, has_row_owners: bool) -> CostEstimate {
+    pub fn estimate_collectives(&self, row_count: usize, has_scattered_rows: bool) -> CostEstimate {
         let value_count = row_count * self.config.hidden_size;
-        if !has_row_owners {
+        if !has_scattered_rows {
             return self.estimator.estimate_all_reduce(value_count);
         }
         let scatter = self.estimator.estimate_reduce_scatter(value_count);
@@ -161,11 +161,13 @@ impl<'a> LayerModel<'a> {
     fn estimate_layout(&self, row_count: usize, layout: BatchLayout) -> LayoutEstimate {
         let micro_batch_count = if layout.split_row.is_some() { 2 } else { 1 };
         let part_row_count = row_count.div_ceil(micro_batch_count);
-        let collectives = self.estimate_collectives(part_row_count, layout.has_row_owners);
+        let collectives = self.estimate_collectives(part_row_count, layout.has_scattered_rows);
         let (projection_us, dense_us) =
             (self.estimate_projection_us(part_row_count), self.estimate_dense_us(part_row_count));
-        let (input_us, expert_us) =
-            (self.estimate_input_us(part_row_count, layout.has_row_owners), self.estimate_expert_us(part_row_count));
+        let (input_us, expert_us) = (
+            self.estimate_input_us(part_row_count, layout.has_scattered_rows),
+            self.estimate_expert_us(part_row_count),
+        );
         if layout.split_row.is_none() {
             let product_us = projection_us + dense_us + expert_us;
             return LayoutEstimate { layout, input_us, product_us, wait_us: 2.0 * collectives.duration_us };
@@ -174,7 +176,7 @@ impl<'a> LayerModel<'a> {
         let second_expert_us =
             if layout.has_joint_experts { self.estimate_expert_us(row_count) - expert_us } else { expert_us };
         // A further round starts only between two kernels, so a stage hides less of it.
-        let hiding_fraction = if layout.has_row_owners { 0.5 } else { 1.0 };
+        let hiding_fraction = if layout.has_scattered_rows { 0.5 } else { 1.0 };
         let get_exposed_us =
             |stage_us: f64| (collectives.duration_us - collectives.cpu_us - hiding_fraction * stage_us).max(0.0);
         let exposed_us = get_exposed_us(projection_us + input_us) + get_exposed_us(dense_us + second_expert_us);
@@ -201,8 +203,10 @@ impl LayoutEstimate {
         segment_lengths: &[usize],
     ) -> Self {
         let (model, row_count): (_, usize) = (LayerModel::new(config, work, estimator), segment_lengths.iter().sum());
-        let layouts = [(false, false), (false, true), (true, false), (true, true)]
-            .map(|(is_split, has_row_owners)| BatchLayout::new(config, segment_lengths, is_split, has_row_owners));
+        let layouts =
+            [(false, false), (false, true), (true, false), (true, true)].map(|(is_split, has_scattered_rows)| {
+                BatchLayout::new(config, segment_lengths, is_split, has_scattered_rows)
+            });
         let must_split =
             layouts.iter().any(|layout| layout.split_row.is_some()) && row_count * config.hidden_size > MAX_VALUE_COUNT;
         let estimates = layouts

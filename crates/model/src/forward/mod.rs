@@ -26,7 +26,7 @@ pub use self::batch::BatchState;
 use self::division::SegmentDivision;
 pub use self::executor::Executor;
 pub use self::layout::{BatchLayout, LayoutEstimate};
-pub use self::prefill_tasks::{BackgroundWork, can_slice_attention};
+pub use self::prefill_tasks::{BackgroundWork, has_attention_tasks};
 pub use self::segment::{AttentionSplit, Segment};
 pub use self::times::{LayerTimes, StepTimer, StepTimes};
 use crate::ModelShard;

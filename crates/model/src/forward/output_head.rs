@@ -43,7 +43,8 @@ impl OutputHead {
         let (rows, logit_count): (&Vec<_>, _) =
             (&(0..self.row_count as u32).collect(), self.row_count * self.row_width);
         self.logits.resize(self.logits.len().max(logit_count), 0.0);
-        let standby = context.assignment.absent_node.and_then(|owner| weights.get_standby().outputs[owner].as_ref());
+        let standby =
+            context.assignment.absent_node.and_then(|primary| weights.get_standby().outputs[primary].as_ref());
         let matrices = [(&weights.output, 0)].into_iter().chain(standby.map(|matrix| (matrix, share.vocabulary.len())));
         let jobs = matrices.map(|(matrix, output_column)| Projection { matrix, rows, output_column });
         context.project(activations, &jobs.collect::<Vec<_>>(), &mut self.logits, self.row_width);

@@ -62,7 +62,7 @@ pub(super) struct PrefillTasks {
 pub struct BackgroundWork<'a> {
     pub batch: &'a mut BatchState,
     /// The intended duration of the task in each wait.
-    pub slice_ns: u64,
+    pub task_ns: u64,
     /// Gets the parts of the tasks. The executor's timer gets their total, as `background_ns`.
     pub timer: &'a mut StepTimer,
 }
@@ -72,13 +72,13 @@ impl BackgroundWork<'_> {
         context.record_part(|times| &mut times.wait_ns);
         self.timer.start_step();
         let task_context = LayerContext { timer: RefCell::new(self.timer), ..*context };
-        self.batch.run_prefill_task(&task_context, kv_cache, self.slice_ns as f64);
+        self.batch.run_prefill_task(&task_context, kv_cache, self.task_ns as f64);
         context.record_part(|times| &mut times.background_ns);
     }
 }
 
 /// An indexer needs a collective within the stage.
-pub fn can_slice_attention(config: &ModelConfig) -> bool {
+pub fn has_attention_tasks(config: &ModelConfig) -> bool {
     !config.list_mixer_kinds().any(has_exchange)
 }
 
@@ -88,7 +88,7 @@ impl BatchState {
         let config = &shard.config;
         // The last layer drops rows, and joint experts have buffers of their own.
         match Stage::from_index(self.next_stage_index?.checked_sub(1)?, config.layer_count) {
-            Stage::Attention(layer_index) if can_slice_attention(config) => Some((layer_index, &[Pass::Attention][..])),
+            Stage::Attention(layer_index) if has_attention_tasks(config) => Some((layer_index, &[Pass::Attention][..])),
             Stage::Mlp(layer_index) if !self.has_joint_experts => {
                 Some((layer_index, &[Pass::Dense, Pass::Gated, Pass::Down][..]))
             }
@@ -98,7 +98,7 @@ impl BatchState {
     }
 
     /// Returns whether tasks can compute any more of the stage at which the batch paused.
-    pub fn has_slices(&self, shard: &ModelShard) -> bool {
+    pub fn has_prefill_tasks(&self, shard: &ModelShard) -> bool {
         self.list_passes(shard).is_some() && self.prefill_tasks.cursor.micro_batch_index < self.micro_batch_count
     }
 
@@ -196,7 +196,7 @@ impl PrefillTasks {
         rows: Range<usize>,
     ) {
         let (source, all_segments) = (&batch.input.activations, batch.segments.list_segments());
-        // With row owners, `source` is current only in the forms that attention reads.
+        // With scattered rows, `source` is current only in the forms that attention reads.
         let forms = context.shard.numerics.precision.extend_forms(context.shard.weights.input_forms.attention);
         let input = self.input.get_or_insert_with(|| StageInput {
             rows: Vec::new(),

@@ -13,7 +13,7 @@ use crate::layers::{LayerContext, StageInput, StageOutput};
 
 pub struct Residual {
     hidden_size: usize,
-    /// With row owners, only the own rows are current before the output head.
+    /// With scattered rows, only the own rows are current before the output head.
     values: AlignedBuffer<f32>,
     /// Multiples of `quanta`, followed by their `StageOutput::checksum`. All are zero unless `has_sums`.
     sums: AlignedBuffer<i64>,

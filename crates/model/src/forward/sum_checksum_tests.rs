@@ -90,7 +90,7 @@ fn load_ranks(rank_count: usize) -> Vec<(ModelShard, BatchState)> {
 fn list_layouts() -> impl Iterator<Item = BatchLayout> {
     [(None, false), (Some(SPLIT_ROW), false), (Some(SPLIT_ROW), true)].into_iter().flat_map(
         |(split_row, has_joint_experts)| {
-            [false, true].map(|has_row_owners| BatchLayout { split_row, has_row_owners, has_joint_experts })
+            [false, true].map(|has_scattered_rows| BatchLayout { split_row, has_scattered_rows, has_joint_experts })
         },
     )
 }
@@ -119,9 +119,9 @@ fn run_rank(
         Fault::StageOutput { value_index, bit, .. } => {
             let context =
                 LayerContext { shard, pool, assignment: Assignment::default(), timer: RefCell::new(executor.timer) };
-            BackgroundWork { batch, slice_ns: u64::MAX, timer: &mut StepTimer::default() }
+            BackgroundWork { batch, task_ns: u64::MAX, timer: &mut StepTimer::default() }
                 .run_task(&context, executor.kv_cache);
-            assert!(!batch.has_slices(shard));
+            assert!(!batch.has_prefill_tasks(shard));
             let sums = batch.buffers[0].residual.get_sums();
             assert!(sums.iter().any(|&sum| sum != 0));
             sums[value_index % sums.len()] ^= 1 << bit;

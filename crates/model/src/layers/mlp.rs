@@ -24,13 +24,13 @@ fn list_dense_parts<'a>(
     layer_index: usize,
 ) -> Vec<&'a Mlp> {
     let standby_part =
-        assignment.absent_node.map(|owner| &shard.weights.get_standby().layers[layer_index].dense[owner]);
+        assignment.absent_node.map(|primary| &shard.weights.get_standby().layers[layer_index].dense[primary]);
     shard.weights.layers[layer_index].dense.iter().chain(standby_part.into_iter().flatten()).collect()
 }
 
 /// Returns the width of each rank's part of an MLP.
 pub fn list_channel_counts(shard: &ModelShard, ffn_size: usize) -> Vec<usize> {
-    (0..shard.share.rank_count).map(|owner| shard.share.get_owner_channels(owner, ffn_size).len()).collect()
+    (0..shard.share.rank_count).map(|primary| shard.share.get_primary_channels(primary, ffn_size).len()).collect()
 }
 
 /// Returns a buffer for the channels of `row_count` rows of any rank's part of an MLP of one of `ffn_sizes`, with a

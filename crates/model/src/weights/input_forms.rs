@@ -9,7 +9,7 @@ use crate::mixers::list_input_matrices;
 #[derive(Clone, Copy, Debug)]
 pub struct InputForms {
     pub attention: ActivationForms,
-    /// Without those of the router, which only the owner of a row runs.
+    /// Without those of the router, which only the root of a row runs.
     pub mlp: ActivationForms,
 }
 

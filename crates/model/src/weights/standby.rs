@@ -13,15 +13,15 @@ use crate::partition::RankShare;
 
 /// An entry is `None` if its part is empty.
 pub(crate) struct StandbyLayer<M = Matrix> {
-    /// For each owner, `RankShare::get_standby_channels` of the dense MLP or shared expert.
+    /// For each primary, `RankShare::get_standby_channels` of the dense MLP or shared expert.
     pub dense: Vec<Option<Mlp<M>>>,
-    /// For each expert, the part of `RankShare::get_standby_owner`.
+    /// For each expert, the part of `RankShare::get_standby_primary`.
     pub experts: Vec<Option<Mlp<M>>>,
 }
 
 pub struct StandbyWeights<M = Matrix> {
     pub(crate) layers: Vec<StandbyLayer<M>>,
-    /// For each owner, the rows of `RankShare::get_standby_vocabulary`.
+    /// For each primary, the rows of `RankShare::get_standby_vocabulary`.
     pub(crate) outputs: Vec<Option<M>>,
     /// `None` in a plan.
     pub(super) arena: Option<Arena>,
@@ -30,19 +30,19 @@ pub struct StandbyWeights<M = Matrix> {
 fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &RankShare) -> StandbyWeights<S::Matrix> {
     let (tensors, mut layers) = (checkpoint.get_tensors(), Vec::new());
     for layer in &tensors.layers {
-        let dense = (0..share.rank_count).map(|owner| {
+        let dense = (0..share.rank_count).map(|primary| {
             let mlp = layer.dense.as_ref()?;
-            add_mlp_channels(sink, mlp, share.get_standby_channels(owner, mlp.gate.row_count))
+            add_mlp_channels(sink, mlp, share.get_standby_channels(primary, mlp.gate.row_count))
         });
         let dense = dense.collect();
         let experts = layer.experts.iter().enumerate().map(|(expert_index, mlp)| {
-            let owner = share.get_standby_owner(expert_index);
-            add_mlp_channels(sink, mlp, share.get_owner_channels(owner, mlp.gate.row_count))
+            let primary = share.get_standby_primary(expert_index);
+            add_mlp_channels(sink, mlp, share.get_primary_channels(primary, mlp.gate.row_count))
         });
         layers.push(StandbyLayer { dense, experts: experts.collect() });
     }
-    let add_output = |owner| {
-        let rows = share.get_standby_vocabulary(owner);
+    let add_output = |primary| {
+        let rows = share.get_standby_vocabulary(primary);
         (!rows.is_empty()).then(|| sink.add_outputs(&tensors.output, rows))
     };
     StandbyWeights { layers, outputs: (0..share.rank_count).map(add_output).collect(), arena: None }

@@ -37,7 +37,7 @@ pub struct LayerArguments {
     micro_batches: Option<u8>,
     /// Whether one rank normalizes and routes each row for all [default: the engine's choice]
     #[arg(long, value_name = "true|false")]
-    row_owners: Option<bool>,
+    scattered_rows: Option<bool>,
     #[command(flatten)]
     comparison: ComparisonArguments,
 }
@@ -85,7 +85,7 @@ impl LayerArguments {
             emulation,
             link_model,
             has_two_micro_batches: self.micro_batches.map(|count| count == 2),
-            has_row_owners: self.row_owners,
+            has_scattered_rows: self.scattered_rows,
             pool: PoolOptions { thread_count, wait_policy, cores },
             kernels: group.kernels.select_kernels()?,
             numerics: group.kernels.resolve_numerics(checkpoint),
@@ -131,7 +131,7 @@ fn measure_shape(
     let other_counters = [
         ("mean_ns", list_durations_ns().sum::<f64>() / samples.len() as f64),
         ("micro_batches", 1.0 + f64::from(layout.split_row.is_some())),
-        ("row_owners", layout.has_row_owners.into()),
+        ("scattered_rows", layout.has_scattered_rows.into()),
     ];
     let hash_words = samples.iter().flat_map(|sample| sample.logits_hash.as_chunks().0);
     Ok(Measurement {

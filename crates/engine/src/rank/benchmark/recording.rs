@@ -29,7 +29,7 @@ pub struct LayerBenchmarkOptions {
     pub link_model: LinkModel,
     /// These two override the selected layout.
     pub has_two_micro_batches: Option<bool>,
-    pub has_row_owners: Option<bool>,
+    pub has_scattered_rows: Option<bool>,
     /// The threads of the measured rank.
     pub pool: PoolOptions,
     pub kernels: Kernels,
@@ -125,12 +125,12 @@ impl StepRunner {
         timer.start_step();
         let mut executor = Executor::with_single_rank(shard, &self.pool, kv_cache, &mut timer);
         (executor.communicator, executor.assignment) = (Some(&mut self.communicator), plan.assignment);
-        let BatchLayout { split_row, has_row_owners, .. } = executor.choose_layout(&segments);
+        let BatchLayout { split_row, has_scattered_rows, .. } = executor.choose_layout(&segments);
         let layout = BatchLayout::new(
             &shard.config,
             &Vec::from_iter(segments.iter().map(|segment| segment.token_ids.len())),
             self.options.has_two_micro_batches.unwrap_or(split_row.is_some()),
-            self.options.has_row_owners.unwrap_or(has_row_owners),
+            self.options.has_scattered_rows.unwrap_or(has_scattered_rows),
         );
         executor.run_step_with_layout(&mut self.batch, &segments, layout)?;
         if shard.weights.has_mismatch() || kv_cache.get_mismatch_flag().has_mismatch() {

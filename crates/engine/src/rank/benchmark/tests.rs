@@ -19,7 +19,7 @@ fn create_options(kind: TopologyKind, rank_count: usize) -> LayerBenchmarkOption
         emulation: LinkEmulation { latency_us: 50.0, gbps: Some(1.0) },
         link_model: LinkModel { gbps: 1.0, thread_count: 2, ..LinkModel::default() },
         has_two_micro_batches: None,
-        has_row_owners: None,
+        has_scattered_rows: None,
         pool: PoolOptions::with_parked_threads(2),
         kernels: Kernels::detect(),
         numerics: Numerics::default(),
@@ -60,18 +60,18 @@ fn every_attention_kind_replays_on_every_topology_with_the_logits_of_one_rank() 
         let expected_hashes = list_hashes(&replay_shapes(checkpoint, &create_options(TopologyKind::Mesh, 1)));
         assert_ne!(expected_hashes[5], expected_hashes[6], "two decode steps have the same tokens");
         for (kind, rank_count) in [(TopologyKind::Mesh, 8), (TopologyKind::Cliques, 8), (TopologyKind::Ring, 5)] {
-            for (has_two_micro_batches, has_row_owners) in [(false, false), (true, kind != TopologyKind::Ring)] {
+            for (has_two_micro_batches, has_scattered_rows) in [(false, false), (true, kind != TopologyKind::Ring)] {
                 let options = LayerBenchmarkOptions {
                     has_two_micro_batches: Some(has_two_micro_batches),
-                    has_row_owners: Some(has_row_owners),
+                    has_scattered_rows: Some(has_scattered_rows),
                     ..create_options(kind, rank_count)
                 };
                 let samples = replay_shapes(checkpoint, &options);
                 assert_eq!(list_hashes(&samples), expected_hashes, "{} with {options:?}", checkpoint.get_name());
                 for LayerSample { layout, .. } in samples {
                     assert_eq!(
-                        (layout.split_row.is_some(), layout.has_row_owners),
-                        (has_two_micro_batches, has_row_owners)
+                        (layout.split_row.is_some(), layout.has_scattered_rows),
+                        (has_two_micro_batches, has_scattered_rows)
                     );
                 }
             }

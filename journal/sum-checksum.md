@@ -1,0 +1,51 @@
+# The checksum of partial sums
+
+## Problem
+
+A bit that flips in one rank's partial sum reaches all ranks through the all-reduce. Their residuals then agree, so comparing them detects nothing,
+and a wrong token can leave. The cipher protects only the cable. The 64-bit sums of 1,024 rows of `full-width` take 59 MB, and stay in memory as zeros between steps.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hash the sums after the kernel | A further pass, which misses flips between two kernels of a stage and in the idle zeros. A hash cannot be reduced |
+| A checksum row in each matrix | Not exact, because each slice is rounded |
+| A wrapping total for each row | Threads divide columns, so each needs totals for all rows, which the driver must collect. The step is discarded whole, so the row is of no use |
+| **One wrapping total for each stage and micro-batch** | Chosen. It costs one vector addition for each vector that is added to the sums or read from them |
+
+The kernels total their contributions before those reach the sums, and the residual update totals what it consumes. An all-reduce carries the checksum as
+one more value. After a reduce-scatter no rank has all sums, so each appends its produced less its consumed total to the rows that it sends anyway, and all
+verify that these add up to zero. One kernel of joint experts serves two micro-batches, so the second takes what remains of their common total. No case adds
+a round or a fork-join.
+
+A mismatch fails the pass before its next stage and closes the links, which ends the epoch.
+
+## Limits
+
+- **A mismatch names no node**, since every rank sees the same total. That would need each rank to total its own sums again while it packs them.
+- Two flips of one bit position in opposite directions cancel within a stage, as do two of the highest bit, or two exchanged values.
+- The expert kernel's private 32-bit buffers are checked only from their flush. An indexer's selections, the activations and the logits are not checked.
+- A draft model and the reference have no epoch, so a mismatch there is a panic.
+
+## Tests
+
+The tests flip each of the 64 bits in the output of a stage, on one and three ranks. They also flip bits in the joint experts' buffer and in received
+packed sums. In every layout all ranks fail, and the next pass in the same buffers is right. The first version left the checksum out of the all-reduce, which the
+tests' pass without a fault caught.
+
+## Cost
+
+The runs are those of [the task dispatcher](task-dispatcher.md#measurements). Both builds here also check their weights. The step's ratio is the quotient of their ratios to 2a31ae3.
+
+| Model and case | Step with the checksum, over the step without | Residual updates without it, ms | With it, ms | Step, ms |
+|---|---|---|---|---|
+| `narrow-96`, `short-1` | 1.000, 1.013, 1.006 | 0.33, 0.25, 0.26 | 0.37, 0.31, 0.32 | 17 |
+| `narrow-96`, `short-16` | 1.055, 1.024, 1.003 | 1.56, 1.44, 1.45 | 1.99, 1.73, 1.78 | 30 |
+| Two layers of `full-width`, `short-1` | 0.979, 0.984, 1.020 | 0.19, 0.17, 0.18 | 0.19, 0.18, 0.18 | 9 |
+| The same, `patents-16` | 0.995, 1.021, 1.000 | 0.79, 0.77, 0.74 | 0.80, 0.76, 0.74 | 59 |
+| The same, `prefill-1024` | 0.989, 1.003, 0.994 | 9.2, 8.6, 9.3 | 9.5, 8.9, 10.0 | 420 |
+
+Equal builds differed by up to 3%, so the steps cannot resolve the target of 0.5%. Only the residual update grew in every run: by under 0.2% of the step at
+full width, but by 1% for 16 rows of `narrow-96`, which misses the target. Its layers are so thin that a fixed cost in each call matters. That is probably the
+transfer of the threads' terms between cores.
