@@ -45,7 +45,14 @@ fn database_and_log_have_preallocated_blocks_after_a_write_a_deletion_and_the_re
     let cases = [
         ("write", vec![StoreCommand::Write(vec![create_canary_record(1, 1)])]),
         ("deletion", vec![create_deletion(&[1])]),
-        ("image", vec![StoreCommand::Image(ImageCommand::Read { offset: 0 }), StoreCommand::BeginEpoch { counter: 1 }]),
+        (
+            "image",
+            vec![
+                StoreCommand::SaveClock,
+                StoreCommand::Image(ImageCommand::Read { offset: 0 }),
+                StoreCommand::BeginEpoch { counter: 1 },
+            ],
+        ),
     ];
     for (case, commands) in cases {
         worker.execute_batch(&commands).unwrap();
