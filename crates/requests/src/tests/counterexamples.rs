@@ -83,6 +83,8 @@ fn unconfirmed_deletion_counts_the_tokens_that_the_others_deliver() {
 fn rerun_on_restored_disks_does_not_undo_a_cancellation() {
     let backup = create_interrupted_request();
     let mut system = backup.run_epoch(&[A, B], Action::Cancel).restore_disks(&backup, A).run_epoch(&[B, C], INTERRUPT);
+    // The cancellation was a run too, since it generated the lost tokens again.
+    system = system.run_epoch(&[B, C], INTERRUPT);
     let (status, _) = system.read_request(&[A, B]).unwrap();
     assert!([CANCELLED, RequestStatus::Cancelling].contains(&status), "{status:?}");
 }
@@ -106,6 +108,7 @@ fn merge_keeps_the_tokens_of_a_copy_that_precedes_a_replaced_tombstone() {
     system = (0..2).fold(system, |system, _| system.run_epoch(&[C], INTERRUPT));
     system = system.copy_records(A, B, true).expire_locally(B);
     assert_eq!(system.read_request(&[A, B, C]).unwrap().1, 3);
+    assert_eq!(system.read_request(&[B, C]).unwrap().1, 3);
 }
 
 /// Rule 4.
