@@ -20,3 +20,5 @@ the messages between nodes. A reader that ignores the revocation would cover onl
 
 **Test.** The expected failure is `known_issue_respond_async_retry_keeps_the_request_running_after_a_key_rotation` in
 `crates/server/tests/http/failures.rs`. The restart has no test.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).

@@ -31,3 +31,5 @@ superseded a completion is also listed as completed. The test is
 **Test.** `group_that_may_lack_writes_starts_the_retention_of_an_interrupted_request_again`, in
 `crates/requests/src/tests/retention.rs`.
 `later_epoch_that_may_lack_writes_restarts_the_retention_only_without_two_running_members` failed without the second fix.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).

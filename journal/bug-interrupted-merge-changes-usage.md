@@ -23,3 +23,5 @@ format, and keeps data about a single request after its deletion.
 `crates/requests/src/tests/open_faults.rs`. It deletes 64 requests in a simulated group, stops the leader after 20
 different numbers of steps, and gets totals of 64 and 96. A crash before or after the merge gives 64. It does not
 reproduce a total that is too low.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).

@@ -35,3 +35,5 @@ evicted at once. Each page now makes its entry the newest on every node.
 
 **Test.** `paging_continues_after_the_last_request_of_a_page_is_deleted`, in `crates/server/tests/http/listing.rs`,
 and `crates/requests/src/tests/page_ends.rs`.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).

@@ -50,3 +50,5 @@ was attempted. `known_issue_model_change_on_restored_disks_keeps_a_completion_wi
 **Tests.** `cancelled_request_gains_no_token_that_the_absent_leader_never_released`,
 `cancelled_request_gains_no_token_of_an_unconfirmed_completion` and those of a `cancellation_on_a_restored_disk`, in
 `crates/requests/src/tests/final_counts.rs`.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).

@@ -16,3 +16,5 @@ marker has survived. A marker does not say which requests it includes.
 **Test.** `deletion_that_a_power_loss_tears_counts_its_request_once` zeroes each sector of a real commit in turn.
 It also requires a salvage both with and without an intact tombstone. With the check of the log disabled, SQLite dropped the torn
 commit, and only that assertion failed.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).

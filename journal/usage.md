@@ -24,3 +24,5 @@ takes the larger marker and never adds, so nothing counts twice.
 
 - The totals of two unrelated groups are not added when their disks are merged.
 - Days are in UTC, since a total must not move when a setting changes.
+
+Store format 5 has replaced this design. See [run-counts.md](run-counts.md).
