@@ -50,7 +50,7 @@ impl MismatchFlag {
     }
 }
 
-/// The wrapping sum of some lines. It stays in memory, because the kernels' tiles have no register to spare.
+/// The wrapping sum of some lines.
 #[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct LineSum([i32; LANE_COUNT]);

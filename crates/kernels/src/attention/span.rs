@@ -265,6 +265,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
             }
         }
         let mut products = simd.splat_i32(0);
+        let mut sum = *line_sum;
         for quad_index in 0..quad_count {
             if is_first_tile {
                 for &(group, half) in columns {
@@ -275,7 +276,6 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 }
             }
             if summed_count > 0 {
-                let mut sum = *line_sum;
                 for (index, &(group, half)) in columns.iter().enumerate() {
                     // `summed_count` is even if there are several columns.
                     if index / 2 * 2 < summed_count {
@@ -284,7 +284,6 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                         unsafe { group.add_lines::<S, KEY_QUAD>(simd, first_line, &mut sum) };
                     }
                 }
-                *line_sum = sum;
             }
             let pairs = &bytemuck::cast_slice(queries)[4 * quad_index..];
             let mut keys = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; 2];
@@ -304,6 +303,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 }
             });
         }
+        *line_sum = sum;
         self.finish_sums::<NEEDS_PRODUCTS>(sums, products, self_products)
     }
 
@@ -387,6 +387,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
 
         let mut sums = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; SIZE];
         let mut products = simd.splat_i32(0);
+        let mut sum = scratch.line_sum;
         for (group_index, weights) in scratch.weights.as_chunks::<SIZE>().0[..self.group_count].iter().enumerate() {
             let (group, next_group) = (groups.get_group(group_index), next_groups.get_group(group_index));
             if step_count > 0 && next_quad == 0 {
@@ -405,12 +406,10 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                     self.first_value_line + quad_index * VALUE_QUAD
                 };
                 if is_summed {
-                    let mut sum = scratch.line_sum;
                     for half in 0..2 {
                         // SAFETY: as below.
                         unsafe { group.add_lines::<S, VALUE_QUAD>(simd, get_first_line(half), &mut sum) };
                     }
-                    scratch.line_sum = sum;
                 }
                 let pairs = &bytemuck::cast_slice(weights)[4 * step_index..];
                 let mut values = [[simd.splat_i32(0); MAX_COLUMN_COUNT]; 2];
@@ -432,6 +431,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 });
             }
         }
+        scratch.line_sum = sum;
         self.finish_sums::<NEEDS_PRODUCTS>(sums, products, &mut scratch.value_products[block_index])
     }
 }

@@ -136,7 +136,10 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
         for block_index in blocks {
             prefetcher.advance::<R>();
             // After `accumulate_block`, this branch makes the high tiles of AVX-512 up to 70% slower.
-            if let Some(verifier) = &mut verifier {
+            // Those of AVX2 leave all lines to `verify_panels`, which is no slower.
+            if const { S::HAS_BYTE_DOT || R <= 2 }
+                && let Some(verifier) = &mut verifier
+            {
                 verifier.advance(simd, block_line_count);
             }
             let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
