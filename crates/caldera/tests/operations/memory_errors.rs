@@ -5,6 +5,8 @@ use std::io::{BufReader, ErrorKind};
 use std::os::unix::fs::FileExt;
 
 use caldera_checkpoint::gguf::parse_header;
+use reqwest::blocking::Response;
+use serde_json::Value;
 
 use crate::site::*;
 
@@ -81,6 +83,16 @@ fn wait_for_report(site: &Site, expected_warning: &str, expected_metric: &str) {
     assert!(metrics.contains(expected_metric), "{metrics}");
 }
 
+/// A call in flight gets 503 when the epoch ends. With its `Idempotency-Key`, each retry joins the same request.
+fn send_until_acknowledged(site: &Site, body: &Value) -> Response {
+    let mut response = None;
+    wait_until(TIMEOUT, "the request is acknowledged", || {
+        let call = site.http.post(site.get_url(2, "/v1/completions")).header("Idempotency-Key", "stuck-bit").json(body);
+        response.insert(call.send().unwrap()).status() != 503
+    });
+    response.unwrap()
+}
+
 #[test]
 fn stream_continues_with_the_reference_tokens_after_flips_in_a_follower_and_in_the_leader() {
     let mut site = start_covered_site();
@@ -105,7 +117,7 @@ fn node_with_a_stuck_bit_leaves_and_the_request_continues() {
     let stuck_byte = memory.read_byte(address) ^ 0x80;
     let stream = std::thread::scope(|scope| {
         let client = scope.spawn(|| {
-            let mut stream = site.open_stream(2, 1, 50);
+            let mut stream = site.submit_stream(1, 50, |body| send_until_acknowledged(&site, body));
             stream.read_tokens(50).map(|()| stream)
         });
         while !client.is_finished() {

@@ -188,11 +188,20 @@ impl Site {
     }
 
     pub fn open_stream(&self, index: usize, prompt_token_count: u32, token_count: usize) -> Stream {
+        self.submit_stream(prompt_token_count, token_count, |body| self.send_completion(index, body))
+    }
+
+    pub fn submit_stream(
+        &self,
+        prompt_token_count: u32,
+        token_count: usize,
+        send_body: impl FnOnce(&Value) -> Response,
+    ) -> Stream {
         let seed = self.records.len() as u32;
         let prompt: Vec<_> =
             (0..prompt_token_count).map(|position| 300 + (position * position + seed) % 1009).collect();
         let body = json!({"prompt": prompt, "max_tokens": token_count, "ignore_eos": true, "seed": seed, "temperature": 0.8, "stream": true});
-        let response = self.send_completion(index, &body).error_for_status().unwrap();
+        let response = send_body(&body).error_for_status().unwrap();
         let id = response.headers()["x-request-id"].to_str().unwrap().to_owned();
         Stream { id, body, token_ids: Vec::new(), lines: BufReader::new(response).lines() }
     }
