@@ -40,4 +40,5 @@ of the rank and the scheduler, but no checksum.
 | The same, `prefill-1024` | 0.971, 0.995, 0.997 | 1.011, 1.026, 1.021 |
 
 Decode is within the noise. **Prefill took 1% to 2.6% longer in every run.** Its projections took 96.1 to 98.5 ms instead of 90.3 to 94.1, although
-their kernels, jobs and order in the arena are the same. The cause is unknown. The alignment of code or buffers is an untested guess.
+their kernels, jobs and order in the arena are the same. Under Cachegrind, which selects the AVX2 kernels, loading two layers of `narrow-96` on two
+ranks and running `prefill-1024` took 2,096.4 million instructions instead of 2,097.3 million. The cause is unknown. The alignment of code or buffers is an untested guess.
