@@ -105,10 +105,14 @@ three errors at one location or in consecutive steps. It keeps running, because 
 and because its status names the fault. A limit on all errors was rejected, since it would stop a group that can still serve.
 
 The leader triggers the scrub every 2 s, on the ranks' driver threads. A background thread could not read KV that steps write,
-and each node's delay would reach all steps at another time.
+and each node's delay would reach all steps at another time. An idle node with 91 MiB of weights used 0.44% of a core,
+instead of 0.33%. Larger nodes scrub up to 14 times as much, which was not measured.
 
 Each rank now verifies its norms and routers itself, so the step's checksum takes only their digest from load time, in every
 layout. That replaced a probe row through each router. A divergence is attributed to the ranks outside the majority.
+
+One flipped bit in an embedding row used to cause a divergence, after which all KV was discarded. It is now found in the step
+that reads it, so earlier KV is right and stays cached. A test of the divergence notice must instead flip the top bits of two words.
 
 ## What remains unchecked
 
