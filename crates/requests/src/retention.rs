@@ -2,6 +2,9 @@
 //!
 //! Each epoch saves every member's setting in a marker of that node. So an absent node counts with its last setting,
 //! until a full epoch shows that it was removed.
+//!
+//! Every copy between stores takes these markers first. A store whose copy is interrupted could otherwise expire the
+//! copied requests by an earlier, shorter retention.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +21,12 @@ const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Returns the time between two checks for expired requests.
 pub(crate) fn compute_expiry_interval(retention: Duration) -> Duration {
     (retention / 4).clamp(MIN_EXPIRY_INTERVAL, MAX_EXPIRY_INTERVAL)
+}
+
+/// The leading 64 bits are 0, so that a catch-up, which copies in the order of IDs, starts with these markers.
+fn compute_marker_id(node_name: &str) -> RequestId {
+    let hash = blake3::derive_key("caldera node retention", node_name.as_bytes());
+    RequestId(u128::from(u64::from_be_bytes(*hash.first_chunk().expect("32 bytes hold 8"))).to_be_bytes())
 }
 
 /// By node name, the version and the `retention_ms` of its `Marker::Retention`.
@@ -50,8 +59,7 @@ impl NodeRetentions {
             let mut state = State::new(*version, Phase::Marker(marker));
             state.increment_version(counter);
             *version = state.version;
-            let hash = blake3::derive_key("caldera node retention", node_name.as_bytes());
-            Update::from_state(RequestId(*hash.first_chunk().expect("32 bytes hold 16")), state)
+            Update::from_state(compute_marker_id(node_name), state)
         }))
     }
 }

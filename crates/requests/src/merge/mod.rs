@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::image::{ImageRound, Sample};
 use crate::api::RequestId;
+use crate::marker::Marker;
 use crate::message::{LEADER_RANK, ProtocolError};
-use crate::record::{Summary, Update};
+use crate::record::{Phase, Summary, Update};
 use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
 
 const ROUND_BUCKET_COUNT: usize = 32;
@@ -27,6 +28,13 @@ struct Repair {
     source_rank: usize,
     target_ranks: Vec<usize>,
     range: ReadRange,
+}
+
+impl Repair {
+    /// The repairs with the lowest key form the next read. See `crate::retention` for why its markers come first.
+    fn get_batch_key(&self) -> (bool, usize) {
+        (!matches!(self.joined.state.phase, Phase::Marker(Marker::Retention { .. })), self.source_rank)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -141,8 +149,8 @@ impl Merge {
         if let Some(round) = &mut self.image_round {
             return MergeAction::Send(round.request_parts());
         }
-        if let Some(source_rank) = self.repairs.values().map(|repair| repair.source_rank).min() {
-            let repairs = self.repairs.values().filter(|repair| repair.source_rank == source_rank);
+        if let Some(batch_key @ (_, source_rank)) = self.repairs.values().map(Repair::get_batch_key).min() {
+            let repairs = self.repairs.values().filter(|repair| repair.get_batch_key() == batch_key);
             let command = StoreCommand::Read(repairs.map(|repair| repair.range.clone()).collect());
             return self.start_step(Step::Read, [(source_rank, command)]);
         }

@@ -192,3 +192,32 @@ fn merge_with_an_unconfirmed_cancellation_keeps_the_age() {
     group.form_epoch();
     assert_eq!(count_requests_after(&mut group, 70), 0);
 }
+
+/// Node 0 has the requests, only node 1 has the latest markers, and node 2 has neither.
+#[test]
+fn interrupted_merge_lets_no_node_expire_requests_by_the_retention_before_a_raise() {
+    const REQUEST_COUNT: usize = 80;
+    for step_count in 0.. {
+        let mut group = Group::start(3);
+        (0..2).for_each(|rank| restart_with_retention(&mut group, rank, 10 * RETENTION_S));
+        form_without(&mut group, 2);
+        for _ in 0..REQUEST_COUNT {
+            group.submit_request(0, create_request(1, 1)).unwrap();
+            group.run_steps(3);
+        }
+        assert_eq!(count_requests_after(&mut group, 2 * RETENTION_S), REQUEST_COUNT);
+        let old_disk = group.get_disk(0).clone();
+        group.form_epoch();
+        group.restart_node(0, Some(old_disk));
+        group.readmit_node();
+        group.start_epoch();
+        let is_interrupted = (0..step_count).all(|_| group.deliver_next_except(usize::MAX));
+        group.end_epoch();
+        count_requests_after(&mut group, 100);
+        group.form_epoch();
+        assert_eq!(count_requests_after(&mut group, 0), REQUEST_COUNT, "step_count {step_count}");
+        if !is_interrupted {
+            break;
+        }
+    }
+}

@@ -18,9 +18,9 @@ use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_set
 use super::{create_id, create_record, create_request};
 use crate::marker::{Marker, hash_condition};
 use crate::record::{Fingerprint, Phase, State, Update};
-use crate::store::StoreCommand;
 use crate::store::files::StoreFiles;
 use crate::store::worker::StoreWorker;
+use crate::store::{StoreCommand, StoreReply};
 use crate::*;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -470,6 +470,35 @@ impl CopySource for RequestService {
     async fn exchange_message(&mut self, message: Vec<u8>) -> Result<Vec<u8>, String> {
         self.answer_copy_query(&message).await.map_err(|error| error.to_string())
     }
+}
+
+/// Answers `exchange_count` messages, and then fails.
+struct FailingSource {
+    service: RequestService,
+    exchange_count: usize,
+}
+
+impl CopySource for FailingSource {
+    async fn exchange_message(&mut self, message: Vec<u8>) -> Result<Vec<u8>, String> {
+        self.exchange_count = self.exchange_count.checked_sub(1).ok_or("injected failure")?;
+        self.service.exchange_message(message).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_write_of_a_catch_up_has_the_retention() {
+    let directories = create_directories(2);
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services[..1]).await;
+    let tombstones = (0..2000).map(|index| Update::from_state(create_id(index), State::TOMBSTONE));
+    services[0].execute_store_command(StoreCommand::Write(tombstones.collect())).await.unwrap();
+    // The digests, the summaries of the first buckets, and their records.
+    let mut source = FailingSource { service: services[0].clone(), exchange_count: 3 };
+    assert!(services[1].copy_records(1, &mut source).await.is_err());
+    let reply = services[1].execute_store_command(StoreCommand::InspectMarkers).await.unwrap();
+    let StoreReply::Markers { retentions, .. } = reply else { panic!("expected StoreReply::Markers") };
+    assert_eq!(retentions.get_longest_ms(), RequestOptions::default().get_retention_ms());
+    epoch.end_epoch().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
