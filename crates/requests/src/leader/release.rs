@@ -123,6 +123,11 @@ impl Leader {
         }
     }
 
+    /// Returns whether a request that runs or is being cancelled needs a new run to generate its lost tokens.
+    pub(super) fn is_cancellation_pending(&self, entry: &Entry) -> bool {
+        !entry.state.is_running() && entry.may_lack_delivered_tokens() && self.check_fingerprint(entry).is_none()
+    }
+
     pub(super) fn continue_delayed_cancellations(&mut self) {
         if !self.is_draining {
             let ids = std::mem::take(&mut self.delayed_cancellations);

@@ -64,6 +64,8 @@ impl Leader {
         for entry in records.into_iter().filter_map(Entry::from_record) {
             if !entry.get_status().is_generating() {
                 self.formation.stopped_entries.push(entry);
+            } else if self.is_draining && self.is_cancellation_pending(&entry) {
+                self.delayed_cancellations.insert(entry.id);
             } else if !self.is_cancellation_blocked(&entry) {
                 self.entries.insert(entry.id, entry);
             }

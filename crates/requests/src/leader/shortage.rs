@@ -21,10 +21,7 @@ impl Leader {
 
     /// Returns whether the group lacks the memory for the lost tokens of an interrupted request that is being cancelled.
     pub(super) fn is_cancellation_blocked(&self, entry: &Entry) -> bool {
-        !entry.state.is_running()
-            && entry.may_lack_delivered_tokens()
-            && self.check_fingerprint(entry).is_none()
-            && self.check_kv_capacity(entry).is_some()
+        self.is_cancellation_pending(entry) && self.check_kv_capacity(entry).is_some()
     }
 
     /// The scheduler has dropped the request for lack of KV memory.

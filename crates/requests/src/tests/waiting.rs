@@ -224,7 +224,7 @@ fn shortage_that_only_the_scheduler_sees_ends_each_stream_with_its_refusal() {
 
 #[test]
 fn cancellation_after_the_end_of_a_drain_generates_its_lost_tokens_only_once_the_group_admits_work() {
-    for has_restart in [false, true] {
+    for (has_formation, has_restart) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut group = Group::start(2);
         let (id, call) = group.submit_request(0, create_request(1, 5000)).unwrap();
         group.run_steps(10);
@@ -240,6 +240,12 @@ fn cancellation_after_the_end_of_a_drain_generates_its_lost_tokens_only_once_the
         group.run_steps(300);
         assert!(group.engine.as_ref().unwrap().started_tags.is_empty(), "a request started after the drain");
         assert_eq!(group.wait_for_reply(call).unwrap().unwrap().status, RequestStatus::Cancelling);
+        if has_formation {
+            group.start_epoch();
+            group.update_node(0, |node| node.set_draining(true));
+            group.run_steps(300);
+            assert!(group.engine.as_ref().unwrap().started_tags.is_empty(), "a formation started a request");
+        }
         match has_restart {
             true => restart_all_nodes(&mut group),
             false => group.update_node(0, |node| node.set_draining(false)),
