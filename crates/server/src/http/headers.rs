@@ -1,8 +1,8 @@
 //! Reads the request headers whose value is a list. By RFC 9110, section 5.6.1, a list may span several lines, and have
 //! empty elements and quoted commas.
 
-use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, AsHeaderName, CONTENT_ENCODING, EXPECT};
+use axum::http::{HeaderMap, HeaderValue};
 use headers::{Header, Vary};
 use mediatype::names::{EVENT_STREAM, Q, TEXT};
 use mediatype::{MediaTypeList, ReadParams};
@@ -31,8 +31,10 @@ pub fn expects_continue(headers: &HeaderMap) -> bool {
 
 /// Returns the token that starts each element of the header `name`, in lower case.
 fn list_element_names(headers: &HeaderMap, name: impl AsHeaderName) -> Vec<String> {
-    // `Vary` is the only type through which the crate exposes its parser of lists.
-    let list = Vary::decode(&mut headers.get_all(name).iter());
+    // `Vary` is the only type through which the crate exposes its parser of lists. It ends a string at an escaped quote.
+    let remove_escapes = |line: &HeaderValue| line.to_str().ok()?.replace(r"\\", "").replace(r#"\""#, "").parse().ok();
+    let lines = Vec::from_iter(headers.get_all(name).iter().filter_map(remove_escapes));
+    let list = Vary::decode(&mut lines.iter());
     let tokens = list.iter().flat_map(Vary::iter_strs).filter_map(|element| element.split([';', '=']).next());
     tokens.filter(|token| !token.is_empty()).map(|token| token.trim_end().to_ascii_lowercase()).collect()
 }
@@ -64,6 +66,8 @@ mod tests {
         assert_cases("accept", accepts_event_stream, &named, &unnamed);
         let preferred = ["wait=5, Respond-Async ; a=b", "wait=5\nrespond-async", r#"respond-async="""#];
         assert_cases("prefer", prefers_async_response, &preferred, &[r#"a="b, respond-async, c""#, "a; respond-async"]);
+        let escaped = [r#"a="b\"", respond-async"#, r#"a="b\\", respond-async"#];
+        assert_cases("prefer", prefers_async_response, &escaped, &[r#"a="b\", respond-async, c""#]);
         assert_cases("content-encoding", is_body_encoded, &["gzip", "identity\ngzip"], &["", "Identity, identity"]);
         assert_cases("expect", expects_continue, &["100-Continue"], &["", "other"]);
     }

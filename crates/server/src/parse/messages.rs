@@ -123,7 +123,8 @@ fn take_reasoning(message: &mut Value) -> Option<String> {
     let is_reasoning = |part: &mut Value| part["type"] == "thinking" || part["type"] == "redacted_thinking";
     let parts = message["content"].as_array_mut().into_iter();
     let blocks: Value = parts.flat_map(|parts| parts.extract_if(.., is_reasoning)).collect();
-    let names = ["reasoning_content", "reasoning", "thinking", "reasoning_details", "thinking_blocks"];
+    let names =
+        ["reasoning_content", "reasoning", "thinking", "reasoning_details", "thinking_blocks", "reasoning_items"];
     names.iter().map(|name| &message[name]).chain([&blocks]).find_map(join_reasoning)
 }
 
@@ -132,7 +133,7 @@ fn join_reasoning(value: &Value) -> Option<String> {
     let text = match value {
         Value::Array(blocks) => Vec::from_iter(blocks.iter().filter_map(join_reasoning)).join("\n"),
         Value::Object(block) => {
-            ["thinking", "text", "summary"].iter().find_map(|&name| join_reasoning(block.get(name)?))?
+            ["thinking", "text", "content", "summary"].iter().find_map(|&name| join_reasoning(block.get(name)?))?
         }
         _ => value.as_str()?.to_owned(),
     };

@@ -15,6 +15,7 @@ async fn unknown_and_unsupported_nested_members_are_refused_by_their_path() {
         (CHAT, json!({"messages": [{"role": "user", "content": "A", "files": ["a.pdf"]}]}), "messages[0].files"),
         (CHAT, create_chat(json!({"text": "A", "client text": 1})), "messages[0].content[0]"),
         (CHAT, json!({"output_config": {"format": {"type": "json_object"}}}), "output_config.format"),
+        (CHAT, json!({"random_seed": 1}), "random_seed"),
         (COMPLETIONS, json!({"top_logprobs": 2}), "top_logprobs"),
         (MESSAGES, create_chat(nested_part), "messages[0].content[0].content[0].weight"),
         (MESSAGES, create_chat(json!({"type": "tool_result", "status": "running"})), "messages[0].content[0].status"),
@@ -33,6 +34,25 @@ async fn unknown_and_unsupported_nested_members_are_refused_by_their_path() {
     fetch_json(server.post(CHAT, json!({"messages": [message], "other": 1})), 200).await;
     fetch_json(server.post(MESSAGES, create_edit(json!({"type": "clear_thinking_20251015", "keep": "all"}))), 200)
         .await;
+}
+
+#[tokio::test]
+async fn whole_message_object_returns_as_input() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    let message = fetch_json(server.post(MESSAGES, json!({"stop_sequences": ["b"]})), 200).await;
+    assert_eq!(message["stop_sequence"], "b");
+    fetch_json(server.post(MESSAGES, json!({"messages": [message, {"role": "user", "content": "Why?"}]})), 200).await;
+}
+
+#[tokio::test]
+async fn reasoning_in_an_object_or_in_response_items_reaches_the_prompt() {
+    let server = start_server().await;
+    let items = json!([{"type": "reasoning", "summary": [{"type": "summary_text", "text": "plan"}]}]);
+    for (name, value) in [("reasoning", json!({"content": "plan"})), ("reasoning_items", items)] {
+        let messages = json!([{"role": "assistant", "content": "A", name: value}, {"role": "user", "content": "Why?"}]);
+        fetch_json(server.post(CHAT, json!({"messages": messages, "enable_thinking": false})), 200).await;
+        assert_eq!(server.get_prompt_text(), "assistant:plan|A;user:|Why?;");
+    }
 }
 
 #[tokio::test]
