@@ -5,6 +5,7 @@
 #[path = "operations/site.rs"]
 mod site;
 
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -197,6 +198,43 @@ fn upgraded_group_refuses_a_data_directory_of_version_0_5_0_and_imports_only_its
             assert_eq!([&key, &legacy_key].map(|key| get_status_code(&site, index, "/v1/requests", key)), [200, 401]);
         }
     }
+}
+
+#[test]
+fn upgraded_group_refuses_a_legacy_directory_with_a_damaged_header_or_without_a_store() {
+    const USER_VERSION_OFFSET: u64 = 60;
+    let mut site = Site::start(2, "mesh", "");
+    let path = site.get_path("data/ws1/requests.sqlite3");
+    for (offset, byte_count, removed_names) in [
+        (0, 4096, &[][..]),
+        (USER_VERSION_OFFSET, 4, &["api-keys.json"]),
+        (0, 0, &["requests.sqlite3", "requests.sqlite3-wal"]),
+    ] {
+        (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+        install_legacy_directory(&site, 1);
+        std::fs::write(path.with_file_name("api-keys.json"), include_str!("fixtures/0.4.0/api-keys.json")).unwrap();
+        let file = std::fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&vec![0; byte_count], offset).unwrap();
+        removed_names.iter().for_each(|name| std::fs::remove_file(path.with_file_name(name)).unwrap());
+        (0..2).for_each(|index| site.start_node(index));
+        wait_until(TIMEOUT, "ws0 refuses ws1", || {
+            assert!(!site.is_healthy(1), "ws1 serves with byte_count {byte_count} and without {removed_names:?}");
+            String::from_utf8(site.run_on_machine(0, "status --name ws0").stdout).unwrap().contains("store import")
+        });
+        assert!(KeyFile::new(&site.get_path("data/ws0")).read().unwrap().is_empty());
+    }
+}
+
+#[test]
+fn printed_import_command_names_a_renamed_cluster_file() {
+    let site = Site::install(1, "mesh", "");
+    install_legacy_directory(&site, 0);
+    std::fs::write(site.get_path("data/ws0/authority-id"), "0".repeat(64)).unwrap();
+    let config_path = site.get_path("site/bundles/ws0/main group.toml");
+    std::fs::rename(config_path.with_file_name("cluster.toml"), &config_path).unwrap();
+    let message = get_text(site.create_command("node --name ws0 --config").arg(config_path).output().unwrap(), false);
+    let script = message.split('`').nth(1).unwrap().replacen("caldera", "\"$0\"", 1) + " --yes";
+    get_text(Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_caldera")]).output().unwrap(), true);
 }
 
 #[test]

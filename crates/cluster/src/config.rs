@@ -35,6 +35,9 @@ pub struct ClusterConfig {
     /// The base of relative paths: the directory of the cluster file.
     #[serde(skip)]
     pub directory: PathBuf,
+    /// Empty if the cluster file is `CLUSTER_FILE_NAME`, which `load` finds by its directory.
+    #[serde(skip)]
+    pub custom_file_name: PathBuf,
     /// The settings in the file that this version ignores.
     #[serde(skip)]
     pub removed_settings: Vec<&'static str>,
@@ -102,6 +105,7 @@ impl ClusterConfig {
             .with_context(|| format!("cannot read the cluster file {}", path.display()))?;
         let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
         config.directory = std::path::absolute(&path)?.parent().map(Path::to_owned).unwrap_or_default();
+        config.custom_file_name = path.file_name().filter(|&name| name != CLUSTER_FILE_NAME).unwrap_or_default().into();
         Ok(config)
     }
 

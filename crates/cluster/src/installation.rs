@@ -108,20 +108,19 @@ impl InstallationHistory {
     }
 }
 
-fn describe_import(data_directory: &Path, config_directory: &Path) -> String {
-    format!(
-        "run `caldera store import {} --config {}` to review its requests and add them without its API keys",
-        data_directory.display(),
-        config_directory.display()
-    )
+fn describe_import(data_directory: &Path, config_path: &Path) -> String {
+    let [directory, config] = [data_directory, config_path].map(Path::to_string_lossy);
+    // This fails only for a NUL byte, which no existing path has.
+    let arguments = shlex::try_join([&directory, "--config", &config]).unwrap_or_default();
+    format!("run `caldera store import {arguments}` to review its requests and add them without its API keys")
 }
 
 /// Returns why a group whose upgrade is complete refuses `data_directory` of the node `name`.
-pub(crate) fn describe_legacy_directory(name: &str, data_directory: &Path, config_directory: &Path) -> String {
+pub(crate) fn describe_legacy_directory(name: &str, data_directory: &Path, config_path: &Path) -> String {
     format!(
         "the data directory of {name} is from before version 0.6.0, and the group has completed its upgrade without it, so \
          it may hold deleted requests or another installation's API keys; stop {name}, and then empty that directory, or {}",
-        describe_import(data_directory, config_directory)
+        describe_import(data_directory, config_path)
     )
 }
 
@@ -159,7 +158,7 @@ pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
          or {}",
         directory.display(),
         path.display(),
-        describe_import(&directory, &config.directory)
+        describe_import(&directory, &config.directory.join(&config.custom_file_name))
     );
     Ok(())
 }

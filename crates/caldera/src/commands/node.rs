@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use caldera_cluster::{ClusterConfig, OwnCertificate};
 use caldera_node::{Node, NodeOptions};
-use caldera_server::{Server, ServerOptions};
+use caldera_server::{KeyFile, Server, ServerOptions};
 use clap::Args;
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +37,7 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
     raise_descriptor_limit()?;
     let mut config = ClusterConfig::load(&arguments.config)?;
     let rank = config.get_rank(&arguments.name)?;
+    KeyFile::new(&config.get_data_directory(rank)).flag_legacy_list()?;
     block_on(async {
         let termination = watch_termination()?;
         let options = ServerOptions::from_config(&config, rank)?;

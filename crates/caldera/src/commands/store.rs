@@ -38,6 +38,8 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
         config.get_data_directory(rank).canonicalize().ok() == directory.canonicalize().ok()
             && check_data_directory(&config, rank).is_err()
     };
+    let key_file = KeyFile::new(&directory);
+    key_file.flag_legacy_list()?;
     // The import would only disable its API keys.
     ensure!(
         is_unmerged_legacy_store(&directory) || (0..config.nodes.len()).any(is_refused_by_node),
@@ -56,7 +58,7 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
         listings.len()
     );
     // The directory stays refused until its keys are gone.
-    KeyFile::new(&directory).disable_files()?;
+    key_file.disable_files()?;
     remove_authority_ids(&directory)?;
     store.permit_merge()?;
     println!(

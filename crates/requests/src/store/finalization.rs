@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 
 use super::files::{StoreFiles, open_private_file};
-use super::sqlite::read_format_versions;
+use super::sqlite::{STORE_FORMAT_VERSION, read_format_versions};
 use super::{Database, Store, StoreResult, hash_id};
 use crate::marker::Marker;
 
@@ -26,18 +26,31 @@ pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
     StoreFiles::new(directory).has_legacy_header() || directory.join(LEGACY_FLAG_NAME).exists()
 }
 
+/// Takes a `directory` that has another file from before version 0.6.0. Makes `is_unmerged_legacy_store` true, unless the
+/// header of its store shows that a later version has used it. The header may be damaged, or the store missing.
+pub fn flag_legacy_directory(directory: &Path) -> io::Result<()> {
+    let files = StoreFiles::new(directory);
+    if files.read_header_version() > Some(MAX_LEGACY_FORMAT_VERSION) { Ok(()) } else { files.save_legacy_flag() }
+}
+
 impl StoreFiles {
-    /// Every version writes the header to the database file itself when its first epoch begins.
+    /// Every version writes the header to the database file itself when its first epoch begins. It has two copies of the
+    /// format version, of which one may be damaged.
+    fn read_header_version(&self) -> Option<u32> {
+        let versions = File::open(self.get_database_path()).and_then(read_format_versions).ok()?;
+        versions.into_iter().filter(|version| (1..=STORE_FORMAT_VERSION).contains(version)).max()
+    }
+
     fn has_legacy_header(&self) -> bool {
-        let versions = File::open(self.get_database_path()).and_then(read_format_versions);
-        matches!(versions, Ok([version @ 1..=MAX_LEGACY_FORMAT_VERSION, other_version]) if version == other_version)
+        self.read_header_version().is_some_and(|version| version <= MAX_LEGACY_FORMAT_VERSION)
     }
 
     /// Must precede the upgrade of the format, which would hide the origin of the store.
     pub(super) fn flag_legacy_store(&self) -> io::Result<()> {
-        if !self.has_legacy_header() {
-            return Ok(());
-        }
+        if self.has_legacy_header() { self.save_legacy_flag() } else { Ok(()) }
+    }
+
+    fn save_legacy_flag(&self) -> io::Result<()> {
         open_private_file(&self.directory.join(LEGACY_FLAG_NAME))?;
         self.sync_directory()
     }

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use axum::http::HeaderName;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use caldera_requests::GenerationLimit;
+use caldera_requests::{GenerationLimit, flag_legacy_directory};
 use caldera_system::is_unreadable_block;
 use serde::{Deserialize, Serialize};
 
@@ -359,6 +359,16 @@ impl KeyFile {
         let entries = std::fs::read_dir(&self.directory).into_iter().flatten().map_while(Result::ok);
         let entries = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(UNREADABLE_FILE_PREFIX));
         entries.map(|entry| entry.path()).collect()
+    }
+
+    /// Calls `flag_legacy_directory` if the list is from before version 0.6.0. Must precede `update`, which adds checksums.
+    pub fn flag_legacy_list(&self) -> Result<(), KeyError> {
+        let json = std::fs::read(self.get_path()).unwrap_or_default();
+        let records: BTreeMap<String, StoredKeyRecord> = serde_json::from_slice(&json).unwrap_or_default();
+        if records.values().all(|record| record.checksum.is_some()) {
+            return Ok(());
+        }
+        flag_legacy_directory(&self.directory).map_err(|source| KeyError::Io { path: self.directory.clone(), source })
     }
 
     /// Renames the list and each unreadable one, so that no node reads them again.
