@@ -187,6 +187,21 @@ fn node_of_two_that_starts_alone_on_an_old_disk_refuses_a_revoked_key() {
     assert_eq!(get_status_code(&site, 0, "/metrics", &key), 503);
 }
 
+/// See journal/check-of-upgrades-and-input.md.
+#[test]
+#[should_panic(expected = "the empty node serves metrics")]
+fn known_issue_empty_node_on_loopback_refuses_its_status_until_it_has_the_keys_of_its_peers() {
+    let mut site = Site::start(2, "mesh", "");
+    let key = create_key(&site, 0, "alice --name ws0");
+    get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), true);
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    std::fs::remove_dir_all(site.get_path("data/ws0")).unwrap();
+    site.start_node(0);
+    wait_for_status_code(&site, 0, "/health", &key, 503);
+    let status_code = site.send_get(0, "/metrics").unwrap().status().as_u16();
+    assert_eq!([status_code, get_status_code(&site, 0, "/metrics", &key)], [503; 2], "the empty node serves metrics");
+}
+
 #[test]
 fn creation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes() {
     let mut site = Site::install(2, "mesh", "");
