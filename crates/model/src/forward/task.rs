@@ -136,6 +136,7 @@ impl<'a> ForwardPass<'a> {
         let (context, stage, batch) = (resources.context, self.get_target_stage(), &mut *self.batch);
         Ok(match task {
             ComputeTask::ProjectInput(layer_index) => {
+                context.timer.borrow_mut().record_layer_start(layer_index);
                 if layer_index + 1 == self.layer_count {
                     batch.plan_output_rows(context);
                 }

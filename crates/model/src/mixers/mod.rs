@@ -127,7 +127,6 @@ pub struct MixerStage<'a, 'b> {
 
 impl MixerStage<'_, '_> {
     pub fn project_input(&mut self, input: &StageInput) {
-        self.context.timer.borrow_mut().record_layer_start(self.layer_index);
         self.mixer.project_input(self.context, self.layer_index, input);
         self.context.record_part(|times| &mut times.projection_ns);
     }

@@ -26,7 +26,7 @@ const WARMUP_STEP_COUNT: usize = 4;
 #[derive(Args)]
 #[command(args_override_self = true)]
 pub struct LayerArguments {
-    /// The measured rank [default: the middle one]
+    /// The measured rank [default: the last, which owns the most rows]
     #[arg(long, value_name = "INDEX")]
     rank: Option<usize>,
     /// The layers of the complete model, for tokens/s [default: those that a generated shape represents, or the model's]
@@ -65,7 +65,7 @@ impl LayerArguments {
     fn resolve_options(&self, checkpoint: &Checkpoint) -> Result<LayerBenchmarkOptions> {
         let group @ &GroupArguments { ranks: rank_count, .. } = &self.comparison.group;
         let topology = group.build_topology()?;
-        let rank = self.rank.unwrap_or((rank_count - 1) / 2);
+        let rank = self.rank.unwrap_or(rank_count - 1);
         ensure!(rank < rank_count, "--rank is {rank}; use 0 to {}", rank_count - 1);
         let placement = Placement::new(CpuTopology::detect(), 1, group.threads.map(usize::from));
         let (thread_count, wait_policy) = (placement.thread_counts[0], group.wait.unwrap_or(placement.wait_policy));
