@@ -13,8 +13,9 @@ fn run_benchmark(options: &[&str]) -> Output {
 
 #[test]
 fn report_has_the_parts_the_link_latency_and_the_rate_of_each_variant() {
-    let variants = [PROGRAM, "--topology cliques", "--ranks 1 --micro-batches 2 --row-owners true", "--precision high"]
-        .map(|variant| ["--variant", variant]);
+    let variants =
+        [PROGRAM, "--topology cliques", "--ranks 1 --micro-batches 2 --scattered-rows true", "--precision high"]
+            .map(|variant| ["--variant", variant]);
     let options = ["700,90x3", "prefill-150@300", "--json", "--link-latency-us", "5000", "--complete-layers", "50"];
     let output = run_benchmark(&[&options, variants.as_flattened()].concat());
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
