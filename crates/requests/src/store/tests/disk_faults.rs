@@ -305,7 +305,7 @@ fn deletion_that_a_power_loss_tears_counts_its_request_once() {
         let mut worker = open_worker(directory.path());
         salvage_counts[usize::from(has_tombstone)] +=
             get_files(directory.path()).list_quarantined_databases().unwrap().len();
-        assert!(read_one_record(&mut worker, 0).unwrap().unwrap().state.is_erased());
+        assert!(read_one_record(&mut worker, 0).unwrap().unwrap().state.is_deleted);
         execute_command(&mut worker, deletions[1].clone());
         assert_eq!(list_usage(&mut worker), expected_usage, "the sector at offset {offset} was lost");
     }
