@@ -22,6 +22,9 @@ const ESCAPE_BYTE: u8 = 0;
 /// What precedes a tombstone's key in its SQLite cell: the sizes of the record and its header, and two column types.
 const TOMBSTONE_CELL_HEADER: [u8; 4] = [27, 3, 44, 28];
 
+/// What precedes the key of a `FrameKind::Deletion` in its row: the field's name and the value's size in MessagePack.
+const DELETION_FIELD_HEADER: [u8; 4] = [0xa1, b'd', 0xc4, 24];
+
 /// With its key and header, a frame stays below the 4,061 bytes from which a table with row IDs uses overflow pages.
 pub const MAX_PART_BYTE_COUNT: usize = 4000;
 
@@ -217,7 +220,8 @@ fn correct_tombstone(kind: FrameKind, bytes: &mut [u8], offset: usize) -> Option
     let (preceding_bytes, key) = preceding_bytes.split_last_chunk_mut()?;
     let data = data.first_chunk_mut::<8>()?;
     let distance = count_differing_bits(&[&MARKER[..], &[kind as u8]].concat(), data);
-    let has_intact_headers = distance == 0 && preceding_bytes.ends_with(&TOMBSTONE_CELL_HEADER);
+    let outer_header = if kind == FrameKind::Deletion { DELETION_FIELD_HEADER } else { TOMBSTONE_CELL_HEADER };
+    let has_intact_headers = distance == 0 && preceding_bytes.ends_with(&outer_header);
     *key = find_tombstone_key(kind, *key, &data[4..], 0, 2u32.checked_sub(distance)?)
         .or(has_intact_headers.then_some(*key))?;
     data.copy_from_slice(&Frame { kind, key, payload: &[] }.encode_data());

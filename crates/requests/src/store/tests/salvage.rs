@@ -164,6 +164,19 @@ fn deletion_survives_any_two_flipped_bits_in_its_row() {
     }
 }
 
+#[test]
+fn deletion_survives_the_destruction_of_its_checksum() {
+    let (directory, record) = (tempdir().unwrap(), create_canary_record(1, 3));
+    let write = StoreCommand::Write(vec![create_tombstone(&record, Erasure::Deletion)]);
+    execute_command(&mut open_worker(directory.path()), write);
+    let path = get_files(directory.path()).get_database_path();
+    let data = Frame { kind: FrameKind::Deletion, key: &record.id.0, payload: &[] }.encode_data();
+    let checksum_offset = list_offsets(&path, &data)[0] + 4;
+    (0..32).for_each(|bit_index| flip_bit(&path, checksum_offset + bit_index / 8, bit_index % 8));
+    let salvaged = read_one_record(&mut open_worker(directory.path()), 1).unwrap();
+    assert!(salvaged.is_some_and(|record| record.state.is_deleted));
+}
+
 fn create_provisional_record(index: u32) -> Update {
     let mut record = create_canary_record(index, 3);
     (record.state.phase, record.state.is_provisional) = (Phase::Running(CrashHistory::default()), true);
