@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::lookup::LookupDigests;
 use super::markers::MarkerIndex;
 use super::row::{ExpiryTimes, Row};
-use super::{get_bucket, hash_summary};
+use super::{get_bucket, hash_id, hash_summary};
 use crate::api::RequestId;
 use crate::record::Phase;
 use crate::usage::UsageTotals;
@@ -23,6 +23,8 @@ pub(super) struct RowIndex {
     pub(super) running_ids: BTreeSet<RequestId>,
     /// See `Row::is_unfinished`.
     pub(super) unfinished_ids: BTreeSet<RequestId>,
+    /// The XOR of `hash_id` of all tombstones.
+    pub(super) tombstone_checksum: u64,
     pub(super) markers: MarkerIndex,
     pub(super) usage_totals: UsageTotals,
     /// By bucket.
@@ -30,10 +32,17 @@ pub(super) struct RowIndex {
 }
 
 impl RowIndex {
+    fn toggle_tombstone(&mut self, row: &Row) {
+        if row.summary.state.is_tombstone() {
+            self.tombstone_checksum ^= hash_id(row.summary.id);
+        }
+    }
+
     pub(super) fn add_row(&mut self, row: &Row) {
         let (id, bucket) = (row.summary.id, get_bucket(row.summary.id));
         self.digests[bucket] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
+        self.toggle_tombstone(row);
         row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_add));
         if row.summary.state.is_running() {
             self.running_ids.insert(id);
@@ -53,6 +62,7 @@ impl RowIndex {
     pub(super) fn remove_row(&mut self, row: &Row) {
         self.digests[get_bucket(row.summary.id)] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
+        self.toggle_tombstone(row);
         self.running_ids.remove(&row.summary.id);
         self.unfinished_ids.remove(&row.summary.id);
         self.markers.deletion_ids.remove(&row.summary.id);

@@ -170,6 +170,7 @@ impl<D: Database> Store<D> {
             lookup_digests: LookupDigests::default(),
             running_ids: BTreeSet::new(),
             unfinished_ids: BTreeSet::new(),
+            tombstone_checksum: 0,
             markers: MarkerIndex::default(),
             usage_totals: UsageTotals::default(),
             earliest_times: BTreeMap::new(),

@@ -205,7 +205,7 @@ impl Quarantine {
     pub fn finish_merge(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
         for file in &mut self.files {
             file.state.is_merged = true;
-            file.state.is_erasure_due |= file.are_all_records_in(store)?;
+            file.state.is_erasure_due |= file.report.has_erased_text || file.are_all_records_in(store)?;
         }
         self.erase_due_files(record_progress)?;
         for file in &mut self.files {

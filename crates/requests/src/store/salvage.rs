@@ -47,6 +47,14 @@ pub struct SalvageReport {
     /// The file has no record besides those that were copied and `lost_ids`.
     pub has_found_all_ids: bool,
     pub unreadable_blocks: BTreeSet<BlockLocation>,
+    /// The file has text of a request that the store has as a tombstone.
+    pub has_erased_text: bool,
+}
+
+impl SalvageReport {
+    fn add_unreadable_blocks(&mut self, file_index: usize, reader: &DamagedFileReader<SourceFile>) {
+        self.unreadable_blocks.extend(reader.unreadable_offsets.iter().map(|&offset| (file_index, offset)));
+    }
 }
 
 #[derive(Default)]
@@ -183,7 +191,7 @@ fn has_frames(files: &[SourceFile], report: &mut SalvageReport, record_progress:
             }
             record_progress();
         }
-        report.unreadable_blocks.extend(reader.unreadable_offsets.iter().map(|&offset| (file_index, offset)));
+        report.add_unreadable_blocks(file_index, &reader);
     }
     Ok(false)
 }
@@ -257,7 +265,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             };
             record_frames.entry(frame.get_id()).or_default().push(FoundFrame { kind, key: key.to_vec(), payload });
         })?;
-        salvage.report.unreadable_blocks.extend(reader.unreadable_offsets.iter().map(|&offset| (file_index, offset)));
+        salvage.report.add_unreadable_blocks(file_index, &reader);
     }
     if corrected_count > 0 {
         tracing::warn!(corrected_count, "corrected flipped bits in a quarantined request store");
@@ -273,14 +281,23 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         frames.sort_by(|left, right| left.key.cmp(&right.key));
         // The log repeats the parts of a page that was written again.
         frames.dedup_by(|left, right| left.key == right.key && left.key.len() > size_of::<RequestId>());
+        let has_text = frames.iter().any(|frame| frame.kind.is_part());
         let (mut rows, mut content, mut assembler) =
             (Vec::new(), SalvagedContent::default(), ValueAssembler::default());
         for FoundFrame { kind, key, payload } in frames {
             let payload = match payload {
                 Payload::InMemory(bytes) => bytes,
                 Payload::InFile { file_index, offset, byte_count } => {
+                    let mut reader = DamagedFileReader::new(&files[file_index], offset + byte_count as u64);
+                    reader.offset = offset;
                     let mut bytes = vec![0; byte_count];
-                    files[file_index].read_exact_at(&mut bytes, offset).map(|()| bytes)?
+                    reader.read_exact(&mut bytes)?;
+                    // A block can fail after the scan has read it.
+                    if !reader.unreadable_offsets.is_empty() {
+                        salvage.report.add_unreadable_blocks(file_index, &reader);
+                        continue;
+                    }
+                    bytes
                 }
             };
             let frame = Frame { kind, key: &key, payload: &payload };
@@ -296,6 +313,8 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             rowless_ids.extend(rows.is_empty().then_some(id));
         }
         salvage.add_record(id, rows, content)?;
+        salvage.report.has_erased_text |=
+            has_text && salvage.store.database.read_row(id)?.is_some_and(|row| row.summary.state.is_tombstone());
     }
     // A power loss tears the first write of a submission, whose parts and provisional row may each be missing.
     let is_commit_without = |ids: &[RequestId]| saved_checksums.contains(&id_checksum.wrapping_sub(sum_id_hashes(ids)));

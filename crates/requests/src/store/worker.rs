@@ -367,6 +367,9 @@ impl StoreWorker {
             }
         };
         self.commit_store(&mut store)?;
+        if image.index.tombstone_checksum != store.index.tombstone_checksum {
+            self.quarantine.request_erasure(&|| self.counters.record_progress())?;
+        }
         self.expected_digests.push(image.compute_digest());
         let Store { database, metadata, index, is_dirty } = image;
         store.database.close_cleanly()?;

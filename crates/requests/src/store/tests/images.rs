@@ -3,7 +3,7 @@
 use super::*;
 
 /// Returns `None` if the source finds its file damaged.
-fn read_image(source: &mut StoreWorker) -> Option<Vec<u8>> {
+pub(super) fn read_image(source: &mut StoreWorker) -> Option<Vec<u8>> {
     let mut image = Vec::new();
     loop {
         let command = StoreCommand::Image(ImageCommand::Read { offset: image.len() as u64 });
@@ -23,7 +23,7 @@ fn write_image(worker: &mut StoreWorker, image: &[u8]) {
     }
 }
 
-fn install_image(worker: &mut StoreWorker, image: &[u8]) {
+pub(super) fn install_image(worker: &mut StoreWorker, image: &[u8]) {
     write_image(worker, image);
     execute_command(worker, StoreCommand::Image(ImageCommand::Install));
 }

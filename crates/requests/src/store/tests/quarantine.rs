@@ -1,5 +1,6 @@
 //! When a quarantined file is read again, and when it is erased.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::unreadable_file::ReadFault;
@@ -136,6 +137,52 @@ fn deletion_from_a_merge_erases_readable_text_at_once_and_the_file_at_its_timeou
     pass_read_timeout(&mut worker);
     execute_command(&mut worker, StoreCommand::MaintainQuarantine);
     assert!(!find_canaries(directory.path()).contains(&HIDDEN_INDEX));
+}
+
+#[test]
+fn image_erases_a_damaged_file_if_it_brings_a_tombstone() {
+    for has_deletion in [false, true] {
+        let [source_directory, directory] = [(); 2].map(|()| tempdir().unwrap());
+        let mut source = open_worker(source_directory.path());
+        execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(2, 3)]));
+        execute_command(&mut source, create_deletion(if has_deletion { &[1, 3] } else { &[3] }));
+        execute_command(&mut open_worker(directory.path()), create_deletion(&[3]));
+        fs::write(directory.path().join("requests.corrupt-0"), b"canary00001".repeat(1000)).unwrap();
+        let mut worker = open_worker(directory.path());
+        images::install_image(&mut worker, &images::read_image(&mut source).unwrap());
+        salvage::run_merge(&mut worker, Vec::new());
+        assert_eq!(find_canaries(directory.path()).contains(&1), !has_deletion);
+    }
+}
+
+/// The state file is destroyed, so only the store's tombstone shows that the erasure is due.
+#[test]
+fn file_with_the_text_of_an_erased_request_is_erased_without_its_state() {
+    let directory = tempdir().unwrap();
+    let _fault = hide_one_record(directory.path());
+    execute_command(&mut open_merged_worker(directory.path()), create_deletion(&[2]));
+    let [path] = get_files(directory.path()).list_quarantined_databases().unwrap().try_into().unwrap();
+    fs::write(files::get_partial_state_path(&path), [0; 160]).unwrap();
+    let mut worker = open_merged_worker(directory.path());
+    pass_read_timeout(&mut worker);
+    execute_command(&mut worker, StoreCommand::MaintainQuarantine);
+    assert!(!find_canaries(directory.path()).contains(&2));
+}
+
+/// A salvage reads each block several times, and the error may begin at any of those reads.
+#[test]
+fn read_error_that_begins_during_the_salvage_loses_nothing() {
+    for successful_read_count in 0..4 {
+        let directory = tempdir().unwrap();
+        let fault = hide_one_record(directory.path());
+        fault.successful_read_count.store(successful_read_count, Ordering::Relaxed);
+        let mut worker = open_merged_worker(directory.path());
+        drop(fault);
+        if read_one_record(&mut worker, HIDDEN_INDEX).unwrap().is_none() {
+            wait_for_recovery(&mut worker);
+        }
+        assert!(read_one_record(&mut worker, HIDDEN_INDEX).unwrap().is_some(), "after {successful_read_count} reads");
+    }
 }
 
 #[test]

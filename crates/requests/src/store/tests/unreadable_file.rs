@@ -5,6 +5,7 @@ use std::io;
 use std::ops::{Deref, Range};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use rustix::io::Errno;
@@ -18,11 +19,14 @@ pub(crate) struct ReadFault {
     range: Range<u64>,
     /// A failing read blocks while a test holds this.
     pub read_lock: Mutex<()>,
+    /// This many further reads succeed.
+    pub successful_read_count: AtomicI64,
 }
 
 impl ReadFault {
     pub fn inject(path: &Path, range: Range<u64>) -> Arc<Self> {
-        let fault = Arc::new(Self { file: File::open(path).unwrap(), range, read_lock: Mutex::default() });
+        let file = File::open(path).unwrap();
+        let fault = Arc::new(Self { file, range, read_lock: Mutex::default(), successful_read_count: 0.into() });
         FAULTS.lock().unwrap().push(Arc::downgrade(&fault));
         fault
     }
@@ -48,7 +52,8 @@ impl FileExt for FaultyFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let get_id = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino())).unwrap();
         let is_hit = |fault: &Arc<ReadFault>| fault.range.contains(&offset) && get_id(&fault.file) == get_id(self);
-        let Some(fault) = FAULTS.lock().unwrap().iter().filter_map(Weak::upgrade).find(is_hit) else {
+        let fault = FAULTS.lock().unwrap().iter().filter_map(Weak::upgrade).find(is_hit);
+        let Some(fault) = fault.filter(|fault| fault.successful_read_count.fetch_sub(1, Ordering::Relaxed) <= 0) else {
             return self.0.read_at(buffer, offset);
         };
         drop(fault.read_lock.lock());
