@@ -6,6 +6,7 @@
 //! The masks allow every valid reply in the documented layout, and a validator decides whether a reply may end its turn.
 
 mod arguments;
+mod call_ends;
 mod compilation;
 mod json;
 mod lark;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use caldera_sampling::{MaskError, TokenConstraint, TokenMask, TokenSet};
 use caldera_text::{REASONING_END, REASONING_START, TextModel, ToolCallFormat};
 
+use crate::call_ends::CallEndTokens;
 use crate::parser::{MaskOptions, MaskParser};
 use crate::validation::ReplyValidator;
 use crate::{Definition, GrammarCompiler, MASK_VERSION, ReasoningBudget};
@@ -38,9 +39,14 @@ impl TokenConstraint for GrammarConstraint {
         if self.definition.is_none() {
             self.definition = serde_json::from_str(&std::mem::take(&mut self.definition_json)).ok();
             if let Some(validation) = self.definition.as_ref().and_then(|definition| definition.validation.as_ref()) {
-                let argument_tags =
-                    validation.output_options.get_tool_call_format().and_then(ToolCallFormat::get_argument_tags);
-                self.parser = MaskParser::new(MaskOptions { fails_undecided_numbers: true, argument_tags });
+                let factory = self.compiler.get_factory().as_ref().map_err(|_| MaskError::Failed)?;
+                let format = validation.output_options.get_tool_call_format();
+                let call_end_marker = format.and_then(ToolCallFormat::get_call_end_marker);
+                self.parser = MaskParser::new(MaskOptions {
+                    fails_undecided_numbers: true,
+                    argument_tags: format.and_then(ToolCallFormat::get_argument_tags),
+                    call_end_tokens: call_end_marker.map(|marker| CallEndTokens::new(factory, marker)),
+                });
             }
         }
         let definition = self
@@ -60,13 +66,13 @@ impl TokenConstraint for GrammarConstraint {
             }
             None => None,
         };
-        if let (Some(validation), Some(mask)) = (&definition.validation, &mask)
-            && stop_token_ids.iter().any(|&token_id| mask.allowed.contains_token(token_id))
-            && !self.validator.accepts_reply(validation, text_model, stop_token_ids, generated)
-        {
-            return Err(MaskError::Failed);
+        if let (Some(validation), Some(mask)) = (&definition.validation, &mask) {
+            let may_end = stop_token_ids.iter().any(|&token_id| mask.allowed.contains_token(token_id));
+            if !self.validator.accepts_reply(validation, text_model, stop_token_ids, generated, may_end) {
+                return Err(MaskError::Failed);
+            }
         }
-        // A mask with a fallback or tentative tokens starts a value, and so allows no end tag.
+        // A mask with a fallback or tentative tokens is in a value or a call, and so allows no end tag.
         if mask.as_ref().is_none_or(|mask| mask.fallback.is_none() && mask.tentative.is_none())
             && definition
                 .reasoning_budget

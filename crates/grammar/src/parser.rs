@@ -14,6 +14,7 @@ use llguidance::panic_utils::catch_unwind;
 use llguidance::toktrie::{InferenceCapabilities, SimpleVob, TokTrie};
 use llguidance::{Logger, TokenParser};
 
+use crate::call_ends::CallEndTokens;
 use crate::numbers::{NumberRules, OpenNumber};
 use crate::recognizer::{SpellingLevel, ValueRecognizer};
 use crate::saved_schemas::restore_parsed_numbers;
@@ -49,12 +50,14 @@ pub fn validate_grammar(factory: &MaskFactory, grammar: &str) -> Result<usize, S
 }
 
 /// The default gives the masks of releases up to 0.6.0.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct MaskOptions {
     /// A number that is still tentative at the limit of `Lookahead` fails, since a substitute could replace a valid value.
     pub fails_undecided_numbers: bool,
     /// `Some` if the grammar ends unquoted strings at the terminators of these tags.
     pub argument_tags: Option<ArgumentTags>,
+    /// `Some` if a validator must accept each call before it is delivered.
+    pub call_end_tokens: Option<CallEndTokens>,
 }
 
 #[derive(Default)]
@@ -90,7 +93,7 @@ impl MaskParser {
             let mut state = self.state.take().map_or_else(|| ParserState::new(factory, grammar, generated), Ok)?;
             let has_mask = state.consume_tokens(factory, generated)?
                 && !(self.options.fails_undecided_numbers && state.has_undecided_number());
-            let mask = has_mask.then(|| state.compute_mask(factory, self.options.argument_tags)).transpose()?;
+            let mask = has_mask.then(|| state.compute_mask(factory, &self.options)).transpose()?;
             let byte_count = state.get_lexer_byte_count();
             let initial_byte_count = *state.initial_byte_count.get_or_insert(byte_count);
             // A replacement costs as much as the initial state did, so the caches may grow at least as large.
@@ -259,7 +262,7 @@ impl ParserState {
         Ok(mask)
     }
 
-    fn compute_mask(&mut self, factory: &MaskFactory, argument_tags: Option<ArgumentTags>) -> Result<TokenMask> {
+    fn compute_mask(&mut self, factory: &MaskFactory, options: &MaskOptions) -> Result<TokenMask> {
         let convert_tokens = |tokens| factory.convert_to_model_tokens(tokens).context("no token is allowed");
         let (mut parser_mask, number) = (self.compute_parser_mask(factory)?, self.get_position().number.clone());
         let Some(rules) = &self.number_rules else { return Ok(convert_tokens(parser_mask)?.into()) };
@@ -283,7 +286,7 @@ impl ParserState {
         let (mut allowed, has_optional_byte, has_tentative_byte) = check_tokens(SpellingLevel::Optional);
         let mut tentative = if has_tentative_byte { check_tokens(SpellingLevel::Tentative).0 } else { allowed.clone() };
         let mut substitutes = has_optional_byte.then(|| check_tokens(SpellingLevel::Substitute).0);
-        let is_unresolved = argument_tags.is_some_and(|tags| {
+        let is_unresolved = options.argument_tags.is_some_and(|tags| {
             let suffix = TagSuffix::new(tags, factory.get_trie(), &self.consumed_token_ids);
             self.parser.parser.with_recognizer(|parser| {
                 let recognizer = &mut ValueRecognizer::new(parser, rules, number.clone());
@@ -296,6 +299,13 @@ impl ParserState {
         });
         if !is_unresolved {
             tentative.sub(&allowed);
+        }
+        if let Some(call_end_tokens) = &options.call_end_tokens {
+            let token_ids = self.parser.parser.with_recognizer(|parser| {
+                let recognizer = &mut ValueRecognizer::new(parser, rules, number.clone());
+                call_end_tokens.select_tokens(factory.get_trie(), recognizer, &self.consumed_token_ids, &allowed)
+            });
+            token_ids.into_iter().for_each(|token_id| tentative.allow_token(token_id));
         }
         let tentative = factory.convert_to_model_tokens(tentative);
         let fallback = if number.as_ref().is_some_and(|number| rules.ends_at_point(number)) {

@@ -27,7 +27,7 @@ pub fn spans_end_tag(token: &[u8]) -> bool {
     [GLM_TAGS, QWEN_CODER_TAGS].iter().any(|tags| contains_bytes(&token[..length], tags.value_end.as_bytes()))
 }
 
-fn contains_bytes(text: &[u8], part: &[u8]) -> bool {
+pub fn contains_bytes(text: &[u8], part: &[u8]) -> bool {
     !part.is_empty() && text.windows(part.len()).any(|window| window == part)
 }
 

@@ -27,7 +27,7 @@ pub struct MaskFactory {
     /// The special tokens, and those that start with `<` after any whitespace.
     pub markup_tokens: SimpleVob,
     /// The tokens for which `may_overlap_tag` holds.
-    tag_token_ids: Vec<u32>,
+    pub tag_token_ids: Vec<u32>,
     /// Whether `spans_end_tag` holds for any token.
     pub has_token_spanning_end_tag: bool,
 }

@@ -1,4 +1,4 @@
-//! Decides whether a reply may end its turn, from what its client receives and without the grammar.
+//! Decides whether a reply may deliver its calls and end its turn, from what its client receives and without the grammar.
 
 mod schema;
 
@@ -88,14 +88,22 @@ pub struct ReplyValidator {
 }
 
 impl ReplyValidator {
-    /// Returns whether the reply is valid if a stop token follows `generated`. `stop_token_ids` must not be empty.
+    /// Returns whether the complete calls of `generated` are valid, and with `may_end`, whether the whole reply is valid if
+    /// a stop token follows. `stop_token_ids` must not be empty.
     pub fn accepts_reply(
         &mut self,
         validation: &Validation,
         text_model: &TextModel,
         stop_token_ids: &[u32],
         generated: &[u32],
+        may_end: bool,
     ) -> bool {
+        let last_bytes = generated.last().map_or(&[][..], |&token_id| text_model.get_token_bytes(token_id));
+        let may_follow_call =
+            !validation.schemas.functions.is_empty() && last_bytes.iter().any(|byte| b"}>".contains(byte));
+        if !may_end && !may_follow_call {
+            return true;
+        }
         if !generated.starts_with(&self.checkpoint_token_ids) {
             *self = Self::default();
         }
@@ -112,6 +120,11 @@ impl ReplyValidator {
         self.checkpoint_token_ids.extend(final_token_ids);
         let mut reply = checkpoint.clone();
         recent_token_ids.iter().for_each(|&token_id| reply.push_token(validation, token_id, false));
+        if !may_end {
+            let mut pending_calls = reply.decoder.list_pending_calls().into_iter();
+            return !reply.has_invalid_call
+                && pending_calls.all(|call| validation.schemas.accepts_call(&call.name, &call.arguments));
+        }
         reply.push_token(validation, stop_token_ids[0], true);
         let ReplySchemas { content, requires_call, .. } = &validation.schemas;
         let is_valid_without_calls =

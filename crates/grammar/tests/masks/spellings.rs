@@ -193,7 +193,7 @@ pub fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value, 
 /// The constraint and the decoder of a request with the strict function `chart`.
 pub struct StrictCall<'a> {
     fixture: &'a Fixture,
-    chat: ChatOutputOptions,
+    pub chat: ChatOutputOptions,
     pub constraint: Constraint,
 }
 

@@ -47,6 +47,35 @@ fn an_invalid_strict_call_fails_in_every_format() {
     }
 }
 
+/// A client may run a call as soon as its event arrives, so the error must precede that event.
+#[test]
+fn an_invalid_strict_call_is_not_delivered() {
+    let parameters = json!({"properties": {"map": {"type": "object", "minProperties": 2}}});
+    let arguments = json!({"map": {"first": 1, "second": 2}, "note": "}}</tool_call>"});
+    let special_markers = ["</tool_call>", "<|tool_call_end|>", "<｜tool▁call▁end｜>", "｜DSML｜"];
+    for (fixture, arguments) in [
+        (Fixture::with_tag_pieces(), &arguments),
+        (Fixture::with_pieces(&["><", "}}, {"], &special_markers), &json!({"map": arguments["map"]})),
+    ] {
+        let element = format!(r#"{{"name": "chart", "arguments": {arguments}}}"#);
+        let replies = FORMATS.map(|format| (format, format_call(format, Encoder::Python, arguments, &parameters)));
+        let array_reply = (ToolCallFormat::Hermes, format!("<tool_call>[{element}, {element}]"));
+        for (format, reply) in replies.into_iter().chain([array_reply]) {
+            let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+            for seed in 0..20 {
+                let random = &mut ChaCha8Rng::seed_from_u64(seed);
+                let valid_ids = fixture.encode_randomly(&reply, random);
+                assert!(fixture.is_reply_unchanged(&call.constraint, &valid_ids), "seed {seed}: {reply}");
+                let invalid_ids = fixture.encode_randomly(&reply.replacen("second", "first", 1), random);
+                let mut released_ids = Vec::new();
+                let result = fixture.release_tokens(&call.constraint, &invalid_ids, &mut released_ids);
+                let calls = fixture.decode_reply(&call.chat, released_ids).calls;
+                assert_eq!((result, calls), (Err(MaskError::Failed), Vec::new()), "seed {seed}: {reply}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_valid_call_does_not_hide_an_earlier_invalid_one() {
     let (fixture, parameters) = (Fixture::new(), json!({"minProperties": 2}));

@@ -229,6 +229,15 @@ impl OutputDecoder {
         self.reply_parser.as_ref().is_some_and(ReplyParser::is_inside_call)
     }
 
+    /// Returns the calls whose JSON object is complete, and which later text or the token limit will release.
+    pub fn list_pending_calls(&self) -> Vec<ToolCall> {
+        let mut delta = OutputDelta::default();
+        if let Some(parser) = self.reply_parser.as_ref().filter(|parser| parser.has_pending_call()) {
+            parser.clone().parse_text(String::new(), Some(Ending::Limit), &mut delta);
+        }
+        delta.tool_calls
+    }
+
     /// Returns the number of complete tool calls so far.
     pub fn get_tool_call_count(&self) -> u32 {
         self.tool_call_count

@@ -45,6 +45,10 @@ pub(super) struct CallSplitter {
 }
 
 impl CallSplitter {
+    pub(super) fn has_pending_call(&self) -> bool {
+        self.quotes.object_count > self.taken_count
+    }
+
     /// `block` includes its start marker, and starts with the `block` of the previous call.
     pub(super) fn take_calls(&mut self, format: ToolCallFormat, block: &str, syntax: CallSyntax) -> Vec<ParsedCall> {
         let scanned_length = std::mem::replace(&mut self.scanned_length, block.len());
@@ -55,7 +59,7 @@ impl CallSplitter {
             }
             None => {
                 self.quotes.ends_inside_string(block);
-                self.quotes.object_count > self.taken_count
+                self.has_pending_call()
             }
         };
         let mut calls = Vec::new();
@@ -107,6 +111,11 @@ impl ToolCallFormat {
             Self::Dsml => Some([DSML_INVOKE_START, DSML_INVOKE_END]),
             _ => None,
         }
+    }
+
+    /// Returns the marker that ends each call, rather than a section of calls.
+    pub fn get_call_end_marker(self) -> Option<&'static str> {
+        self.get_call_markers().map(|[_, end]| end).or(self.get_end_marker())
     }
 
     /// Returns the parts of `text` that are no content: each valid call, and without calls, markup and the call that the

@@ -80,6 +80,10 @@ impl ReplyParser {
         matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. })
     }
 
+    pub(super) fn has_pending_call(&self) -> bool {
+        self.splitter.has_pending_call()
+    }
+
     fn get_start_markers(&self) -> &'static [&'static str] {
         self.options.tool_call_format.map_or(&[], ToolCallFormat::get_start_markers)
     }
