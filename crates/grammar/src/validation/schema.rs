@@ -1,11 +1,11 @@
 //! Validates one JSON text with the `jsonschema` crate. The result is a boolean, so no error holds client text.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError};
 
 use jsonschema::{Draft, Keyword, PatternOptions, PatternSyntax, ValidationError, Validator};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::json::{NormalizedSchema, add_matching_string, normalize_schema};
 use crate::schema::{SchemaResult, TOO_COMPLEX};
@@ -81,6 +81,8 @@ fn build_validator(schema: &NormalizedSchema, patterns: SharedPatterns) -> Optio
         .offline()
         .with_draft(Draft::Draft202012)
         .should_validate_formats(true)
+        .with_format("hostname", is_host_name)
+        .with_format("email", is_email_address)
         .with_pattern_options(PatternOptions::regex().syntax(PatternSyntax::Engine).size_limit(MAX_REGEX_BYTE_COUNT))
         .with_keyword("pattern", move |_, pattern, _| {
             let pattern = pattern.as_str().unwrap_or_default().into();
@@ -88,6 +90,26 @@ fn build_validator(schema: &NormalizedSchema, patterns: SharedPatterns) -> Optio
         })
         .build(&parse_json(&schema.json)?)
         .ok()
+}
+
+/// Draft 4 has the host names of RFC 1123. For later drafts the crate adds IDNA's rules, which reject `my--app.example`.
+fn build_draft4_format_validator(format: &str) -> Validator {
+    let options = jsonschema::options().offline().with_draft(Draft::Draft4).should_validate_formats(true);
+    options.build(&json!({"format": format})).expect("the schema is valid")
+}
+
+fn is_host_name(text: &str) -> bool {
+    static VALIDATOR: LazyLock<Validator> = LazyLock::new(|| build_draft4_format_validator("hostname"));
+    VALIDATOR.is_valid(&text.into())
+}
+
+/// The crate applies IDNA's rules to an address in every draft, so it receives a placeholder for a valid host name.
+fn is_email_address(text: &str) -> bool {
+    static VALIDATOR: LazyLock<Validator> = LazyLock::new(|| build_draft4_format_validator("email"));
+    VALIDATOR.is_valid(&match text.rsplit_once('@') {
+        Some((local_part, domain)) if is_host_name(domain) => format!("{local_part}@example.com").into(),
+        _ => text.into(),
+    })
 }
 
 /// Matches with the compiler's expression. The crate's engines lack the choice of a dialect, and expand counted

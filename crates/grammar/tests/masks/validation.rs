@@ -124,6 +124,18 @@ fn the_validator_reads_a_schema_as_the_compiler_does() {
 }
 
 #[test]
+fn a_host_name_may_have_labels_that_idna_reserves() {
+    let fixture = Fixture::new();
+    let [host_name, email] = ["hostname", "email"].map(|format| start_content(&fixture, &json!({"format": format})));
+    for name in ["my--app.example.com", "r3---sn-4g5e.example.com", "xn--ls8h.example"] {
+        assert!(is_text_allowed(&host_name, &format!(r#""{name}""#)), "{name}");
+        assert!(is_text_allowed(&email, &format!(r#""a@{name}""#)), "{name}");
+        assert!(!has_mask_after(&email, &format!(r#""{}@{name}""#, "a".repeat(65))), "{name}");
+        assert!(!has_mask_after(&email, &format!(r#""a@{}{name}""#, "a.".repeat(127))), "{name}");
+    }
+}
+
+#[test]
 fn no_reference_is_fetched_or_read() {
     let (fixture, listener) = (Fixture::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let file = tempfile::NamedTempFile::new().unwrap();
