@@ -5,6 +5,7 @@
 use caldera_text::{
     ArgumentTags, DSML_INVOKE_END, DSML_PARAMETER_END, DSML_PARAMETER_START, DSML_TOKEN, FunctionSyntax, ValueSyntax,
 };
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -77,7 +78,7 @@ pub fn write_tagged_arguments(
             }
             if others.iter().any(|shape| matches!(shape.json_type, JsonType::Array | JsonType::Object)) {
                 *value_syntax = ValueSyntax::Json;
-                if texts.iter().any(|text| starts_like_json(text)) {
+                if texts.iter().any(|text| starts_like_json(text, schema, &others)) {
                     return Err(describe_format_limit(
                         "has an array or object beside a string constant that starts like JSON",
                     ));
@@ -108,13 +109,34 @@ pub fn write_tagged_arguments(
     Ok((rule, syntax))
 }
 
-/// The decoder could find the end tag of such a constant inside a JSON string. And the lexer, which does not backtrack,
-/// would mask an array or object that shares more than its bracket with it.
-fn starts_like_json(text: &str) -> bool {
-    let continues_json = |next: char| next.is_ascii_digit() || "\"[]{}-tfn".contains(next);
-    let text = text.trim_start();
-    text.starts_with('"')
-        || text.strip_prefix(['[', '{']).is_some_and(|rest| rest.trim_start().starts_with(continues_json))
+/// Returns whether the constant `text` conflicts with one of `shapes`. If it ends inside a JSON string, the decoder would
+/// skip its end tag. And the lexer, which does not backtrack, would mask a value that shares more than its bracket with it.
+fn starts_like_json(text: &str, schema: &CompiledSchema, shapes: &[Shape]) -> bool {
+    let starts_with = |bracket: char, characters: &str| {
+        let rest = text.trim_start().strip_prefix(bracket);
+        rest.is_some_and(|rest| rest.trim_start().starts_with(|next| characters.contains(next)))
+    };
+    let shares_prefix = |shape: &Shape| match &shape.structure {
+        Structure::Object(_) => starts_with('{', "\"}"),
+        Structure::Array(array) => {
+            let items = schema.get_shapes(*array.leading_items.first().unwrap_or(&array.further_items));
+            starts_with('[', "]") || items.iter().any(|item| starts_with('[', get_first_characters(item.json_type)))
+        }
+        _ => false,
+    };
+    shapes.iter().any(shares_prefix)
+        || serde_json::from_str::<IgnoredAny>(&format!("{text}<")).is_err_and(|error| error.is_eof())
+}
+
+fn get_first_characters(json_type: JsonType) -> &'static str {
+    match json_type {
+        JsonType::Null => "n",
+        JsonType::Boolean => "tf",
+        JsonType::Integer | JsonType::Number => "-0123456789",
+        JsonType::String => "\"",
+        JsonType::Array => "[",
+        JsonType::Object => "{",
+    }
 }
 
 /// Returns the rules for any string, its end tag and one of `terminators`. Before other text, an end tag is a part of the

@@ -196,3 +196,17 @@ fn tags_inside_json_are_text_in_a_union_with_string_constants() {
         }
     }
 }
+
+#[test]
+fn a_constant_in_brackets_is_allowed_unless_a_value_of_its_union_starts_like_it() {
+    let strings = json!({"type": "array", "items": {"type": "string"}});
+    for (constants, schema, value) in [
+        (["[none]", "[1-3]", "{\"a\"}"], strings, json!(["none</arg_value></tool_call>"])),
+        (["{name}", "{{today}}", "[none]"], json!({"type": "object"}), json!({"name": null})),
+    ] {
+        let parameters = json!({"properties": {"a": {"anyOf": [{"enum": constants}, schema]}}});
+        for value in constants.map(Value::from).into_iter().chain([value]) {
+            assert_arguments(parameters.clone(), json!({"a": value}), json!({"a": "[nothing]"}));
+        }
+    }
+}
