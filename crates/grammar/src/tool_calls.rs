@@ -66,13 +66,13 @@ pub fn write_tool_reply(
         }
         _ => call,
     };
-    // The end of the turn may replace the last end marker.
+    // The end of the turn may replace the last end marker. Whitespace after that marker must not force another call.
     let calls = match format.get_end_marker().map(|marker| writer.add_marked_rule("SPACE", &[marker])) {
         // Here the marker is a part of `body`. Otherwise the whole call would be validated after each argument.
         Some(_) if format == ToolCallFormat::Glm && is_single => body,
-        Some(_) if format == ToolCallFormat::Glm => format!("{body} ({start} {body})*"),
+        Some(_) if format == ToolCallFormat::Glm => format!("{body} ({start} {body})* SPACE"),
         Some(end) if is_single => format!("{body} {end}?"),
-        Some(end) => format!("{body} ({end} {start} {body})* {end}?"),
+        Some(end) => format!("{body} ({end} {start} {body})* ({end} SPACE)?"),
         None => body,
     };
     let calls = writer.add_rule(&calls);

@@ -215,3 +215,22 @@ fn a_reply_that_exceeds_the_limit_on_work_fails() {
     let has_mask = |item_count| has_mask_after(&constraint, &format!("[{}", "1,".repeat(item_count)));
     assert_eq!([1000, 50_000].map(has_mask), [true, false]);
 }
+
+/// If the stop token were masked there, the model would have to write another call.
+#[test]
+fn a_reply_may_end_with_whitespace_after_its_last_call() {
+    let (parameters, arguments) = (json!({"type": "object"}), json!({"text": "a"}));
+    for fixture in [Fixture::new(), Fixture::with_pieces(&[], &["<tool_call>", "</tool_call>"])] {
+        for format in FORMATS.into_iter().filter(|format| format.get_end_marker().is_some()) {
+            let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+            for seed in 0..8 {
+                let call_count = 1 + seed as usize % 2;
+                let text = (format_call(format, Encoder::Python, &arguments, &parameters) + "\n").repeat(call_count);
+                let token_ids = fixture.encode_randomly(&text, &mut ChaCha8Rng::seed_from_u64(seed));
+                assert!(fixture.is_reply_unchanged(&call.constraint, &token_ids), "seed {seed}: {text}");
+                let reply = fixture.decode_reply(&call.chat, [token_ids, vec![PLAIN_END_OF_TURN_ID]].concat());
+                assert_eq!((reply.calls.len(), reply.text.as_str()), (call_count, ""), "seed {seed}: {text}");
+            }
+        }
+    }
+}
