@@ -58,7 +58,8 @@ although its digits are a multiple. Exact numbers need `arbitrary_precision` in 
 | MiMo's FP8 scales | Still refused and listed | The file does not say which rows its scales cover |
 
 A new test found one more case. Beside an array, the constant `["` masked a valid array that started with those bytes, because the lexer
-does not backtrack. The plan was to refuse only constants with an open quote. All that share more than a bracket with JSON are refused.
+does not backtrack. The plan was to refuse only constants with an open quote. All that shared more than a bracket with JSON were refused, which
+[an independent check](structured-output-check.md) narrowed to the values of the union.
 
 ### The end of an unquoted string
 
