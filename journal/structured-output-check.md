@@ -50,7 +50,7 @@ The form feed therefore has a cost: after it, the small model often misspelled t
 
 These verdicts are confirmed: the offset of a time, `-0`, markup under `tool_choice: "none"`, mixed GGUF parts, the expensive schema, and
 an end tag before a key tag. The manual states each limit. A GLM model that omits `</tool_call>` gets it as the substitute, with the same
-arguments. `pattern` has no independent validator, but no pattern of zod or pydantic gave a result on which both oracles disagreed with it.
+arguments. `pattern` has no independent validator, but no difference above came from a pattern of zod or pydantic.
 
 The cancellation test with shortened tentative runs still fails if tentative tokens count against the KV capacity. The `maxLength` in the
 SDK tests bounds the small model's digits, and changes neither the fault nor an assertion. The changed assertions on durations, leap
