@@ -98,7 +98,8 @@ impl RankWeights {
     }
 
     /// Verifies all weights, reads the damaged ones from the model again, and returns their locations. If `has_diverged`,
-    /// it also reads the weights that every rank stores. `checkpoint` and `share` are those of `load`.
+    /// it also reads the weights that every rank stores. `checkpoint` and `share` are those of `load`. A read fails if its
+    /// block has changed since then, so the timestamps of the files do not matter.
     #[allow(unsafe_code)]
     pub fn repair_damage(
         &mut self,
@@ -144,7 +145,6 @@ impl RankWeights {
             } = model;
             (self.vectors, self.replicated_checksum) = (vectors, replicated_checksum);
         }
-        checkpoint.verify_unchanged()?;
         self.cache_writer = unwritten_cache.map(|cache| cache.start_writer(self.embedding.arena.clone()));
         Ok(locations)
     }
