@@ -358,6 +358,7 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
                 traffic.finish_requests(client);
             }
         });
+        group.assert_no_memory_error();
         statistics.push((group.get_statistics(), group.sum_disk_statistics(|disk| disk.read_page_total)));
         if rng.random_bool(0.2) {
             damage_disk(&group, &mut rng);
@@ -411,6 +412,7 @@ fn run_long_document_seed(model: &TestModel, seed: u64) -> SchedulerStatistics {
             drop(slow_disks);
             traffic.finish_requests(client);
         });
+        group.assert_no_memory_error();
         // The files differ between runs, so they must not affect `rng`.
         let mut file_rng = ChaCha8Rng::seed_from_u64(rng.random());
         for path in directories.iter().flat_map(|directory| list_page_files(directory)) {

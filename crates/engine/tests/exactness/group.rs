@@ -337,6 +337,13 @@ impl Group {
         result
     }
 
+    /// A false alarm only ends an epoch, which no comparison of tokens shows.
+    pub fn assert_no_memory_error(&self) {
+        let is_mismatch = |error| matches!(error, &EpochError::Collective(CollectiveError::ChecksumMismatch));
+        assert!(!self.epoch_errors.iter().any(is_mismatch), "{:?}", self.epoch_errors);
+        self.ranks.iter().for_each(|rank| assert_eq!(rank.get_monitor().get_statistics().memory, Default::default()));
+    }
+
     /// Returns the leader's result. Every rank closes its links when it has one.
     pub fn join_epoch(&mut self) -> Result<(), EpochError> {
         let communicators = self.connect_members();
