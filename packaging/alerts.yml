@@ -87,13 +87,19 @@ groups:
         expr: max by (job, node) (caldera_memory_errors) > 0 unless on (job, node) caldera_memory_faulty == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.node }} has repaired a memory error. Test its memory, then restart it."
+          summary: "{{ $labels.node }} has had a memory error. Test its memory, then restart it."
 
       - alert: CalderaMemoryFaulty
         expr: max by (job, node) (caldera_memory_faulty) == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} cannot repair its memory errors, and has left the group. `caldera status` says why."
+
+      - alert: CalderaSumMismatches
+        expr: max by (job) (caldera_sum_mismatches - min_over_time(caldera_sum_mismatches[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A step was repeated after a memory or CPU error. If it recurs, CalderaMemoryErrors names the node."
 
       - alert: CalderaNodeDuplicate
         expr: max by (job, node) (caldera_node_duplicate) == 1

@@ -194,6 +194,7 @@ EDITED_CASES: list[tuple[str, str, Alert]] = [
     (f"caldera_node_covered{NODE_PATTERN}", "0", ("CalderaNodeNotCovered", FAULTY_NODE)),
     (f"caldera_memory_errors{NODE_PATTERN}", "1", ("CalderaMemoryErrors", FAULTY_NODE)),
     (f"caldera_memory_faulty{NODE_PATTERN}", "1", ("CalderaMemoryFaulty", FAULTY_NODE)),
+    (f"caldera_sum_mismatches{NODE_PATTERN}", "0+1", ("CalderaSumMismatches",)),
     ("caldera_ended_epochs_total", "0+1", ("CalderaGroupUnstable",)),
 ]
 

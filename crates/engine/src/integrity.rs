@@ -3,6 +3,9 @@
 //! A rank that has read damaged data ends the epoch instead of reporting its step. The leader then releases no token of
 //! that step and seals none of its KV. Before the next epoch, the rank reads damaged weights again and forgets damaged KV
 //! pages, which the group recovers like those of a restarted node.
+//!
+//! A mismatch of reduced sums has no known rank. For `REPEAT_WINDOW` after one, every rank verifies its own sums before each
+//! reduction, so a rank whose sums fail again is treated like one with damaged weights.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -22,7 +25,7 @@ const MIN_PASS_SCRUB_COUNT: usize = 10;
 /// This many errors at one location, or in consecutive steps, are a permanent fault. The request service needs 7 epochs
 /// without progress to fail a request, so the node leaves before a request is blamed.
 const MAX_REPEAT_COUNT: usize = 3;
-const REPEAT_WINDOW: Duration = Duration::from_secs(3600);
+pub const REPEAT_WINDOW: Duration = Duration::from_secs(3600);
 
 /// Returns how much one scrub reads of data that has `total_byte_count` bytes.
 pub fn get_scrub_byte_count(total_byte_count: usize, is_idle: bool) -> usize {
@@ -34,6 +37,7 @@ pub fn get_scrub_byte_count(total_byte_count: usize, is_idle: bool) -> usize {
 pub enum ErrorLocation {
     Weights(WeightLocation),
     KvPage(PageId),
+    PartialSums,
     /// The mismatch was transient, or in data that lasts only for a batch.
     Unknown,
 }
@@ -43,6 +47,7 @@ impl std::fmt::Display for ErrorLocation {
         match self {
             Self::Weights(location) => location.fmt(formatter),
             Self::KvPage(page) => write!(formatter, "KV page {page}"),
+            Self::PartialSums => formatter.write_str("the partial sums"),
             Self::Unknown => formatter.write_str("an unknown location"),
         }
     }

@@ -104,8 +104,17 @@ pub struct MemoryStatistics {
     /// All damage that one repair finds counts as one error.
     pub error_total: u64,
     pub last_error_location: Option<String>,
+    /// The epochs that ended because reduced sums failed their checksum. Any member may have been the cause.
+    pub sum_mismatch_total: u64,
     /// Why the rank computes no more. Only a restart ends that.
     pub fault: Option<String>,
+}
+
+impl MemoryStatistics {
+    pub(crate) fn record_error(&mut self, location: String) {
+        self.error_total += 1;
+        self.last_error_location = Some(location);
+    }
 }
 
 /// The copies of other ranks' MLP slices and vocabulary rows.

@@ -1,7 +1,7 @@
 //! One rank's part of a model.
 
 use caldera_checkpoint::{Checkpoint, ModelConfig};
-use caldera_kernels::{ActivationForms, Kernels, KvShape};
+use caldera_kernels::{ActivationForms, Kernels, KvShape, MismatchFlag};
 
 use crate::cost::ModelWork;
 use crate::{Numerics, RankShare, RankWeights, get_kv_shape};
@@ -14,6 +14,10 @@ pub struct ModelShard {
     pub kernels: Kernels,
     pub numerics: Numerics,
     pub work: ModelWork,
+    /// If `Some`, each pass totals this rank's partial sums again before it reduces them, and sets the flag if they differ
+    /// from their checksum. That locates a recurring `CollectiveError::ChecksumMismatch`, but reads all sums once more, so
+    /// it is `None` until there was one. See journal/sum-checksum.md.
+    pub sum_mismatch_flag: Option<MismatchFlag>,
 }
 
 impl ModelShard {
@@ -26,7 +30,7 @@ impl ModelShard {
         numerics: Numerics,
     ) -> Self {
         let (config, work) = (checkpoint.get_config().clone(), ModelWork::new(checkpoint, numerics));
-        Self { config, share, weights, kernels, numerics, work }
+        Self { config, share, weights, kernels, numerics, work, sum_mismatch_flag: None }
     }
 
     pub fn get_activation_forms(&self) -> ActivationForms {

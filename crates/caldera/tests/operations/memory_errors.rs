@@ -1,5 +1,6 @@
 //! Bits flip in the memory of running nodes. That needs CAP_SYS_PTRACE, because a node is not dumpable.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -28,13 +29,42 @@ impl NodeMemory {
         }
     }
 
+    fn list_writable_ranges(&self) -> Vec<[u64; 2]> {
+        let mappings = std::fs::read_to_string(format!("/proc/{}/maps", self.pid)).unwrap();
+        let ranges = mappings.lines().filter_map(|line| line.split_once(" rw-p ")?.0.split_once('-'));
+        ranges.map(|(start, end)| [start, end].map(|address| u64::from_str_radix(address, 16).unwrap())).collect()
+    }
+
+    /// Returns the address of a high byte in the first row of each buffer of partial sums of an idle node. The capacity
+    /// and the length of its `Vec` are a multiple of 4,096 values, plus the checksum and a cache line of padding.
+    fn find_sums(&self) -> BTreeSet<u64> {
+        let mut addresses = BTreeSet::new();
+        for [start, end] in self.list_writable_ranges() {
+            let mut bytes = vec![0; (end - start) as usize];
+            // The mapping may have been removed since.
+            let _ = self.file.read_exact_at(&mut bytes, start);
+            for words in bytes.as_chunks().0.windows(3) {
+                let [capacity, address, length] = [0, 1, 2].map(|index| u64::from_ne_bytes(words[index]));
+                let mut values = [1; 256];
+                if (capacity == length && length > 4096 && length % 4096 == 9)
+                    && (self.file.read_exact_at(&mut values, address).is_ok() && values == [0; 256])
+                {
+                    addresses.insert(address + 128 + 5);
+                }
+            }
+        }
+        addresses
+    }
+
+    /// Returns the number of buffers.
+    fn set_bit_in_sums(&self) -> usize {
+        self.find_sums().into_iter().map(|address| self.file.write_at(&[0x10], address).unwrap()).sum()
+    }
+
     /// Returns the address of the weight arena, which has `pattern` at `offset` and starts at a huge page.
     pub fn find_arena(&self, offset: usize, pattern: &[u8]) -> u64 {
         const HUGE_PAGE_BYTE_COUNT: u64 = 2 << 20;
-        let mappings = std::fs::read_to_string(format!("/proc/{}/maps", self.pid)).unwrap();
-        let ranges = mappings.lines().filter_map(|line| line.split_once(" rw-p ")?.0.split_once('-'));
-        let mut addresses = ranges.flat_map(|(start, end)| {
-            let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
+        let mut addresses = self.list_writable_ranges().into_iter().flat_map(|[start, end]| {
             (start.next_multiple_of(HUGE_PAGE_BYTE_COUNT)..end).step_by(HUGE_PAGE_BYTE_COUNT as usize)
         });
         let mut bytes = vec![0; pattern.len()];
@@ -84,10 +114,10 @@ fn wait_for_report(site: &Site, expected_warning: &str, expected_metric: &str) {
 }
 
 /// A call in flight gets 503 when the epoch ends. With its `Idempotency-Key`, each retry joins the same request.
-fn send_until_acknowledged(site: &Site, body: &Value) -> Response {
-    let mut response = None;
+fn send_until_acknowledged(site: &Site, index: usize, body: &Value) -> Response {
+    let (mut response, key) = (None, body["seed"].to_string());
     wait_until(TIMEOUT, "the request is acknowledged", || {
-        let call = site.http.post(site.get_url(2, "/v1/completions")).header("Idempotency-Key", "stuck-bit").json(body);
+        let call = site.http.post(site.get_url(index, "/v1/completions")).header("Idempotency-Key", &key).json(body);
         response.insert(call.send().unwrap()).status() != 503
     });
     response.unwrap()
@@ -96,6 +126,8 @@ fn send_until_acknowledged(site: &Site, body: &Value) -> Response {
 #[test]
 fn stream_continues_with_the_reference_tokens_after_flips_in_a_follower_and_in_the_leader() {
     let mut site = start_covered_site();
+    // A repair needs the model's content, whatever its timestamp is.
+    File::open(site.get_path("model.gguf")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     let mut stream = site.open_stream(2, 100, 600);
     for index in [1, 0] {
         let Some(memory) = NodeMemory::open(&site, index) else { return };
@@ -117,7 +149,7 @@ fn node_with_a_stuck_bit_leaves_and_the_request_continues() {
     let stuck_byte = memory.read_byte(address) ^ 0x80;
     let stream = std::thread::scope(|scope| {
         let client = scope.spawn(|| {
-            let mut stream = site.submit_stream(1, 50, |body| send_until_acknowledged(&site, body));
+            let mut stream = site.submit_stream(1, 50, |body| send_until_acknowledged(&site, 2, body));
             stream.read_tokens(50).map(|()| stream)
         });
         while !client.is_finished() {
@@ -134,4 +166,49 @@ fn node_with_a_stuck_bit_leaves_and_the_request_continues() {
         "caldera_memory_faulty{node=\"ws1\",rank=\"1\"} 1",
     );
     assert!(site.stop_node(1, rustix::process::Signal::TERM));
+}
+
+fn complete_request(site: &mut Site) {
+    let stream = site.submit_stream(5, 30, |body| send_until_acknowledged(site, 0, body));
+    site.finish_stream(stream);
+}
+
+#[test]
+fn recurring_mismatch_of_sums_names_its_node_and_fails_no_request() {
+    let mut site = Site::start(3, "mesh", "max_missing_nodes = 1\nstep_retry = false");
+    wait_until(TIMEOUT, "all nodes are covered", || site.get_status(0).covered_ranks.len() == 3);
+    let Some(memory) = NodeMemory::open(&site, 1) else { return };
+    for (expected_warning, expected_metric) in [
+        ("memory errors: 1 in the group's sums", "caldera_sum_mismatches{node=\"ws0\",rank=\"0\"} 1"),
+        ("errors: 1 on ws1, the last in the partial sums", "caldera_memory_errors{node=\"ws1\",rank=\"1\"} 1"),
+        ("errors: 2 on ws1, the last in the partial sums", "caldera_memory_errors{node=\"ws2\",rank=\"2\"} 0"),
+        ("serving without ws1: faulty memory on ws1", "caldera_memory_faulty{node=\"ws1\",rank=\"1\"} 1"),
+    ] {
+        complete_request(&mut site);
+        assert!(memory.set_bit_in_sums() > 0);
+        // The steps may do without ws1 for a while on a busy machine.
+        let ended_epoch_count = site.get_status(2).ended_epoch_count;
+        wait_until(TIMEOUT, "the epoch ends", || {
+            complete_request(&mut site);
+            site.get_status(2).ended_epoch_count > ended_epoch_count
+        });
+        wait_for_report(&site, expected_warning, expected_metric);
+    }
+    site.verify_outputs();
+}
+
+#[test]
+fn mismatch_of_sums_in_the_draft_model_names_the_node_and_does_not_stop_it() {
+    let mut site = Site::start(1, "mesh", "draft_model = \"generated:tiny\"");
+    let Some(memory) = NodeMemory::open(&site, 0) else { return };
+    wait_until(TIMEOUT, "both models have their buffers", || {
+        complete_request(&mut site);
+        memory.find_sums().len() >= 2
+    });
+    memory.set_bit_in_sums();
+    wait_until(TIMEOUT, "the status names the draft model", || {
+        complete_request(&mut site);
+        site.get_status(0).warning.is_some_and(|warning| warning.contains("1 on ws0, the last in the draft model"))
+    });
+    site.verify_outputs();
 }

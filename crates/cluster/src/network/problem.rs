@@ -145,13 +145,16 @@ fn describe_faulty_memory(nodes: &[NodeStatus]) -> Option<String> {
     })
 }
 
-/// Names each node that has had a memory error since it started.
+/// Names each node that has had a memory error since it started, and counts the mismatches of reduced sums.
 pub fn describe_memory_errors(nodes: &[NodeStatus]) -> Option<String> {
     let describe_errors = |NodeStatus { name, statistics, .. }: &NodeStatus| {
         let memory = &statistics.as_ref()?.memory;
         Some(format!("{} on {name}, the last in {}", memory.error_total, memory.last_error_location.as_ref()?))
     };
-    let descriptions: Vec<_> = nodes.iter().filter_map(describe_errors).collect();
+    let mismatch_totals = nodes.iter().filter_map(|node| Some(node.statistics.as_ref()?.memory.sum_mismatch_total));
+    let mismatches =
+        mismatch_totals.max().filter(|&total| total > 0).map(|total| format!("{total} in the group's sums"));
+    let descriptions: Vec<_> = nodes.iter().filter_map(describe_errors).chain(mismatches).collect();
     (!descriptions.is_empty()).then(|| format!("memory errors: {}", descriptions.join("; ")))
 }
 

@@ -120,6 +120,7 @@ pub struct DraftModel {
     vocabulary_size: usize,
     free_pages: Vec<Vec<u32>>,
     contexts: HashMap<GenerationId, Context>,
+    has_sum_mismatch: bool,
 }
 
 impl DraftModel {
@@ -154,6 +155,7 @@ impl DraftModel {
             weights: Vec::new(),
             free_pages: pages.chunks(page_count).map(<[u32]>::to_vec).collect(),
             contexts: HashMap::new(),
+            has_sum_mismatch: false,
         })
     }
 
@@ -164,6 +166,11 @@ impl DraftModel {
 
     pub fn get_context_count(&self) -> usize {
         self.free_pages.len() + self.contexts.len()
+    }
+
+    /// Returns whether any pass has read damaged weights, KV or sums. Those cannot change a token, and are not repaired.
+    pub fn has_mismatch(&self) -> bool {
+        self.has_sum_mismatch || self.shard.weights.has_mismatch() || self.kv_cache.get_mismatch_flag().has_mismatch()
     }
 
     /// Erases the context of `id`, if this node has it.
@@ -304,7 +311,10 @@ impl DraftModel {
             Some(_) => executor.run_prediction_step(&mut self.batch, &segments, &hidden_states),
             None => executor.run_step(&mut self.batch, &segments),
         };
-        result.expect("this machine has a memory error");
+        if result.is_err() {
+            // New buffers have no output rows, so the chains end. The stale KV of `rows` can only cause rejected drafts.
+            (self.batch, self.has_sum_mismatch) = (BatchState::default(), true);
+        }
     }
 }
 

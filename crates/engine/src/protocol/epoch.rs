@@ -12,6 +12,8 @@ pub struct RankReport {
     pub is_standby_loaded: bool,
     pub max_step_row_count: usize,
     pub draft_context_count: usize,
+    /// Its last epoch ended with `CollectiveError::ChecksumMismatch`. The other members may have seen only a closed link.
+    pub has_sum_mismatch: bool,
     pub kv: KvInventory,
 }
 
@@ -37,6 +39,7 @@ pub struct EpochStart {
     pub standby_nodes: NodeSet,
     pub recovered_pages: Vec<RecoveredPage>,
     pub has_diverged: bool,
+    pub has_sum_mismatch: bool,
 }
 
 /// A sealed page in the table of one node.

@@ -105,6 +105,7 @@ impl EpochPlanner<'_> {
             standby_nodes: reports.list_standby_nodes(),
             recovered_pages: memory.recovered_pages.clone(),
             has_diverged,
+            has_sum_mismatch: reports.list_reports().any(|report| report.has_sum_mismatch),
         };
         let shape = GroupShape {
             draft_context_counts,

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use caldera_checkpoint::Checkpoint;
-use caldera_collective::{Communicator, LinkModel};
+use caldera_collective::{CollectiveError, Communicator, LinkModel};
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{LoadOptions, Numerics, Partition, RankWeights, StandbyWeights};
 use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns};
@@ -40,8 +40,7 @@ use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::draft::{DraftModel, DraftModelOptions};
 use crate::error::{EpochError, LoadError};
-use crate::integrity::ErrorHistory;
-use crate::integrity::{ErrorLocation, RepairError};
+use crate::integrity::{ErrorHistory, ErrorLocation, RepairError};
 use crate::kv_disk::KvDisk;
 use crate::kv_store::KvStore;
 use crate::monitor::RankMonitor;
@@ -82,6 +81,7 @@ pub struct Rank {
     fault: Option<RepairError>,
     /// `Some` from the first notice of a divergence until the next epoch: whether this rank still needs a repair for it.
     is_divergence_unrepaired: Option<bool>,
+    has_sum_mismatch: bool,
 }
 
 fn load_draft_model(options: &RankOptions, vocabulary_size: usize) -> Result<Option<DraftModel>, LoadError> {
@@ -143,6 +143,7 @@ impl Rank {
             error_history: ErrorHistory::default(),
             fault: None,
             is_divergence_unrepaired: None,
+            has_sum_mismatch: false,
         })
     }
 
@@ -198,9 +199,8 @@ impl Rank {
             Some(fault) => tracing::error!("this node computes no more until it restarts: {fault}"),
         }
         let statistics = &mut monitor.lock_statistics().memory;
-        statistics.error_total += 1;
-        (statistics.last_error_location, statistics.fault) =
-            (Some(location), self.fault.as_ref().map(RepairError::to_string));
+        statistics.record_error(location);
+        statistics.fault = self.fault.as_ref().map(RepairError::to_string);
         self.fault.clone().map_or(Ok(()), Err)
     }
 
@@ -245,7 +245,10 @@ impl Rank {
         let partition = self.create_partition(start.standby_nodes);
         self.executor.begin_epoch(EpochGroup::new(shard, members, partition, start.max_step_row_count));
         self.executor.get_kv_store_mut().begin_epoch(&start);
-        self.is_divergence_unrepaired = None;
+        if start.has_sum_mismatch {
+            self.executor.record_sum_mismatch();
+        }
+        (self.is_divergence_unrepaired, self.has_sum_mismatch) = (None, false);
         Ok(limits)
     }
 
@@ -258,6 +261,7 @@ impl Rank {
             is_standby_loaded: is_standby_loaded(runner.get_shard()),
             max_step_row_count: self.leader_loop.get_options().max_step_row_count,
             draft_context_count: runner.get_draft_context_count(),
+            has_sum_mismatch: self.has_sum_mismatch,
             kv,
         }
     }
@@ -289,6 +293,7 @@ impl Rank {
             None => follow_leader(&mut self.executor, communicator),
         };
         self.executor.end_epoch();
+        self.has_sum_mismatch = matches!(error, EpochError::Collective(CollectiveError::ChecksumMismatch));
         if matches!(error, EpochError::DamagedMemory) {
             self.error_history.record_failed_step(self.get_monitor().lock_statistics().step_count);
         }

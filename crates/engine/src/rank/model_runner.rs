@@ -1,8 +1,10 @@
 //! Runs the forward pass of a plan on a rank's weights, and the draft model after it.
 
+use std::time::Instant;
+
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator};
-use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
+use caldera_kernels::{KvCache, MismatchFlag, PAGE_TOKEN_COUNT};
 use caldera_model::{
     AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, ModelError, ModelShard, Segment, StepTimer,
     WeightLocation, count_stages,
@@ -12,6 +14,7 @@ use caldera_system::ThreadPool;
 
 use crate::context::RankContext;
 use crate::draft::{DraftModel, list_draft_jobs};
+use crate::integrity::REPEAT_WINDOW;
 use crate::protocol::{CHUNK_ROWS_PER_STEP_ROW, DraftProposal, DraftTimes, GenerationId, StepPlan};
 use crate::scheduler::SchedulerOptions;
 
@@ -32,11 +35,18 @@ pub struct ModelRunner {
     /// The prefill chunk, which stays between steps.
     chunk: BatchState,
     draft_model: Option<DraftModel>,
+    sum_verification_start: Option<Instant>,
 }
 
 impl ModelRunner {
     pub fn new(shard: ModelShard, draft_model: Option<DraftModel>) -> Self {
-        Self { shard, batch: BatchState::default(), chunk: BatchState::default(), draft_model }
+        Self {
+            shard,
+            batch: BatchState::default(),
+            chunk: BatchState::default(),
+            draft_model,
+            sum_verification_start: None,
+        }
     }
 
     pub fn get_shard(&self) -> &ModelShard {
@@ -48,7 +58,18 @@ impl ModelRunner {
         self.shard.weights.scrub_arenas(self.shard.kernels, get_byte_count);
     }
 
-    /// Calls `RankWeights::repair_damage`, and replaces what holds RoPE frequencies and tables.
+    /// Makes the passes of the next `REPEAT_WINDOW` verify this rank's own partial sums.
+    pub fn begin_sum_verification(&mut self) {
+        self.shard.sum_mismatch_flag.get_or_insert_default();
+        self.sum_verification_start = Some(Instant::now());
+    }
+
+    /// Returns whether that verification has failed since the last `repair_model`.
+    pub fn has_damaged_sums(&self) -> bool {
+        self.shard.sum_mismatch_flag.as_ref().is_some_and(MismatchFlag::has_mismatch)
+    }
+
+    /// Calls `RankWeights::repair_damage`, and replaces what holds partial sums, RoPE frequencies and tables.
     pub fn repair_model(
         &mut self,
         checkpoint: &Checkpoint,
@@ -59,6 +80,7 @@ impl ModelRunner {
         let locations = weights.repair_damage(checkpoint, share, (*kernels, pool), has_diverged)?;
         *config = checkpoint.get_config().clone();
         (self.batch, self.chunk) = Default::default();
+        self.shard.sum_mismatch_flag.iter().for_each(|flag| _ = flag.take_mismatch());
         Ok(locations)
     }
 
@@ -101,6 +123,9 @@ impl ModelRunner {
         timer: &mut StepTimer,
         plan: &StepPlan,
     ) -> Result<ForwardResult, CollectiveError> {
+        if self.sum_verification_start.take_if(|start| start.elapsed() >= REPEAT_WINDOW).is_some() {
+            self.shard.sum_mismatch_flag = None;
+        }
         let segments = plan.list_segments();
         let mut task_timer = StepTimer::default();
         let mut executor = Executor {
@@ -181,7 +206,14 @@ impl ModelRunner {
             (self.batch.list_hidden_states().collect(), draft_model.get_state_size());
         let get_state = |row: usize| self.shard.normalize_hidden_state(states[row]).take(state_size);
         let jobs = list_draft_jobs(&plan.segments, context.group.rank, &token_ids, get_state);
+        let had_mismatch = draft_model.has_mismatch();
         let result = draft_model.propose_drafts(&context.pool, &jobs, &|| context.monitor.record_progress());
+        if draft_model.has_mismatch() && !had_mismatch {
+            tracing::warn!(
+                "the draft model has a memory error, which may lower its acceptance until this node restarts"
+            );
+            context.monitor.lock_statistics().memory.record_error("the draft model".to_owned());
+        }
         timer.record_part(|times| &mut times.draft_ns);
         result
     }

@@ -87,11 +87,18 @@ impl StepExecutor {
         self.runner.release_all_draft_contexts();
     }
 
-    /// Fails if damaged weights or KV were read since the last `repair_memory`.
+    /// Fails if damaged weights, KV or own sums were read since the last `repair_memory`.
     pub fn check_integrity(&self) -> Result<(), EpochError> {
         let has_mismatch = self.runner.get_shard().weights.has_mismatch()
+            || self.runner.has_damaged_sums()
             || self.kv_store.get_cache().get_mismatch_flag().has_mismatch();
         if has_mismatch { Err(EpochError::DamagedMemory) } else { Ok(()) }
+    }
+
+    /// Call it in the first epoch after a `CollectiveError::ChecksumMismatch` on any member.
+    pub fn record_sum_mismatch(&mut self) {
+        self.context.monitor.lock_statistics().memory.sum_mismatch_total += 1;
+        self.runner.begin_sum_verification();
     }
 
     /// Verifies the next part of the weights and of the KV, which finds damage in data that no step reads.
@@ -111,9 +118,10 @@ impl StepExecutor {
     ) -> Result<Vec<ErrorLocation>, ModelError> {
         let pool = &self.context.pool;
         let pages = self.kv_store.remove_damaged_pages(pool).into_iter().map(ErrorLocation::KvPage);
+        let sums = self.runner.has_damaged_sums().then_some(ErrorLocation::PartialSums);
         let weights = self.runner.repair_model(checkpoint, pool, has_diverged)?;
         self.runner.allocate_buffers(pool, self.kv_store.begin_segments(pool, &StepPlan::default()), options);
-        Ok(weights.into_iter().map(ErrorLocation::Weights).chain(pages).collect())
+        Ok(weights.into_iter().map(ErrorLocation::Weights).chain(pages).chain(sums).collect())
     }
 
     /// Sends `message` from the leader to the followers.

@@ -145,6 +145,11 @@ impl Dispatcher<'_> {
                 Task::Collective(collective) => {
                     if !std::mem::replace(&mut active.has_started_collective, true) {
                         (self.on_progress)();
+                        if let (Collective::ReduceSums, Some(flag)) =
+                            (collective, &self.context.shard.sum_mismatch_flag)
+                        {
+                            flag.record_check(pass.batch.residual.are_sums_intact(self.context.pool));
+                        }
                     }
                     if self.poll_collective(pass, collective, active.channel, is_interleaved)?.is_pending() {
                         return Ok(status);

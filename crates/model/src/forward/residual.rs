@@ -1,10 +1,11 @@
 //! The residual stream of a micro-batch, and the integer sums that each stage adds to it.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use caldera_collective::CollectiveError;
 use caldera_kernels::ResidualUpdate;
-use caldera_system::AlignedBuffer;
+use caldera_system::{AlignedBuffer, ThreadPool, split_evenly};
 
 use super::Stage;
 use super::checksum::Checksum;
@@ -88,6 +89,17 @@ impl Residual {
 
     pub fn get_sums_and_checksum(&mut self) -> &mut [i64] {
         &mut self.sums[..=self.quanta.len() * self.hidden_size]
+    }
+
+    /// Returns whether the complete output of a stage, before its reduction, matches its checksum.
+    pub fn are_sums_intact(&self, pool: &ThreadPool) -> bool {
+        let (value_count, total) = (self.quanta.len() * self.hidden_size, AtomicI64::new(0));
+        let thread_count = pool.get_thread_count();
+        pool.run(|thread_index| {
+            let sums = &self.sums[split_evenly(value_count, thread_count, thread_index)];
+            total.fetch_add(sums.iter().copied().fold(0, i64::wrapping_add), Ordering::Relaxed);
+        });
+        total.into_inner() == self.sums[value_count]
     }
 
     /// Returns the buffers to which a stage adds its output.

@@ -195,6 +195,23 @@ fn the_joint_sums_of_both_micro_batches_are_checked() {
 }
 
 #[test]
+fn only_the_rank_with_damaged_sums_sets_its_flag() {
+    let mut ranks = load_ranks(3);
+    for layout in list_layouts() {
+        let fault = match layout.has_joint_experts {
+            true => Fault::JointSums { row: 1, bit: 40 },
+            false => Fault::StageOutput { stage_index: 1, value_index: 397, bit: 40 },
+        };
+        for (fault, is_damaged) in [(fault, true), (Fault::None, false)] {
+            ranks.iter_mut().for_each(|(shard, _)| shard.sum_mismatch_flag = Some(Default::default()));
+            run_group(&mut ranks, layout, fault);
+            let flags = ranks.iter().map(|(shard, _)| shard.sum_mismatch_flag.as_ref().unwrap().has_mismatch());
+            assert_eq!(Vec::from_iter(flags), [false, false, is_damaged], "{layout:?}, {fault:?}");
+        }
+    }
+}
+
+#[test]
 fn a_received_packed_sum_is_checked() {
     let mut ranks = load_ranks(3);
     for layout in list_layouts() {

@@ -225,6 +225,11 @@ impl SnapshotRegistry {
         add("memory_errors", "Memory errors found since the node started", &|node| {
             get_size(node, |rank| rank.memory.error_total as usize)
         });
+        add(
+            "sum_mismatches",
+            "Steps whose sums failed their checksum since the node started, through any node",
+            &|node| get_size(node, |rank| rank.memory.sum_mismatch_total as usize),
+        );
         add("memory_faulty", "1 if the node has stopped computing because of memory errors", &|node| {
             get_size(node, |rank| rank.memory.fault.is_some().into())
         });
