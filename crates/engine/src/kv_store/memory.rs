@@ -105,10 +105,12 @@ impl KvMemory {
             damaged_pages.extend(pages.filter(|&page| !cache.is_page_intact(page)));
         });
         let damaged_pages = pages_by_thread.concat();
-        for &page in &damaged_pages {
+        // Several errors at once are a burst, whose flips in other pages may have cancelled in their checksums.
+        let is_removed = |page: &PageId| damaged_pages.len() > 1 || damaged_pages.contains(page);
+        for page in (0..page_count as PageId).filter(is_removed) {
             self.table.begin_write(page);
-            self.cache.poison_page(page);
         }
+        damaged_pages.iter().for_each(|&page| self.cache.poison_page(page));
         self.cache.get_mismatch_flag().take_mismatch();
         (damaged_pages, std::mem::take(&mut self.has_damaged_import))
     }

@@ -151,3 +151,33 @@ fn idle_group_finds_damage_in_weights_standby_copies_and_kv() {
     }
     assert_eq!(list_error_totals(&group), [1, 1, 1, 0]);
 }
+
+/// The top bits of two words cancel in the checksum of an embedding row or a KV page.
+fn assert_burst_is_repaired(is_in_kv: bool) {
+    let model = TestModel::generate("tiny");
+    let (mut group, generation) = (load_group(&model, false), create_generation(1, 250, 6));
+    let expected_tokens = model.compute_expected_tokens(&generation);
+    assert!(!run_with_resumption(&mut group, &generation, &expected_tokens));
+    let (weights, cache) = (group.ranks[1].get_weights(), group.ranks[1].get_kv_cache());
+    let hidden_bytes = if is_in_kv {
+        let page_byte_count = cache.get_shape().layers[0].get_page_byte_count(cache.get_shape().kv_type);
+        [1, 2].into_iter().for_each(|page| flip_bit(&cache.get_bytes()[page * page_byte_count + 200], 6));
+        &cache.get_bytes()[256..]
+    } else {
+        flip_bit(&weights.output.get_bytes()[100], 1);
+        &weights.get_arena()
+            [expected_tokens[0].0 as usize * model.checkpoint.get_tensors().embedding.get_row_byte_count()..]
+    };
+    [3, 7].into_iter().for_each(|offset| flip_bit(&hidden_bytes[offset], 7));
+    assert!(run_with_resumption(&mut group, &generation, &expected_tokens));
+}
+
+#[test]
+fn repair_of_a_burst_in_weights_includes_flips_that_cancel() {
+    assert_burst_is_repaired(false);
+}
+
+#[test]
+fn repair_of_a_burst_in_kv_includes_flips_that_cancel() {
+    assert_burst_is_repaired(true);
+}

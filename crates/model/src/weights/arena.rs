@@ -9,6 +9,9 @@ use caldera_system::{HugeBuffer, ThreadPool, split_evenly};
 
 use super::region::{JobBuffers, Region};
 
+/// A faulty row of DRAM flips many bits within one huge page, and those in one unit can cancel in its checksum.
+const BURST_BYTE_COUNT: usize = 2 << 20;
+
 /// The index of a region, and that of one of its units.
 pub(super) type UnitIndex = (usize, usize);
 
@@ -50,20 +53,35 @@ impl Arena {
         offset + layout.locate_units(unit..unit).start
     }
 
-    /// Verifies the units that start in `bytes`.
-    pub fn list_damaged_units(&self, kernels: Kernels, bytes: Range<usize>) -> Vec<UnitIndex> {
+    /// Yields the units that start in `bytes`.
+    fn list_units(&self, bytes: Range<usize>) -> impl Iterator<Item = UnitIndex> {
         let count_regions_before = |end: usize| self.regions.partition_point(|&(offset, _)| offset < end);
-        let mut damaged_units = Vec::new();
-        for region_index in count_regions_before(bytes.start).saturating_sub(1)..count_regions_before(bytes.end) {
-            let ((layout, region), start) = (self.get_region(region_index), self.get_unit_offset((region_index, 0)));
+        let region_indexes = count_regions_before(bytes.start).saturating_sub(1)..count_regions_before(bytes.end);
+        region_indexes.flat_map(move |region_index| {
+            let (layout, start) = (self.regions[region_index].1, self.get_unit_offset((region_index, 0)));
             let count_units_before =
                 |end: usize| end.saturating_sub(start).div_ceil(layout.unit_byte_count.max(1)).min(layout.unit_count);
-            let units = count_units_before(bytes.start)..count_units_before(bytes.end);
-            damaged_units.extend(
-                units.filter(|&unit| !layout.is_unit_intact(kernels, region, unit)).map(|unit| (region_index, unit)),
-            );
-        }
-        damaged_units
+            (count_units_before(bytes.start)..count_units_before(bytes.end)).map(move |unit| (region_index, unit))
+        })
+    }
+
+    /// Verifies the units that start in `bytes`.
+    pub fn list_damaged_units(&self, kernels: Kernels, bytes: Range<usize>) -> Vec<UnitIndex> {
+        let is_damaged = |&(region_index, unit): &UnitIndex| {
+            let (layout, region) = self.get_region(region_index);
+            !layout.is_unit_intact(kernels, region, unit)
+        };
+        self.list_units(bytes).filter(is_damaged).collect()
+    }
+
+    /// Returns the units that start within `BURST_BYTE_COUNT` of one of `units`. Both lists ascend.
+    pub fn list_nearby_units(&self, units: &[UnitIndex]) -> Vec<UnitIndex> {
+        let ranges = units.iter().scan(0, |end, &unit| {
+            let offset = self.get_unit_offset(unit);
+            let previous_end = std::mem::replace(end, offset + BURST_BYTE_COUNT);
+            Some(offset.saturating_sub(BURST_BYTE_COUNT).max(previous_end)..*end)
+        });
+        ranges.flat_map(|bytes| self.list_units(bytes)).collect()
     }
 
     /// Verifies all units.

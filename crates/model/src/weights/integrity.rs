@@ -97,9 +97,9 @@ impl RankWeights {
         }
     }
 
-    /// Verifies all weights, reads the damaged ones from the model again, and returns their locations. If `has_diverged`,
-    /// it also reads the weights that every rank stores. `checkpoint` and `share` are those of `load`. A read fails if its
-    /// block has changed since then, so the timestamps of the files do not matter.
+    /// Verifies all weights, reads the damaged and nearby ones from the model again, and returns the damaged locations.
+    /// If `has_diverged`, it also reads the weights that every rank stores. `checkpoint` and `share` are those of `load`.
+    /// A read fails if its block has changed since then, so the timestamps of the files do not matter.
     #[allow(unsafe_code)]
     pub fn repair_damage(
         &mut self,
@@ -113,10 +113,11 @@ impl RankWeights {
         let mut has_reloaded_router = false;
         for ((arena, create_plan), is_standby) in self.list_arenas().zip(plans).zip([false, true]) {
             arena.mismatch_flag.take_mismatch();
-            let (mut units, plan) = (arena.find_damaged_units(kernels, pool), create_plan(checkpoint, share));
+            let (units, plan) = (arena.find_damaged_units(kernels, pool), create_plan(checkpoint, share));
             locations.extend(
                 units.iter().map(|&unit| WeightLocation::Unit { is_standby, byte_offset: arena.get_unit_offset(unit) }),
             );
+            let mut units = arena.list_nearby_units(&units);
             for &region_index in plan.replicated_regions.iter().filter(|_| has_diverged) {
                 units.extend((0..arena.get_region(region_index).0.unit_count).map(|unit| (region_index, unit)));
             }
