@@ -311,10 +311,8 @@ impl DraftModel {
             Some(_) => executor.run_prediction_step(&mut self.batch, &segments, &hidden_states),
             None => executor.run_step(&mut self.batch, &segments),
         };
-        if result.is_err() {
-            // New buffers have no output rows, so the chains end. The stale KV of `rows` can only cause rejected drafts.
-            (self.batch, self.has_sum_mismatch) = (BatchState::default(), true);
-        }
+        // A failed pass has no logits, so the chains end. The stale KV of `rows` can only cause rejected drafts.
+        self.has_sum_mismatch |= result.is_err();
     }
 }
 

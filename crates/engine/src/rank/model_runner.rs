@@ -64,12 +64,16 @@ impl ModelRunner {
         self.sum_verification_start = Some(Instant::now());
     }
 
-    /// Returns whether that verification has failed since the last `repair_model`.
+    /// Returns whether that verification has failed since the last `take_sum_mismatch`.
     pub fn has_damaged_sums(&self) -> bool {
         self.shard.sum_mismatch_flag.as_ref().is_some_and(MismatchFlag::has_mismatch)
     }
 
-    /// Calls `RankWeights::repair_damage`, and replaces what holds partial sums, RoPE frequencies and tables.
+    pub fn take_sum_mismatch(&mut self) -> bool {
+        self.shard.sum_mismatch_flag.as_ref().is_some_and(MismatchFlag::take_mismatch)
+    }
+
+    /// Calls `RankWeights::repair_damage`, and replaces what holds RoPE frequencies and tables.
     pub fn repair_model(
         &mut self,
         checkpoint: &Checkpoint,
@@ -80,7 +84,6 @@ impl ModelRunner {
         let locations = weights.repair_damage(checkpoint, share, (*kernels, pool), has_diverged)?;
         *config = checkpoint.get_config().clone();
         (self.batch, self.chunk) = Default::default();
-        self.shard.sum_mismatch_flag.iter().for_each(|flag| _ = flag.take_mismatch());
         Ok(locations)
     }
 

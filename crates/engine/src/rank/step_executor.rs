@@ -116,9 +116,13 @@ impl StepExecutor {
         options: &SchedulerOptions,
         has_diverged: bool,
     ) -> Result<Vec<ErrorLocation>, ModelError> {
+        let sums = self.runner.take_sum_mismatch().then_some(ErrorLocation::PartialSums);
+        // The next pass clears the sums. New buffers could put a stuck bit into activations, which nothing checks.
+        if !has_diverged && self.check_integrity().is_ok() {
+            return Ok(Vec::from_iter(sums));
+        }
         let pool = &self.context.pool;
         let pages = self.kv_store.remove_damaged_pages(pool).into_iter().map(ErrorLocation::KvPage);
-        let sums = self.runner.has_damaged_sums().then_some(ErrorLocation::PartialSums);
         let weights = self.runner.repair_model(checkpoint, pool, has_diverged)?;
         self.runner.allocate_buffers(pool, self.kv_store.begin_segments(pool, &StepPlan::default()), options);
         Ok(weights.into_iter().map(ErrorLocation::Weights).chain(pages).chain(sums).collect())
