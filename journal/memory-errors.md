@@ -120,4 +120,4 @@ that reads it, so earlier KV is right and stays cached. A test of the divergence
   in memory for several.
 - The arithmetic itself. Replicas could compare the checksums of their new KV, and standby holders could repeat some experts.
 - Page tables, matrix descriptors, the model's configuration and other program state.
-- Draft models, which cannot change a token, and `caldera reference`. Their kernels set the flag, but nothing reads it.
+- `caldera reference`, whose kernels set a flag that nothing reads. A draft model's errors are reported, but not repaired.

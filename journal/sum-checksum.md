@@ -23,10 +23,11 @@ A mismatch fails the pass before its next stage and closes the links, which ends
 
 ## Limits
 
-- **A mismatch names no node**, since every rank sees the same total. That would need each rank to total its own sums again while it packs them.
+- **The first mismatch names no node**, since every rank sees the same total. For the next hour, each rank totals its own sums before each reduction, which
+  [locates a recurring fault](memory-error-check.md#defects), except one in the buffers of the links.
 - Two flips of one bit position in opposite directions cancel within a stage, as do two of the highest bit, or two exchanged values.
 - The expert kernel's private 32-bit buffers are checked only from their flush. An indexer's selections, the activations and the logits are not checked.
-- A draft model and the reference have no epoch, so a mismatch there is a panic.
+- The reference has no epoch, so a mismatch there is a panic.
 
 ## Tests
 
