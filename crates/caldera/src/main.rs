@@ -11,6 +11,7 @@ mod group;
 mod log_queue;
 mod logging;
 mod model_source;
+mod reference_plan;
 mod runtime;
 mod table;
 mod text_file;

@@ -1,14 +1,16 @@
-//! Compares recorded requests with the reference. Records run in parallel, but each is computed alone and from scratch.
+//! Compares recorded requests with the reference. Each is computed alone and from scratch.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::{Arc, Condvar, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use caldera_checkpoint::Checkpoint;
-use caldera_cluster::ClusterConfig;
+use caldera_checkpoint::{Checkpoint, ModelPart};
 use caldera_cluster::resources::get_core_count;
-use caldera_engine::{Generation, Reference};
+use caldera_cluster::{ByteSize, ClusterConfig};
+use caldera_engine::{
+    Generation, RecordedGeneration, Reference, ReferenceMemory, Refusal, StreamingProgress, StreamingReference,
+};
 use caldera_grammar::GrammarCompiler;
 use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, EncodedPrompt, Endpoint, ServerOptions, parse_request};
 use caldera_system::MAX_THREAD_COUNT;
@@ -16,12 +18,14 @@ use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use indicatif::ProgressBar;
 
 use crate::model_source::KernelArguments;
+use crate::reference_plan::{ReferencePlan, plan_reference};
 use crate::workload::record::RequestRecord;
 
 /// A decoded token reads every weight for itself, so it costs about as much as this many prompt tokens.
 const DECODE_COST: f64 = 24.0;
 /// The context length at which a token's attention costs about as much as its matrices.
 const ATTENTION_PARITY_LENGTH: f64 = 2048.0;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Job<'a> {
     record_index: usize,
@@ -39,6 +43,7 @@ pub fn verify_records(
     config: Option<&ClusterConfig>,
     records: &[RequestRecord],
     thread_count: Option<usize>,
+    memory_limit: Option<ByteSize>,
 ) -> Result<()> {
     let started_at = Instant::now();
     let token_count: usize = records.iter().map(|record| record.token_ids.len()).sum();
@@ -54,20 +59,43 @@ pub fn verify_records(
             create_job(&text_model, &grammars, output_limit, index, record).with_context(|| format!("record {index}"))
         })
         .collect::<Result<Vec<_>>>()?;
+    jobs.retain(|job| !job.record.token_ids.is_empty() || job.record.error.is_none());
     jobs.sort_by(|left, right| right.cost.total_cmp(&left.cost));
     let core_count = thread_count.unwrap_or_else(get_core_count);
-    let reference =
-        Reference::load(checkpoint, kernels.select_kernels()?, kernels.resolve_numerics(checkpoint), core_count)?;
+    let (numerics, kernels) = (kernels.resolve_numerics(checkpoint), kernels.select_kernels()?);
+    let generations: Vec<_> = jobs.iter().map(|job| &job.generation).collect();
+    let plan = plan_reference(&ReferenceMemory::new(checkpoint, numerics, core_count)?, &generations, memory_limit)?;
 
-    let progress = ProgressBar::new(jobs.len() as u64);
     let differences = Mutex::new(Vec::new());
-    run_jobs(&jobs, core_count, |job, thread_count| {
-        if let Err(difference) = compare_record(job, &reference, &text_model, thread_count) {
+    let compare_output = |job: &Job, output| {
+        if let Err(difference) = compare_record(job, output, &text_model) {
             differences.lock().expect("no job panics while it holds the lock").push((job.record_index, difference));
         }
-        progress.inc(1);
-    });
-    progress.finish_and_clear();
+    };
+    match plan {
+        ReferencePlan::WholeModel => {
+            let reference = Reference::load(checkpoint, kernels, numerics, core_count)?;
+            let progress = ProgressBar::new(jobs.len() as u64);
+            run_jobs(&jobs, core_count, |job, thread_count| {
+                compare_output(job, reference.generate(&job.generation, thread_count));
+                progress.inc(1);
+            });
+            progress.finish_and_clear();
+        }
+        ReferencePlan::Streaming(groups) => {
+            for group in groups {
+                let label = format!("records {}-{} of {}", group.start + 1, group.end, jobs.len());
+                let report_progress = &create_progress_printer(label, checkpoint.get_config().layer_count);
+                let reference =
+                    StreamingReference { checkpoint, kernels, numerics, thread_count: core_count, report_progress };
+                let records: Vec<_> = (jobs[group.clone()].iter())
+                    .map(|job| RecordedGeneration { generation: &job.generation, token_ids: &job.record.token_ids })
+                    .collect();
+                let outputs = reference.replay_records(&records)?;
+                jobs[group].iter().zip(outputs).for_each(|(job, output)| compare_output(job, output));
+            }
+        }
+    }
     let mut differences = differences.into_inner()?;
     differences.sort_by_key(|&(index, _)| index);
     for (index, difference) in &differences {
@@ -82,6 +110,22 @@ pub fn verify_records(
     let elapsed_s = started_at.elapsed().as_secs_f64();
     println!("all {} records ({token_count} tokens) equal the reference; checked in {elapsed_s:.1} s", records.len());
     Ok(())
+}
+
+/// The result prints a line to stderr at the start of each part of the model, and then once in each `PROGRESS_INTERVAL`.
+fn create_progress_printer(label: String, layer_count: usize) -> impl Fn(StreamingProgress) {
+    let printed_at = Cell::new(Instant::now());
+    move |StreamingProgress { pass_index, part, finished_row_count, row_count }| {
+        if finished_row_count == 0 || printed_at.get().elapsed() >= PROGRESS_INTERVAL {
+            let part_name = match part {
+                ModelPart::Embedding => "embedding".to_owned(),
+                ModelPart::Layer(index) => format!("layer {} of {layer_count}", index + 1),
+                ModelPart::OutputHead => "output head".to_owned(),
+            };
+            eprintln!("{label}, pass {}, {part_name}: {finished_row_count} of {row_count} tokens", pass_index + 1);
+            printed_at.set(Instant::now());
+        }
+    }
 }
 
 fn create_job<'a>(
@@ -141,12 +185,9 @@ fn run_jobs(jobs: &[Job], core_count: usize, run_job: impl Fn(&Job, usize) + Syn
     });
 }
 
-fn compare_record(job: &Job, reference: &Reference, text_model: &TextModel, thread_count: usize) -> Result<()> {
+fn compare_record(job: &Job, output: Result<Vec<u32>, Refusal>, text_model: &TextModel) -> Result<()> {
     let RequestRecord { token_ids, text, error, .. } = job.record;
-    if token_ids.is_empty() && error.is_some() {
-        return Ok(());
-    }
-    let mut expected_ids = reference.generate(&job.generation, thread_count)?;
+    let mut expected_ids = output?;
     let mut decoder = OutputDecoder::new(text_model, &job.output_options);
     let mut expected_text = String::new();
     for (index, &token_id) in expected_ids.iter().enumerate() {
@@ -158,7 +199,11 @@ fn compare_record(job: &Job, reference: &Reference, text_model: &TextModel, thre
         }
     }
     if let Some(index) = token_ids.iter().zip(&expected_ids).position(|(actual, expected)| actual != expected) {
-        bail!("the token at index {index} differs");
+        bail!(
+            "the token at index {index} differs: it is {}, and the reference has {}",
+            token_ids[index],
+            expected_ids[index]
+        );
     }
     let count = token_ids.len();
     ensure!(count <= expected_ids.len(), "it has {count} tokens, and the reference has {}", expected_ids.len());

@@ -14,6 +14,7 @@ use crate::file::{SourceFile, WeightContent};
 use crate::generate::{GeneratedShape, build_header, is_generated_model};
 use crate::gguf::{self, Metadata};
 use crate::parallel::{get_core_count, run_in_parallel};
+use crate::part::ModelPart;
 use crate::roles::ModelTensors;
 use crate::transformers;
 use crate::zero_tail::verify_file_tails;
@@ -127,16 +128,27 @@ impl Checkpoint {
     /// described by `ModelTensors::prediction`.
     pub fn get_prediction_model(&self) -> Option<Self> {
         let BoundModel { config, tensors } = self.model.prediction_model.as_ref()?;
+        let model = BoundModel { config: config.clone(), tensors: tensors.clone() };
+        Some(self.derive_checkpoint("multi-token prediction", model))
+    }
+
+    /// Returns `part` as a model of at most one layer. Its embedding and output matrices have only the row of token 0,
+    /// unless they are the part.
+    pub fn select_part(&self, part: ModelPart) -> Self {
+        self.derive_checkpoint(&format!("{part:?}"), part.select_model(&self.model.config, &self.model.tensors))
+    }
+
+    fn derive_checkpoint(&self, name_suffix: &str, BoundModel { config, tensors }: BoundModel) -> Self {
         let model = ModelFiles {
-            name: format!("{} (multi-token prediction)", self.model.name),
-            config: config.clone(),
-            tensors: tensors.clone(),
+            name: format!("{} ({name_suffix})", self.model.name),
+            config,
+            tensors,
             prediction_model: None,
             files: self.model.files.clone(),
             metadata: self.model.metadata.clone(),
             is_reinterpreted: self.model.is_reinterpreted,
         };
-        Some(Self::new(&self.path, self.options, model))
+        Self::new(&self.path, self.options, model)
     }
 
     pub fn get_config(&self) -> &ModelConfig {

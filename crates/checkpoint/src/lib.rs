@@ -17,6 +17,7 @@ pub mod gguf;
 mod hash;
 mod mixer_tensors;
 mod parallel;
+mod part;
 mod quantize;
 mod roles;
 mod rope;
@@ -38,5 +39,6 @@ pub use generate::{
 pub use gguf::{Metadata, MetadataValue};
 pub use mixer_tensors::*;
 pub use parallel::run_in_parallel;
+pub use part::ModelPart;
 pub use roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
 pub use tensor::{ReadBuffers, Tensor};

@@ -40,7 +40,7 @@ pub use rank::{
     BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, Rank, RankOptions, StandbyLoader,
     StepBenchmark, StepSeries, StepShape,
 };
-pub use reference::Reference;
+pub use reference::{RecordedGeneration, Reference, ReferenceMemory, StreamingProgress, StreamingReference};
 pub use scheduler::{
     DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
     predict_free_prefill_ns,

@@ -35,6 +35,7 @@ pub use self::memory_plan::{MemoryDemand, MemoryPlan};
 use self::observer::Observer;
 pub use self::plan::NodePlan;
 use self::rank_thread::RankThread;
+pub use memory_check::ProcessMemory;
 
 /// Above a whole patent application with its reasoning.
 pub const DEFAULT_MAX_OUTPUT_TOKEN_COUNT: u32 = 32_768;

@@ -7,8 +7,8 @@ use bytesize::{ByteSize, MIB};
 const PEAK_MARGIN_PERCENT: u64 = 5;
 
 /// The memory of this process after the tokenizer is built, and before any weight loads.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct ProcessMemory {
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProcessMemory {
     pub peak: ByteSize,
     pub resident: ByteSize,
 }

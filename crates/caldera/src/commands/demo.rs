@@ -71,7 +71,7 @@ pub fn run(arguments: DemoArguments) -> Result<()> {
         timeout(RUN_TIMEOUT, run).await.context("the sessions did not finish in time")?
     })?;
     println!("Recomputing each request alone, in one process and without the crash");
-    verify_records(&checkpoint, &options.kernels, None, &records, None)
+    verify_records(&checkpoint, &options.kernels, None, &records, None, None)
 }
 
 async fn stream_through_crash(

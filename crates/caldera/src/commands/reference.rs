@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
-use caldera_cluster::ClusterConfig;
+use caldera_cluster::{ByteSize, ClusterConfig};
 use clap::Args;
 
 use crate::model_source::{KernelArguments, ModelArguments, parse_weight_type};
@@ -26,9 +26,13 @@ pub struct ReferenceArguments {
     /// Threads in all [default: the available cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// The most memory to use, such as 8GiB. A larger model is loaded one layer at a time [default: the available memory]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
 }
 
 pub fn run(mut arguments: ReferenceArguments) -> Result<()> {
+    caldera_system::fix_allocator_thresholds();
     let records = read_records(&arguments.records)?;
     let config = arguments.config.as_deref().map(ClusterConfig::load).transpose()?;
     if let Some(config) = &config {
@@ -45,5 +49,6 @@ pub fn run(mut arguments: ReferenceArguments) -> Result<()> {
         config.as_ref(),
         &records,
         arguments.threads.map(usize::from),
+        arguments.memory_limit,
     )
 }

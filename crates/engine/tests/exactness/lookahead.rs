@@ -48,7 +48,7 @@ pub fn add_tentative_runs(generation: Generation, run_length: usize, mask_delay:
 }
 
 /// The model selects every tentative token, so only a limit discards a run.
-fn create_biased_generation(id: u64, prompt_length: usize, max_token_count: u32, run_length: usize) -> Generation {
+pub fn create_biased_generation(id: u64, prompt_length: usize, max_token_count: u32, run_length: usize) -> Generation {
     let mut generation = create_generation(id, prompt_length, max_token_count);
     generation.sampling.logit_bias = BIASED_IDS.map(|token_id| (token_id, 1000.0)).collect();
     add_tentative_runs(generation, run_length, Duration::ZERO)

@@ -17,3 +17,4 @@ mod model;
 mod recovery;
 mod reduction_count;
 mod slow_disk;
+mod streaming;

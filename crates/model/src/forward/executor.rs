@@ -53,7 +53,7 @@ impl<'a> Executor<'a> {
         }
     }
 
-    fn get_layer_context(&mut self) -> LayerContext<'_> {
+    pub(super) fn get_layer_context(&mut self) -> LayerContext<'_> {
         LayerContext {
             shard: self.shard,
             pool: self.pool,

@@ -12,7 +12,7 @@ mod sparse;
 mod windowed;
 
 use caldera_checkpoint::ModelConfig;
-use caldera_kernels::{KvCache, KvLayer, KvShape, KvType, Projection, ReducedProjection};
+use caldera_kernels::{KvCache, KvLayer, KvShape, KvType, Projection, ReducedProjection, TokenSelections};
 
 pub(crate) use self::head_groups::HeadSplit;
 pub use self::kinds::{MixerWeights, list_layer_states};
@@ -59,6 +59,9 @@ pub trait TokenMixer: Send + Sync {
     /// `multipliers` has one entry for each row of `output`.
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput);
 
+    /// Exchanges `stored` with what a layer leaves for later layers besides the residual, if the kind has any such state.
+    fn swap_selections(&mut self, _shard: &ModelShard, _stored: &mut Option<TokenSelections>) {}
+
     /// Returns the jobs of the layer's first and last matrix kernels for `rows`. It serves only the prefetcher.
     fn list_prefetch_jobs<'a>(&'a self, shard: &'a ModelShard, layer_index: usize, rows: &'a [u32])
     -> PrefetchJobs<'a>;
@@ -102,6 +105,11 @@ impl LayerMixers {
     pub fn plan_rows(&mut self, context: &LayerContext, segments: &[Segment], is_output_only: bool) {
         self.mixers.iter_mut().for_each(|mixer| mixer.plan_rows(context, segments, is_output_only));
         context.record_part(|times| &mut times.attention_ns);
+    }
+
+    /// See `TokenMixer::swap_selections`.
+    pub fn swap_selections(&mut self, shard: &ModelShard, stored: &mut Option<TokenSelections>) {
+        self.mixers.iter_mut().for_each(|mixer| mixer.swap_selections(shard, stored));
     }
 
     pub fn get_mixer(&self, layer_index: usize) -> &dyn TokenMixer {

@@ -168,6 +168,11 @@ impl TokenMixer for SparseAttention {
         self.latent.project_values(context, &get_weights(context.shard, layer_index).latent, multipliers, output);
     }
 
+    fn swap_selections(&mut self, shard: &ModelShard, stored: &mut Option<TokenSelections>) {
+        let stored = stored.get_or_insert_with(|| TokenSelections::new(get_config(shard).top_k));
+        std::mem::swap(&mut self.indexer.selections, stored);
+    }
+
     fn list_prefetch_jobs<'a>(
         &'a self,
         shard: &'a ModelShard,

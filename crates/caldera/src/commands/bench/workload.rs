@@ -79,7 +79,7 @@ pub fn run(arguments: WorkloadArguments) -> Result<()> {
         run_workloads(&arguments, &workloads, &Client::new(group.get_url(0), api_key, None)?, token_id_limit).await
     })?;
     if arguments.verify {
-        verify_records(&checkpoint, &arguments.group.kernels, None, &records, None)?;
+        verify_records(&checkpoint, &arguments.group.kernels, None, &records, None, None)?;
     }
     Ok(())
 }

@@ -1,18 +1,40 @@
 //! The single-machine reference: one request at a time, without sockets, batching, cache reuse or speculation.
 
-use caldera_checkpoint::Checkpoint;
+mod memory;
+mod replay;
+mod streaming;
+
+use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
 use caldera_model::{
     AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
 };
-use caldera_sampling::{LogitsProcessor, Lookahead, Sampler};
+use caldera_sampling::{LogitsProcessor, Lookahead, RowSampling, SampledToken, Sampler};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
+pub use self::memory::ReferenceMemory;
+pub use self::replay::RecordedGeneration;
+pub use self::streaming::{StreamingProgress, StreamingReference};
 use crate::api::{Generation, GroupLimits, Refusal};
 use crate::error::LoadError;
 use crate::shard::load_shard;
 
 const CHUNK_ROW_COUNT: usize = 256;
+
+fn create_pool(thread_count: usize) -> ThreadPool {
+    ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores: Vec::new() })
+}
+
+fn validate_generation(config: &ModelConfig, generation: &Generation) -> Result<(), Refusal> {
+    let ModelConfig { context_length, vocabulary_size, .. } = *config;
+    let limits = GroupLimits { context_length, vocabulary_size, kv_token_capacity: context_length, queue_limit: 0 };
+    limits.validate_generation(generation)
+}
+
+fn sample_row(sampler: &mut Sampler, logits: &[f32], row: &RowSampling) -> Result<SampledToken, Refusal> {
+    let sets = row.wait_for_token_sets(None).map_err(|_| Refusal::ConstraintFailed)?;
+    sampler.sample_token(logits, row, &sets).ok_or(Refusal::NonFiniteValue)
+}
 
 /// Holds the whole model. Several threads may run one request each.
 pub struct Reference {
@@ -36,7 +58,7 @@ impl<'a> ReferenceSession<'a> {
             .map_err(|_| Refusal::KvCapacityExceeded { token_count, kv_token_capacity: 0 })?;
         Ok(Self {
             shard,
-            pool: ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores: Vec::new() }),
+            pool: create_pool(thread_count),
             kv_cache,
             pages: (0..page_count as u32).collect(),
             batch: BatchState::default(),
@@ -82,9 +104,8 @@ impl Reference {
 
     /// Returns the tokens that follow `generation.generated`.
     pub fn generate(&self, generation: &Generation, thread_count: usize) -> Result<Vec<u32>, Refusal> {
-        let (context_length, vocabulary_size) = (self.shard.config.context_length, self.shard.config.vocabulary_size);
-        let limits = GroupLimits { context_length, vocabulary_size, kv_token_capacity: context_length, queue_limit: 0 };
-        limits.validate_generation(generation)?;
+        validate_generation(&self.shard.config, generation)?;
+        let context_length = self.shard.config.context_length;
         let mut session =
             ReferenceSession::new(&self.shard, generation.get_kv_length_limit(context_length), thread_count)?;
         let (mut sampler, mut processor) = (Sampler::new(self.shard.kernels), LogitsProcessor::default());
@@ -96,8 +117,7 @@ impl Reference {
             // A substitute overwrites the KV of the discarded tokens.
             session.position = session.position.min(token_ids.len() - 1);
             let logits = session.append_tokens(&token_ids[session.position..], 1)?;
-            let sets = row.wait_for_token_sets(None).map_err(|_| Refusal::ConstraintFailed)?;
-            let sample = sampler.sample_token(&logits, &row, &sets).ok_or(Refusal::NonFiniteValue)?;
+            let sample = sample_row(&mut sampler, &logits, &row)?;
             for (token_id, _) in lookahead.push_sample(sample, current.count_free_positions(context_length)) {
                 if current.get_finish_reason(context_length).is_none() {
                     current.generated.push(token_id);

@@ -1,0 +1,116 @@
+//! Upper estimates of the memory that both references allocate. journal/streaming-reference.md has measurements.
+
+use caldera_checkpoint::{Checkpoint, ModelConfig, ModelPart};
+use caldera_kernels::{PAGE_TOKEN_COUNT, PANEL_WIDTH};
+use caldera_model::{Numerics, Partition, RankWeights, SegmentState, get_kv_shape, predict_latent_row_byte_count};
+
+use super::CHUNK_ROW_COUNT;
+use super::replay::{Sample, get_max_branch_row_count};
+use crate::api::Generation;
+use crate::error::LoadError;
+
+/// One value in all forms that matrices read.
+const ACTIVATION_BYTE_COUNT: usize = 10;
+/// A stack, and the scratch buffers of the kernels.
+const THREAD_BYTE_COUNT: usize = 2 << 20;
+/// The unused ends of huge pages, and small allocations.
+const SESSION_BYTE_COUNT: usize = 32 << 20;
+/// The sampler's buffers, in rows of logits.
+const SAMPLER_ROW_COUNT: usize = 8;
+
+/// The sizes of a whole model, or of a `ModelPart`.
+struct ModelSize {
+    weight_byte_count: usize,
+    page_byte_count: usize,
+    vocabulary_size: usize,
+}
+
+impl ModelSize {
+    fn new(checkpoint: &Checkpoint, numerics: Numerics) -> Result<Self, LoadError> {
+        let config = checkpoint.get_config();
+        // A router may have a second copy in BF16.
+        let routers = checkpoint.get_tensors().layers.iter().filter_map(|layer| layer.router.as_ref());
+        let copy_byte_count: usize = routers.map(|router| router.row_count * router.get_row_byte_count()).sum();
+        let partition = Partition::new(config, 1)?;
+        Ok(Self {
+            weight_byte_count: RankWeights::predict_byte_count(checkpoint, partition.get_share(0)) + copy_byte_count,
+            page_byte_count: get_kv_shape(config, numerics.kv_type, config.kv_head_count).get_page_byte_count(),
+            vocabulary_size: config.vocabulary_size,
+        })
+    }
+}
+
+pub struct ReferenceMemory<'a> {
+    config: &'a ModelConfig,
+    whole_model: ModelSize,
+    parts: Vec<ModelSize>,
+    thread_count: usize,
+}
+
+impl<'a> ReferenceMemory<'a> {
+    pub fn new(checkpoint: &'a Checkpoint, numerics: Numerics, thread_count: usize) -> Result<Self, LoadError> {
+        let config = checkpoint.get_config();
+        let parts = ModelPart::list_parts(config.layer_count)
+            .map(|part| ModelSize::new(&checkpoint.select_part(part), numerics))
+            .collect::<Result<_, _>>()?;
+        Ok(Self { config, whole_model: ModelSize::new(checkpoint, numerics)?, parts, thread_count })
+    }
+
+    /// Returns the widths of the inputs of the matrices, with the channels of all active experts as one input.
+    fn list_input_widths(&self) -> [usize; 4] {
+        let config = self.config;
+        let dense_size = (0..config.layer_count).map(|index| config.get_dense_ffn_size(index)).max().unwrap_or(0);
+        let expert_size = config.experts.as_ref().map_or(0, |experts| experts.active_count * experts.ffn_size);
+        [config.hidden_size, config.head_count * config.value_size, dense_size, expert_size]
+    }
+
+    /// A loading thread has up to three copies of a panel.
+    fn predict_thread_byte_count(&self) -> usize {
+        let panel_value_count = PANEL_WIDTH * self.list_input_widths().into_iter().max().unwrap_or(0);
+        self.thread_count * (THREAD_BYTE_COUNT + 3 * panel_value_count * size_of::<f32>())
+    }
+
+    /// Returns the KV and the buffers with which `model` runs `generation`.
+    fn predict_session_byte_count(&self, model: &ModelSize, generation: &Generation, logit_row_count: usize) -> usize {
+        let (config, token_count) = (self.config, generation.get_kv_length_limit(self.config.context_length));
+        let score_count = config.get_latent().and_then(|latent| latent.indexer.as_ref()).map_or(0, |_| token_count);
+        // Queries, keys, values, the packed queries and the partial results of attention.
+        let head_value_count = 3 * config.head_count * (config.head_size + config.value_size);
+        let row_byte_count = ACTIVATION_BYTE_COUNT * self.list_input_widths().iter().sum::<usize>()
+            + size_of::<f32>() * (config.hidden_size + head_value_count + score_count)
+            + size_of::<i64>() * config.hidden_size
+            + predict_latent_row_byte_count(config, config.head_count);
+        SESSION_BYTE_COUNT
+            + CHUNK_ROW_COUNT * row_byte_count
+            + (logit_row_count + SAMPLER_ROW_COUNT) * model.vocabulary_size * size_of::<f32>()
+            + token_count.div_ceil(PAGE_TOKEN_COUNT) * model.page_byte_count
+    }
+
+    /// Returns the memory of a `Reference` that runs up to one of `generations` on each thread.
+    pub fn predict_whole_model_byte_count(&self, generations: &[&Generation]) -> usize {
+        let model = &self.whole_model;
+        let mut session_byte_counts: Vec<_> =
+            generations.iter().map(|generation| self.predict_session_byte_count(model, generation, 1)).collect();
+        session_byte_counts.sort_unstable();
+        let session_byte_count: usize = session_byte_counts.iter().rev().take(self.thread_count).sum();
+        model.weight_byte_count + self.predict_thread_byte_count() + session_byte_count
+    }
+
+    /// Returns the memory of a `StreamingReference` for any subset of `generations`, without `predict_record_byte_count`.
+    pub fn predict_part_byte_count(&self, generations: &[&Generation]) -> usize {
+        let longest =
+            generations.iter().max_by_key(|generation| generation.get_kv_length_limit(self.config.context_length));
+        let byte_counts = self.parts.iter().filter_map(|part| {
+            Some(part.weight_byte_count + self.predict_session_byte_count(part, longest?, CHUNK_ROW_COUNT))
+        });
+        byte_counts.max().unwrap_or(0) + self.predict_thread_byte_count()
+    }
+
+    /// Returns what a `StreamingReference` keeps of `generation` between the parts.
+    pub fn predict_record_byte_count(&self, generation: &Generation) -> usize {
+        let context_length = self.config.context_length;
+        let row_count =
+            generation.get_length_limit(context_length) + get_max_branch_row_count(generation, context_length);
+        row_count * (SegmentState::predict_row_byte_count(self.config) + size_of::<Sample>() + 2 * size_of::<u32>())
+    }
+}

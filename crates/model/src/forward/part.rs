@@ -1,0 +1,59 @@
+//! The forward pass through one `ModelPart`, on a single rank.
+
+use caldera_checkpoint::{ModelConfig, ModelPart};
+use caldera_collective::CollectiveError;
+use caldera_kernels::TokenSelections;
+
+use super::{BatchLayout, BatchState, Executor, Segment, Stage, count_stages};
+
+/// What the rows of a segment pass from one part of the model to the next.
+#[derive(Default)]
+pub struct SegmentState {
+    residual: Vec<f32>,
+    selections: Option<TokenSelections>,
+    /// The first row in which any part saw a non-finite or out-of-range value.
+    pub first_failed_row: Option<usize>,
+}
+
+impl SegmentState {
+    pub fn predict_row_byte_count(config: &ModelConfig) -> usize {
+        let indexer = config.get_latent().and_then(|latent| latent.indexer.as_ref());
+        config.hidden_size * size_of::<f32>() + indexer.map_or(0, |indexer| indexer.top_k * size_of::<u32>())
+    }
+}
+
+impl Executor<'_> {
+    /// Takes `segment` through `part`, whose model is the executor's shard. The next part receives only the output rows,
+    /// and after `ModelPart::OutputHead`, `batch` has their logits.
+    pub fn run_part(
+        &mut self,
+        batch: &mut BatchState,
+        part: ModelPart,
+        segment: Segment,
+        state: &mut SegmentState,
+    ) -> Result<(), CollectiveError> {
+        if part == ModelPart::Embedding {
+            self.begin_batch(batch, &[segment], BatchLayout::default());
+            state.residual = batch.buffers[0].residual.get_values_mut().to_vec();
+            return Ok(());
+        }
+        // The other parts have the embedding of token 0 only, which `state` overwrites.
+        let token_ids = &vec![0; state.residual.len() / self.shard.config.hidden_size];
+        self.begin_batch(batch, &[Segment { token_ids, ..segment }], BatchLayout::default());
+        let [micro_batch] = batch.get_micro_batches_mut() else { return Ok(()) };
+        micro_batch.residual.get_values_mut().copy_from_slice(&state.residual);
+        if part == ModelPart::OutputHead {
+            micro_batch.normalize_rows(&self.get_layer_context(), Stage::OutputHead)?;
+            batch.compute_logits(&self.get_layer_context());
+            return Ok(());
+        }
+        micro_batch.mixers.swap_selections(self.shard, &mut state.selections);
+        self.run_batches(&mut [(batch, 0..count_stages(1))])?;
+        batch.buffers[0].mixers.swap_selections(self.shard, &mut state.selections);
+        let failed_row = batch.list_row_failures().position(|has_failed| has_failed);
+        state.first_failed_row = state.first_failed_row.into_iter().chain(failed_row).min();
+        state.residual.clear();
+        batch.list_hidden_states().for_each(|row| state.residual.extend_from_slice(row));
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! A pass through one part at a time gives the logits of the whole model, bit for bit.
+
+use caldera_checkpoint::{Architecture, Checkpoint, GeneratedShape, ModelPart, OpenOptions, generate_model};
+use caldera_kernels::{Kernels, KvCache};
+use caldera_model::{
+    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, Precision, RankWeights,
+    Segment, SegmentState, StepTimer,
+};
+use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+
+const PAGES: [u32; 3] = [0, 1, 2];
+
+fn compute_logit_bits(
+    checkpoint: &Checkpoint,
+    numerics: Numerics,
+    run_batch: impl FnOnce(&mut Executor, &mut BatchState),
+) -> Vec<u32> {
+    let share = Partition::new(checkpoint.get_config(), 1).unwrap().get_share(0).clone();
+    let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
+    let weights = RankWeights::load(checkpoint, &share, options).unwrap();
+    let shard = ModelShard::new(checkpoint, share, weights, Kernels::detect(), numerics);
+    let pool = ThreadPool::new(&PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Spin, cores: Vec::new() });
+    let (mut kv_cache, mut batch) = (KvCache::new(shard.get_kv_shape(), PAGES.len()).unwrap(), BatchState::default());
+    run_batch(&mut Executor::with_single_rank(&shard, &pool, &mut kv_cache, &mut StepTimer::default()), &mut batch);
+    batch.list_logits().flatten().map(|logit| logit.to_bits()).collect()
+}
+
+#[test]
+fn parts_give_the_logits_of_the_whole_model() {
+    let token_ids = Vec::from_iter((0..150).map(|index| index * 13));
+    let (pages, attention_split) = (&PAGES, AttentionSplit::Heads);
+    let segment = Segment { token_ids: &token_ids, first_position: 0, pages, attention_split, output_row_count: 150 };
+    for architecture in Architecture::ALL {
+        let shape =
+            GeneratedShape { architecture, layer_count: 5, ..GeneratedShape::from_name("tiny-sparse").unwrap() };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        generate_model(&file, &shape, 1).unwrap();
+        let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
+        for precision in [Precision::Standard, Precision::High] {
+            let numerics = Numerics::resolve(&checkpoint, Some(precision), None);
+            let expected_bits = compute_logit_bits(&checkpoint, numerics, |executor, batch| {
+                executor.run_step(batch, &[segment]).unwrap()
+            });
+            let (mut state, mut bits) = (SegmentState::default(), Vec::new());
+            for part in ModelPart::list_parts(shape.layer_count) {
+                bits = compute_logit_bits(&checkpoint.select_part(part), numerics, |executor, batch| {
+                    executor.run_part(batch, part, segment, &mut state).unwrap();
+                });
+            }
+            assert_eq!(bits.len(), token_ids.len() * shape.vocabulary_size);
+            assert!(bits == expected_bits, "{architecture:?} with {precision} precision");
+        }
+    }
+}
