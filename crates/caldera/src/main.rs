@@ -38,7 +38,8 @@ struct CommandLine {
 fn main() -> ExitCode {
     let CommandLine { command, logging } = CommandLine::parse();
     logging.install_logger();
-    let exit_code = match runtime::disable_core_dumps().and_then(|()| command.run(&logging)) {
+    let setup = runtime::disable_core_dumps().and_then(|()| runtime::raise_descriptor_limit());
+    let exit_code = match setup.and_then(|()| command.run(&logging)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             log_queue::queue_line(&format!("{ERROR_PREFIX}{error:#}").replace('\n', " "));

@@ -31,7 +31,7 @@ pub fn watch_termination() -> Result<CancellationToken> {
     Ok(token)
 }
 
-/// The usual soft limit of 1,024 or 256 descriptors would cap the node's client connections.
+/// The usual soft limit of 1,024 or 256 descriptors would cap a node's connections, and the parts of a model.
 pub fn raise_descriptor_limit() -> Result<()> {
     /// Well above what a node uses, and the most that macOS accepts.
     const DESCRIPTOR_COUNT: u64 = 10_240;

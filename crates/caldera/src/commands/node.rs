@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ERROR_PREFIX;
 use crate::log_queue::{flush_queue, queue_line};
-use crate::runtime::{block_on, raise_descriptor_limit, watch_termination};
+use crate::runtime::{block_on, watch_termination};
 
 /// Above the shutdown timeouts of the node and the server together.
 const FORCED_EXIT_DELAY: Duration = Duration::from_secs(5);
@@ -34,7 +34,6 @@ pub fn run(arguments: NodeArguments) -> Result<()> {
     if arguments.exit_with_parent {
         watch_parent()?;
     }
-    raise_descriptor_limit()?;
     let mut config = ClusterConfig::load(&arguments.config)?;
     let rank = config.get_rank(&arguments.name)?;
     KeyFile::new(&config.get_data_directory(rank)).flag_legacy_list()?;
