@@ -25,6 +25,10 @@ use super::{Store, StoreError, StoreResult};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// An intermittent error repeats the salvage. After `READ_TIMEOUT`, retries pause for this multiple of each repetition's
+/// duration, which bounds its share of the store thread.
+const SALVAGE_BACKOFF_FACTOR: u32 = 20;
+
 /// A crash sets the age of a file back by at most this time.
 const AGE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -95,7 +99,8 @@ impl QuarantinedFile {
     }
 
     fn salvage_records(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
-        self.has_timed_out = self.compute_age(Instant::now()) >= READ_TIMEOUT;
+        let started_at = Instant::now();
+        self.has_timed_out = self.compute_age(started_at) >= READ_TIMEOUT;
         self.report = salvage_records(&self.path, store, record_progress).inspect_err(|error| {
             tracing::error!(
                 %error,
@@ -105,7 +110,10 @@ impl QuarantinedFile {
             );
         })?;
         let blocks = Vec::from_iter(self.report.unreadable_blocks.iter().copied());
-        self.retry_results = (!blocks.is_empty()).then(|| start_retries(self.path.clone(), blocks)).transpose()?;
+        let needs_backoff = self.needs_salvage && self.has_timed_out;
+        let delay = if needs_backoff { SALVAGE_BACKOFF_FACTOR * started_at.elapsed() } else { Duration::ZERO };
+        self.retry_results =
+            (!blocks.is_empty()).then(|| start_retries(self.path.clone(), blocks, delay)).transpose()?;
         self.needs_salvage = false;
         Ok(())
     }

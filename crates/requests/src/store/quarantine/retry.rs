@@ -19,10 +19,15 @@ pub(super) enum RetryResult {
 }
 
 /// The thread ends when the receiver is dropped.
-pub(super) fn start_retries(path: PathBuf, blocks: Vec<BlockLocation>) -> io::Result<mpsc::Receiver<RetryResult>> {
+pub(super) fn start_retries(
+    path: PathBuf,
+    blocks: Vec<BlockLocation>,
+    initial_delay: Duration,
+) -> io::Result<mpsc::Receiver<RetryResult>> {
     let (sender, receiver) = mpsc::channel();
     std::thread::Builder::new().name("store-retry".into()).spawn(move || {
         let _guard = PanicGuard::new();
+        std::thread::sleep(initial_delay);
         loop {
             std::thread::sleep(RETRY_INTERVAL);
             let started_at = Instant::now();

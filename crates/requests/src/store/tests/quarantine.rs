@@ -186,6 +186,29 @@ fn read_error_that_begins_during_the_salvage_loses_nothing() {
 }
 
 #[test]
+fn intermittent_read_error_repeats_a_slow_salvage_rarely_after_the_timeout() {
+    const READ_DURATION: Duration = Duration::from_millis(400);
+    let directory = tempdir().unwrap();
+    let fault = hide_one_record(directory.path());
+    let mut worker = open_merged_worker(directory.path());
+    pass_read_timeout(&mut worker);
+    let wait_for_readable_block = |worker: &mut StoreWorker| {
+        fault.successful_read_count.store(1, Ordering::Relaxed);
+        wait_until("a retry succeeds", || worker.quarantine.poll_retries());
+    };
+    wait_for_readable_block(&mut worker);
+    let started_at = Instant::now();
+    std::thread::scope(|scope| {
+        let _read_guard = fault.read_lock.lock().unwrap();
+        scope.spawn(|| execute_command(&mut worker, StoreCommand::MaintainQuarantine));
+        wait_until("the salvage reads the block", || fault.successful_read_count.load(Ordering::Relaxed) < 0);
+        std::thread::sleep(READ_DURATION);
+    });
+    wait_for_readable_block(&mut worker);
+    assert!(started_at.elapsed() >= 10 * READ_DURATION);
+}
+
+#[test]
 fn blocked_retry_delays_no_command_and_authorizes_no_erasure() {
     let directory = tempdir().unwrap();
     let fault = hide_one_record(directory.path());
