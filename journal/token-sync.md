@@ -39,7 +39,7 @@ on tmpfs, the KV case had medians of 48-50 and 46-48 ms. So the syncs may cost u
 one disk and 4 cores. The builds also differ in other changes.
 
 **Costs.** On a logging node with syncs of 50 ms, the log and the store take turns, so a call of one token took 305 ms
-instead of 160 ms. A disk that stays stalled still stops streams at their release limit, as before.
+instead of 160 ms. A stall of over 1.4 s still ends the epoch, [as before](disk-fault-check.md#a-stalled-disk).
 
 **Tests.** `power_loss_and_model_change_keep_delivered_tokens` runs 300 random schedules, and fails if visibility ignores
 the sync. `power_loss_keeps_each_confirmed_run_and_no_deleted_one` tears the real files before each sync, and fails if a
