@@ -303,6 +303,7 @@ impl<R: ReceivedPayloads> ReductionState<'_, R> {
     /// # Safety
     /// All threads must have completed the earlier rounds, and none may start a later one or store results. `is_shared` is
     /// the result of `should_share_sums`. If it is true, all threads must have completed `pack_pieces` for `round`.
+    /// Only one thread may pass `link`, because a reduce-scatter zeroes the values that it sends.
     pub(super) unsafe fn write_payload(
         &self,
         round: &RoundPlan,
