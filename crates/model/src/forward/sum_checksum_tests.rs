@@ -39,6 +39,10 @@ enum Fault {
     ReceivedByte {
         offset: usize,
     },
+    /// The last rank's pass ends before this collective, as in an abandoned step.
+    Abort {
+        collective_index: usize,
+    },
 }
 
 #[derive(Debug)]
@@ -104,8 +108,18 @@ fn run_rank(
 ) -> Result<u64, CollectiveError> {
     let (pool, timer) = (&ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
     let kv_cache = &mut KvCache::new(shard.get_kv_shape(), 1).unwrap();
+    let (link_monitor, collective_count) = (communicator.get_monitor(), AtomicUsize::new(0));
+    let on_progress = &|| {
+        if let Fault::Abort { collective_index } = fault
+            && shard.share.rank + 1 == shard.share.rank_count
+            && collective_count.fetch_add(1, Ordering::Relaxed) == collective_index
+        {
+            link_monitor.abort();
+        }
+    };
     let communicator = Some(communicator).filter(|_| shard.share.rank_count > 1);
-    let mut executor = Executor { communicator, ..Executor::with_single_rank(shard, pool, kv_cache, timer) };
+    let mut executor =
+        Executor { communicator, on_progress, ..Executor::with_single_rank(shard, pool, kv_cache, timer) };
     let (token_ids, attention_split) = (&TOKEN_IDS, AttentionSplit::Heads);
     let segment = Segment { token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 1 };
     executor.begin_batch(batch, &[segment], layout);
@@ -129,7 +143,7 @@ fn run_rank(
         Fault::JointSums { row, bit } => {
             batch.split_parts().1.unwrap().sums[row * shard.config.hidden_size] ^= 1 << bit
         }
-        Fault::None | Fault::ReceivedByte { .. } => {}
+        Fault::None | Fault::ReceivedByte { .. } | Fault::Abort { .. } => {}
     }
     executor.run_batches(&mut [(batch, stages)])?;
     Ok(batch.get_checksum())
@@ -207,6 +221,18 @@ fn only_the_rank_with_damaged_sums_sets_its_flag() {
             run_group(&mut ranks, layout, fault);
             let flags = ranks.iter().map(|(shard, _)| shard.sum_mismatch_flag.as_ref().unwrap().has_mismatch());
             assert_eq!(Vec::from_iter(flags), [false, false, is_damaged], "{layout:?}, {fault:?}");
+        }
+    }
+}
+
+#[test]
+fn an_unfinished_pass_causes_no_mismatch_in_the_next() {
+    let mut ranks = load_ranks(3);
+    for layout in list_layouts() {
+        let expected = run_group(&mut ranks, layout, Fault::None);
+        for collective_index in 0..12 {
+            run_group(&mut ranks, layout, Fault::Abort { collective_index });
+            assert_eq!(run_group(&mut ranks, layout, Fault::None), expected, "{layout:?}, index {collective_index}");
         }
     }
 }
