@@ -50,6 +50,23 @@ up to 2.3% instead of 0.6%. A norm keeps its factor of 1.3.
 
 Models with 8-bit or float weights now get layouts for their real size. The old model cannot judge those.
 
+### A changed choice that was slower
+
+The calculated losses were too low. `bench layer` showed that one rank with 28 threads now divided a chunk of 1,024 rows
+on fast links, which took 50.6 ms a layer on Zen 3, against 47.0 undivided. The Euclidean norm nearly hides the second
+read of the experts behind their arithmetic, so the credit for absorbed skew, fitted with the old formula, was too large.
+That credit was refitted on 768 prefill cases of six shapes on 8 ranks, against the choices of 0.6.0:
+
+| `ABSORBED_SKEW_FRACTION` | Newly divided | No longer divided | The slower case |
+|---|---|---|---|
+| 0.04 | 34 | 8 | Divided |
+| 0.03 | 21 | 11 | Undivided |
+| **0.02** | 6 | 20 | Undivided |
+| 0.015 | 2 | 33 | Undivided |
+
+The 26 remaining differences were not timed. One is a chunk of 512 rows on `full-width` with 3 threads and slow links,
+which is undivided with every value. The figures of the other sections were calculated with 0.04.
+
 ## Effect on `caldera plan`
 
 In 36 cases of six shapes, three machines and two latencies, the median step time is unchanged, and the largest change is

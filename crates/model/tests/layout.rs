@@ -51,6 +51,12 @@ fn decode_on_fast_links_has_one_micro_batch() {
 }
 
 #[test]
+fn prefill_of_a_rank_with_many_threads_on_fast_links_has_one_micro_batch() {
+    let model = LinkModel { latency_us: 50.0, gbps: 80.0, thread_count: 28, ..LinkModel::default() };
+    assert_eq!(choose_layout(&describe_model("full-width"), 8, model, &[1024]), (None, true, false));
+}
+
+#[test]
 fn a_chunk_that_exceeds_one_reduction_is_split_even_on_one_rank() {
     let mut config = describe_model("narrow-96");
     config.0.hidden_size = 16_384;

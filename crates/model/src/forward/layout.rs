@@ -19,7 +19,7 @@ const OVERLAPPED_CPU_RATIO: f64 = 1.5;
 /// This is the cost in a layer, relative to the idle time that scattered rows add to an all-reduce.
 const LATE_ROUND_RATIO: f64 = 1.8;
 /// The skew between ranks that a second micro-batch of a large batch absorbs, as a fraction of the products' time.
-const ABSORBED_SKEW_FRACTION: f64 = 0.04;
+const ABSORBED_SKEW_FRACTION: f64 = 0.02;
 /// With more rows, the first micro-batch reads nearly all experts, and leaves none to hide its reduction.
 const MAX_JOINT_ROW_COUNT: usize = 256;
 /// A segment with fewer rows stays in one micro-batch, because two would each read its KV.
