@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use caldera_requests::{is_unmerged_legacy_store, repair_store};
 use caldera_server::KeyFile;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
@@ -207,6 +208,7 @@ fn upgraded_group_refuses_a_legacy_directory_with_a_damaged_header_or_without_a_
     let path = site.get_path("data/ws1/requests.sqlite3");
     for (offset, byte_count, removed_names) in [
         (0, 4096, &[][..]),
+        (0, 4096, &["api-keys.json"]),
         (USER_VERSION_OFFSET, 4, &["api-keys.json"]),
         (0, 0, &["requests.sqlite3", "requests.sqlite3-wal"]),
     ] {
@@ -223,6 +225,74 @@ fn upgraded_group_refuses_a_legacy_directory_with_a_damaged_header_or_without_a_
         });
         assert!(KeyFile::new(&site.get_path("data/ws0")).read().unwrap().is_empty());
     }
+}
+
+/// Replaces `directory` with a copy of `tests/fixtures/{fixture_name}`.
+fn copy_fixture(fixture_name: &str, directory: &Path) {
+    directory.exists().then(|| std::fs::remove_dir_all(directory).unwrap());
+    std::fs::create_dir(directory).unwrap();
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fixture_name);
+    for entry in fixture_directory.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
+    }
+}
+
+/// Version 0.6.0 upgraded the store of `fixtures/0.5.0/replies`, and was killed in its first merge.
+#[test]
+fn upgraded_group_refuses_a_legacy_store_that_version_0_6_0_opened_and_never_merged() {
+    let mut site = Site::start(2, "mesh", "");
+    site.stop_node(1, Signal::KILL);
+    let directory = site.get_path("data/ws1");
+    copy_fixture("0.6.0/unmerged", &directory);
+    site.start_node(1);
+    wait_until(TIMEOUT, "ws0 refuses ws1", || {
+        assert!(!site.is_healthy(1), "ws1 serves");
+        site.get_status(0).problem.is_some_and(|problem| problem.contains("store import"))
+    });
+    site.stop_node(1, Signal::KILL);
+    get_text(site.run_on_machine(1, &format!("store import {} --yes", directory.display())), true);
+    site.start_node(1);
+    site.wait_until_serving();
+}
+
+#[test]
+fn origin_of_a_store_is_known_without_its_header_or_its_epoch_file() {
+    let parent_directory = tempfile::tempdir().unwrap();
+    let directory = parent_directory.path().join("data");
+    for (fixture_name, is_legacy) in [
+        ("0.1.0/store", true),
+        ("0.4.0/replies", true),
+        ("0.5.0/replies", true),
+        ("0.6.0/unmerged", true),
+        ("0.6.0/replies", false),
+    ] {
+        for zeroed_byte_count in [0, 100, 4096] {
+            copy_fixture(fixture_name, &directory);
+            let _ = std::fs::remove_file(directory.join("requests.epoch"));
+            let file = std::fs::File::options().write(true).open(directory.join("requests.sqlite3")).unwrap();
+            file.write_all_at(&vec![0; zeroed_byte_count], 0).unwrap();
+            let was_legacy = is_unmerged_legacy_store(&directory);
+            repair_store(&directory).unwrap();
+            let results = [was_legacy, is_unmerged_legacy_store(&directory)];
+            assert_eq!(results, [is_legacy; 2], "{fixture_name} with zeroed_byte_count {zeroed_byte_count}");
+        }
+    }
+}
+
+/// The store has only requests of 0.5.0, so `requests.epoch` is the only evidence of its merge.
+#[test]
+fn store_that_version_0_6_0_merged_is_accepted_after_a_kill_before_its_first_epoch() {
+    let mut site = Site::start(2, "mesh", "");
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    let directory = site.get_path("data/ws1");
+    copy_fixture("0.6.0/unmerged", &directory);
+    std::fs::write(directory.join("requests.epoch"), include_bytes!("fixtures/0.6.0/replies/requests.epoch")).unwrap();
+    site.start_node(1);
+    wait_until(TIMEOUT, "ws1 has opened its store", || directory.join("merged-epoch").exists());
+    site.stop_node(1, Signal::KILL);
+    assert!(!is_unmerged_legacy_store(&directory));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
 }
 
 #[test]

@@ -152,6 +152,14 @@ pub struct RequestInfo {
     pub presentation: Vec<u8>,
 }
 
+/// The API key that has resumed a request of store format 1 or 2, which saved no key name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ResumingKey {
+    pub name: String,
+    /// See `RequestMetadata::key_generation`.
+    pub generation: u32,
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Token {
     pub id: u32,
@@ -382,6 +390,9 @@ pub trait RequestBackend: Send + Sync {
 
     /// `get_request`, which first saves that a running request is not interrupted when its streams close.
     async fn run_in_background(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
+
+    /// Saves `key` as that of a running request for which `ListedMetadata::is_key_unknown` held. Changes no other request.
+    async fn save_resuming_key(&self, owner: Owner, id: RequestId, key: ResumingKey) -> Result<(), RequestError>;
 
     /// Keeps restored disks from reviving the expired requests that match `filter`. Those have no labels.
     async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError>;

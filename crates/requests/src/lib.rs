@@ -33,7 +33,7 @@ pub use listing::{
 pub use options::RequestOptions;
 pub use service::RequestService;
 pub use store::StoreError;
-pub use store::finalization::{flag_legacy_directory, is_unmerged_legacy_store};
+pub use store::finalization::{MERGED_EPOCH_FILE_NAME, flag_legacy_directory, is_unmerged_legacy_store};
 pub use store::import::{OfflineStore, import_store};
 pub use store::sqlite::check_store_format;
 pub use store::worker::repair_store;

@@ -36,12 +36,16 @@ pub struct ListedMetadata {
 
 impl ListedMetadata {
     pub(crate) fn new(metadata: &RequestMetadata, state: &State) -> Self {
+        let (key_name, key_generation) = match &state.resuming_key {
+            Some(key) => (key.name.clone(), Some(key.generation)),
+            None => (metadata.key_name.clone(), state.released_count.and(Some(metadata.key_generation))),
+        };
         Self {
-            key_name: metadata.key_name.clone(),
+            key_name,
             created_unix_s: metadata.created_unix_s,
             labels: encode_value(&metadata.labels).into(),
             first_choice_id: metadata.get_first_choice_id(),
-            key_generation: state.released_count.and(Some(metadata.key_generation)),
+            key_generation,
         }
     }
 
@@ -50,7 +54,8 @@ impl ListedMetadata {
         postcard::from_bytes_exact(&self.labels).unwrap_or_default()
     }
 
-    /// Returns whether store format 1 or 2 saved the request, which has neither a key name nor a creation time.
+    /// Returns whether store format 1 or 2 saved the request, without a key name or a creation time, and it has no
+    /// `ResumingKey`.
     pub fn is_key_unknown(&self) -> bool {
         self.created_unix_s == 0 && self.key_name.is_empty()
     }

@@ -6,7 +6,8 @@ use caldera_engine::QueuePosition;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
-    Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, Token,
+    Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, ResumingKey,
+    Token,
 };
 use crate::listing::{ListingPage, RequestFilter};
 use crate::record::{Update, Version};
@@ -64,6 +65,8 @@ pub(crate) enum Operation {
     DeleteTombstones(Arc<RequestFilter>),
     /// `Get`, after which a running request continues without a stream.
     RunInBackground,
+    /// See `RequestBackend::save_resuming_key`.
+    SaveResumingKey(ResumingKey),
 }
 
 impl Operation {

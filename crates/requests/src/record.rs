@@ -8,7 +8,7 @@ use std::sync::Arc;
 use caldera_engine::FinishReason;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{NewRequest, RequestError, RequestId, Token};
+use crate::api::{NewRequest, RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{EpochId, Marker};
 use crate::store::encode_tie_breaker;
 use crate::tombstone::RequestHeader;
@@ -111,6 +111,8 @@ pub(crate) struct State {
     pub is_completion_confirmed: bool,
     /// A retry has made this a background request. A join keeps it.
     pub is_background: bool,
+    /// See `RequestBackend::save_resuming_key`. A join takes the maximum.
+    pub resuming_key: Option<ResumingKey>,
     /// The content is erased permanently. A join keeps it.
     pub is_deleted: bool,
     /// `Some` with `is_expired` or `is_deleted`, unless damage has destroyed it.
@@ -135,6 +137,7 @@ impl State {
             is_expired: false,
             is_completion_confirmed: false,
             is_background: false,
+            resuming_key: None,
             is_deleted: false,
             header: None,
         }
@@ -229,6 +232,7 @@ impl State {
         joined.is_cancelling = joined.is_cancelled() || other.is_cancelled();
         joined.is_completion_confirmed |= other.is_completion_confirmed;
         joined.is_background |= other.is_background;
+        joined.resuming_key = joined.resuming_key.take().max(other.resuming_key.clone());
         joined.retry_epoch_counter = joined.retry_epoch_counter.max(other.retry_epoch_counter);
         joined.released_count = joined.released_count.zip(other.released_count).map(|(own, other)| own.max(other));
         // Tokens are deterministic, so two completions have the same reason.

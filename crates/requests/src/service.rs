@@ -589,6 +589,10 @@ impl RequestBackend for RequestService {
         self.call_for_snapshot(id, owner, Operation::RunInBackground).await
     }
 
+    async fn save_resuming_key(&self, owner: Owner, id: RequestId, key: ResumingKey) -> Result<(), RequestError> {
+        self.call_leader(id, owner, Operation::SaveResumingKey(key), None, Admission::Open).await.map(drop)
+    }
+
     async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError> {
         let operation = Operation::DeleteTombstones(Arc::new(filter));
         self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)

@@ -128,6 +128,7 @@ async fn publish_keys(membership: &Membership, ring: &KeyRing) {
     let mut receiver = ring.subscribe_keys();
     loop {
         let keys = Arc::clone(&receiver.borrow_and_update());
+        membership.set_has_api_keys(keys.has_had_keys());
         let Ok((json, digest)) = spawn_blocking(move || (keys.to_json(), keys.compute_digest())).await else { return };
         membership.publish_api_keys(json, digest);
         let Ok(()) = receiver.changed().await else { return };

@@ -6,6 +6,7 @@ use caldera_server::{KeyFile, KeyList};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::divergence::start_membership_as_first_node;
 use crate::failover::start_site;
 use crate::site::*;
 
@@ -187,19 +188,30 @@ fn node_of_two_that_starts_alone_on_an_old_disk_refuses_a_revoked_key() {
     assert_eq!(get_status_code(&site, 0, "/metrics", &key), 503);
 }
 
-/// See journal/check-of-upgrades-and-input.md.
 #[test]
-#[should_panic(expected = "the empty node serves metrics")]
-fn known_issue_empty_node_on_loopback_refuses_its_status_until_it_has_the_keys_of_its_peers() {
+fn empty_node_on_loopback_reveals_no_data_of_a_peer_with_keys() {
     let mut site = Site::start(2, "mesh", "");
     let key = create_key(&site, 0, "alice --name ws0");
     get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), true);
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
-    std::fs::remove_dir_all(site.get_path("data/ws0")).unwrap();
-    site.start_node(0);
-    wait_for_status_code(&site, 0, "/health", &key, 503);
-    let status_code = site.send_get(0, "/metrics").unwrap().status().as_u16();
-    assert_eq!([status_code, get_status_code(&site, 0, "/metrics", &key)], [503; 2], "the empty node serves metrics");
+    std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    site.start_node(1);
+    // Without a peer, it equals a new node of a group without keys.
+    site.wait_for_problem(1, TIMEOUT, "ws0");
+    let status = site.get_status(1);
+    assert!(status.nodes[0].pid.is_none() && status.scheduler.is_none() && status.last_epoch_end.is_none());
+    // This peer sends heartbeats, but never its key list.
+    let (runtime, membership) = start_membership_as_first_node(&site, |_| {});
+    wait_until(TIMEOUT, "ws1 has echoed a heartbeat", || {
+        membership.get_status().nodes[1].control_round_trip_us.is_some()
+    });
+    for path in ["/metrics", "/v1/cluster"] {
+        let status_code = site.send_get(1, path).unwrap().status().as_u16();
+        assert_eq!([status_code, get_status_code(&site, 1, path, &key)], [401, 503], "{path}");
+    }
+    runtime.block_on(membership.shutdown());
+    assert_eq!(site.send_get(1, "/metrics").unwrap().status(), 401);
+    assert!(!site.send_get(1, "/health").unwrap().text().unwrap().contains("ws0"));
 }
 
 #[test]

@@ -15,6 +15,9 @@ use super::membership::{Membership, State};
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, NodeReport, encode_frame};
 use crate::formation::{ChannelId, ChannelKind, SILENCE_TIMEOUT_NS, Stage};
 
+/// In a node's data directory. It does not exist before the first key.
+pub const API_KEY_FILE_NAME: &str = "api-keys.json";
+
 /// The lists differ at formation only if a key has changed since the last heartbeat.
 const AGREEMENT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -57,6 +60,15 @@ impl Membership {
         control_channels.for_each(|(_, channel)| frames.iter().for_each(|frame| channel.send_bulk(frame.clone())));
         state.api_key_frames = frames;
         self.get_own_report(&mut state).api_key_digest = Some(digest);
+    }
+
+    pub fn set_has_api_keys(&self, has_api_keys: bool) {
+        self.lock_state().has_api_keys[self.rank] = has_api_keys;
+    }
+
+    /// Every heartbeat carries this flag, so it is true before `get_status` has any data from a peer with API keys.
+    pub fn has_peer_with_api_keys(&self) -> bool {
+        self.lock_state().has_api_keys.iter().enumerate().any(|(node, &has_keys)| has_keys && node != self.rank)
     }
 
     /// Reports that the list with `digest` is synced to this node's disk.

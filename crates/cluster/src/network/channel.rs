@@ -164,7 +164,8 @@ async fn read_frames(
             return Ok(());
         }
         match message {
-            ChannelMessage::Heartbeat { heartbeat, report, is_tick } => {
+            ChannelMessage::Heartbeat { heartbeat, report, is_tick, has_api_keys } => {
+                state.has_api_keys[id.peer_rank] = has_api_keys;
                 if let Some(report) = report {
                     // The request store may have opened since the `Hello`.
                     if let Err(reason) = membership.check_upgrade_state(&mut state, &report.upgrade_state) {

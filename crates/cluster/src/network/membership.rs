@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::acceptor::{bind_listener, run_acceptor};
-use super::api_keys::PeerApiKeys;
+use super::api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 use super::channel::{ChannelHandle, run_dialer};
 use super::link_quality::LinkQuality;
 use super::links::LinkInbox;
@@ -110,6 +110,8 @@ pub(super) struct State {
     pub last_formation_ns: Option<u64>,
     /// The latest published keys, encoded.
     pub api_key_frames: Vec<Vec<u8>>,
+    /// By rank: whether that node has ever had an API key. A peer's value stays when its channels close.
+    pub has_api_keys: Vec<bool>,
     pub straggler_detector: StragglerDetector,
     is_shutting_down: bool,
     /// The ticks until the end of the last epoch is logged. Its reason can become more specific meanwhile.
@@ -166,6 +168,8 @@ impl Membership {
         });
         let formation = Formation::new(rank, config.create_group_rules(), incarnation);
         let dialed_ids: Vec<_> = formation.list_channels().filter(|id| id.peer_rank < rank).collect();
+        // The first heartbeats precede `set_has_api_keys`.
+        let has_key_file = config.get_data_directory(rank).join(API_KEY_FILE_NAME).exists();
         let state = State {
             formation,
             channels: BTreeMap::new(),
@@ -181,6 +185,7 @@ impl Membership {
             first_epoch_counter: None,
             last_formation_ns: None,
             api_key_frames: Vec::new(),
+            has_api_keys: (0..rank_count).map(|node| node == rank && has_key_file).collect(),
             straggler_detector: StragglerDetector::default(),
             is_shutting_down: false,
             end_log_tick_count: None,
@@ -380,7 +385,8 @@ impl Membership {
                 Action::Send(id, heartbeat) => {
                     let report =
                         (id.kind == ChannelKind::Control).then(|| Box::new(self.get_own_report(state).clone()));
-                    let message = ChannelMessage::Heartbeat { heartbeat, report, is_tick };
+                    let has_api_keys = state.has_api_keys[self.rank];
+                    let message = ChannelMessage::Heartbeat { heartbeat, report, is_tick, has_api_keys };
                     state.channels[&id].send_urgent(encode_frame(&message));
                 }
                 Action::Close(id) => {

@@ -20,7 +20,7 @@ mod tls;
 mod upgrade;
 mod wire;
 
-pub use api_keys::PeerApiKeys;
+pub use api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 pub use drain::{DrainCommand, DrainReply};
 pub use links::DataLink;
 pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};

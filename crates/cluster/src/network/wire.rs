@@ -68,6 +68,8 @@ pub enum ChannelMessage {
         heartbeat: Box<Heartbeat>,
         report: Option<Box<NodeReport>>,
         is_tick: bool,
+        /// See `Membership::has_peer_with_api_keys`.
+        has_api_keys: bool,
     },
     /// Part of a message between the request services of one epoch.
     Fragment {

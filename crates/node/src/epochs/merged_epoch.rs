@@ -4,6 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use caldera_cluster::replace_file;
+use caldera_requests::MERGED_EPOCH_FILE_NAME;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// 0 stands for a store that is empty or has lost data. After a failed write, the store only looks older than it is.
@@ -12,7 +13,7 @@ pub struct MergedEpochFile(PathBuf);
 
 impl MergedEpochFile {
     pub fn new(data_directory: &Path) -> Self {
-        Self(data_directory.join("merged-epoch"))
+        Self(data_directory.join(MERGED_EPOCH_FILE_NAME))
     }
 
     /// Must be called before this process changes the store, whose own counter is `store_counter`.

@@ -231,6 +231,12 @@ impl Leader {
         } else if matches!(operation, Operation::RunInBackground) && !entry.is_background() && entry.state.is_running()
         {
             entry.state.is_background = true;
+        } else if let Operation::SaveResumingKey(key) = operation
+            && entry.body.request.metadata.key_name.is_empty()
+            && entry.state.resuming_key.as_ref() < Some(key)
+            && entry.state.is_running()
+        {
+            entry.state.resuming_key = Some(key.clone());
         } else if !reads_state || entry.state.version.epoch_counter >= counter {
             return false;
         }
@@ -268,7 +274,7 @@ impl Leader {
             Operation::Interrupt if entry.is_running_without_stream() => {
                 self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 })
             }
-            Operation::Interrupt => {
+            Operation::Interrupt | Operation::SaveResumingKey(_) => {
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }))
             }
             Operation::Expire(_) => self.erase_request(id, Erasure::Expiry),

@@ -58,6 +58,9 @@ impl Directory {
         let token_count = state.limit_token_count(token_count);
         let listing = self.listings.entry(id).or_insert_with(|| RequestListing::new(id, body, state, token_count));
         (listing.status, listing.token_count) = (get_status(state), token_count);
+        if state.resuming_key.is_some() {
+            listing.metadata = ListedMetadata::new(&body.request.metadata, state);
+        }
     }
 }
 

@@ -22,8 +22,8 @@ const IMAGE_NAME: &str = "requests.image";
 const TOKEN_LOG_NAMES: [&str; 2] = ["requests.tokens", "requests.tokens-2"];
 /// An empty file. It says that the store may lack records of a quarantined file that was erased before a merge.
 const LOSS_MARKER_NAME: &str = "requests.incomplete";
-/// Only version 0.6.0 used this file.
-const OBSOLETE_EPOCH_FILE_NAME: &str = "requests.epoch";
+/// Only version 0.6.0 wrote this file, at the end of each merge.
+pub(super) const OBSOLETE_EPOCH_FILE_NAME: &str = "requests.epoch";
 const WAL_SUFFIX: &str = "-wal";
 /// Of the file beside a quarantined database that a merge has not replaced.
 const PARTIAL_EXTENSION: &str = "partial";
@@ -151,7 +151,7 @@ impl StoreFiles {
     pub fn create_database_file(&self) -> io::Result<PathBuf> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
         self.complete_quarantine()?;
-        let _ = fs::remove_file(self.directory.join(OBSOLETE_EPOCH_FILE_NAME));
+        self.remove_obsolete_epoch_file();
         let path = self.get_database_path();
         open_private_file(&path)?;
         if get_wal_path(&path).exists() {

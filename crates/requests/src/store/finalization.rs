@@ -8,14 +8,22 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use super::files::{StoreFiles, open_private_file};
-use super::sqlite::{STORE_FORMAT_VERSION, read_format_versions};
+use super::files::{DamagedFileReader, OBSOLETE_EPOCH_FILE_NAME, StoreFiles, get_wal_path, open_private_file};
+use super::frame::{Frame, FrameKind, scan_frames};
+use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, read_format_versions};
+use super::stored::{decode_metadata, decode_row};
 use super::{Database, Store, StoreResult, hash_id};
-use crate::marker::Marker;
+use crate::marker::{Marker, UPGRADE_MARKER_ID};
+use crate::record::Phase;
 
 /// An empty file. Unlike a value in the store, it is known before the node sends its API keys, and survives an image.
 const LEGACY_FLAG_NAME: &str = "unmerged-legacy-store";
 const MAX_LEGACY_FORMAT_VERSION: u32 = 3;
+/// That of version 0.6.0, which upgraded a legacy store without saving the flag.
+const UNFLAGGED_FORMAT_VERSION: u32 = 4;
+
+/// A node of version 0.6.0 or later creates this file at its start, after it has opened the store.
+pub const MERGED_EPOCH_FILE_NAME: &str = "merged-epoch";
 
 /// Each row may be in another page, so this bounds the write-ahead log.
 const REMOVAL_BATCH_SIZE: usize = 256;
@@ -23,7 +31,7 @@ const REMOVAL_BATCH_SIZE: usize = 256;
 /// Returns whether the store in `directory` is from before version 0.6.0, and has completed no merge since.
 pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
     // An upgrade saves the flag before it changes the header.
-    StoreFiles::new(directory).has_legacy_header() || directory.join(LEGACY_FLAG_NAME).exists()
+    StoreFiles::new(directory).has_legacy_content() || directory.join(LEGACY_FLAG_NAME).exists()
 }
 
 /// Takes a `directory` that has another file from before version 0.6.0. Makes `is_unmerged_legacy_store` true, unless the
@@ -31,6 +39,48 @@ pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
 pub fn flag_legacy_directory(directory: &Path) -> io::Result<()> {
     let files = StoreFiles::new(directory);
     if files.read_header_version() > Some(MAX_LEGACY_FORMAT_VERSION) { Ok(()) } else { files.save_legacy_flag() }
+}
+
+/// What the frames of a database and of its write-ahead log show about the versions that have used the store.
+#[derive(Default)]
+struct StoreOrigin {
+    /// The database has more than the one page of a new store, or there is a row.
+    has_content: bool,
+    has_metadata: bool,
+    has_upgrade_marker: bool,
+    /// It has a request that version 0.6.0 or later accepted, `Marker::UpgradeComplete`, or `Metadata::is_merged`.
+    has_later_merge: bool,
+}
+
+impl StoreOrigin {
+    fn scan_files(database_path: &Path) -> io::Result<Self> {
+        let has_content = database_path.metadata()?.len() > PAGE_BYTE_COUNT as u64;
+        let mut origin = Self { has_content, ..Self::default() };
+        for path in [database_path, &get_wal_path(database_path)].into_iter().filter(|path| path.exists()) {
+            let file = File::open(path)?;
+            let reader = DamagedFileReader::new(&file, file.metadata()?.len());
+            scan_frames(reader, &|| {}, |frame, _| origin.add_frame(frame))?;
+        }
+        Ok(origin)
+    }
+
+    fn add_frame(&mut self, frame: Frame) {
+        if frame.kind == FrameKind::Metadata {
+            self.has_metadata = true;
+            self.has_later_merge |= decode_metadata(frame.payload).is_ok_and(|metadata| metadata.is_merged);
+        } else if !frame.kind.is_part() {
+            self.has_content = true;
+            self.has_upgrade_marker |= frame.get_id() == UPGRADE_MARKER_ID;
+            self.has_later_merge |= decode_row(frame).map(|row| row.summary.state).is_ok_and(|state| {
+                state.released_count.is_some() || state.phase == Phase::Marker(Marker::UpgradeComplete)
+            });
+        }
+    }
+
+    /// Without its metadata, a damaged store may have lost all evidence of a merge.
+    fn is_upgraded_store(&self) -> bool {
+        self.has_upgrade_marker && self.has_metadata
+    }
 }
 
 impl StoreFiles {
@@ -41,13 +91,33 @@ impl StoreFiles {
         versions.into_iter().filter(|version| (1..=STORE_FORMAT_VERSION).contains(version)).max()
     }
 
-    fn has_legacy_header(&self) -> bool {
-        self.read_header_version().is_some_and(|version| version <= MAX_LEGACY_FORMAT_VERSION)
+    /// Scans the store only if its header is inconclusive, and the directory lacks a file that an ordinary one has.
+    /// An I/O error gives false, and is reported when the store is opened.
+    fn has_legacy_content(&self) -> bool {
+        let has_file = |name| self.directory.join(name).exists();
+        let scan_unmerged_store =
+            || StoreOrigin::scan_files(&self.get_database_path()).ok().filter(|origin| !origin.has_later_merge);
+        match self.read_header_version() {
+            Some(..=MAX_LEGACY_FORMAT_VERSION) => true,
+            _ if has_file(OBSOLETE_EPOCH_FILE_NAME) => false,
+            Some(UNFLAGGED_FORMAT_VERSION) => scan_unmerged_store().is_some_and(|origin| origin.is_upgraded_store()),
+            Some(_) => false,
+            None => scan_unmerged_store().is_some_and(|origin| {
+                origin.is_upgraded_store() || origin.has_content && !has_file(MERGED_EPOCH_FILE_NAME)
+            }),
+        }
+    }
+
+    /// `has_legacy_content` needs that file until the database file itself has the header of the new format.
+    pub(super) fn remove_obsolete_epoch_file(&self) {
+        if self.read_header_version() != Some(UNFLAGGED_FORMAT_VERSION) {
+            let _ = fs::remove_file(self.directory.join(OBSOLETE_EPOCH_FILE_NAME));
+        }
     }
 
     /// Must precede the upgrade of the format, which would hide the origin of the store.
     pub(super) fn flag_legacy_store(&self) -> io::Result<()> {
-        if self.has_legacy_header() { self.save_legacy_flag() } else { Ok(()) }
+        if self.has_legacy_content() { self.save_legacy_flag() } else { Ok(()) }
     }
 
     fn save_legacy_flag(&self) -> io::Result<()> {

@@ -25,7 +25,7 @@ use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT};
 use super::lookup::LookupKey;
 use super::packed::{PackedToken, SavedList, pack_list};
 use super::{Metadata, Row, StoreError, StoreResult};
-use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, Token};
+use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, ResumingKey, Token};
 use crate::marker::{Condition, EpochId, Marker};
 use crate::record::{Body, CrashHistory, Fingerprint, Phase, State, Summary, Version};
 use crate::tombstone::RequestHeader;
@@ -59,6 +59,7 @@ macro_rules! define_optional {
 
 define_optional!(optional_idempotency, Idempotency, "StoredIdempotency");
 define_optional!(optional_finish_reason, FinishReason, "StoredFinishReason");
+define_optional!(optional_resuming_key, ResumingKey, "StoredResumingKey");
 define_optional!(optional_account, UsageAccount, "StoredUsageAccount");
 define_optional!(optional_logprobs, TokenLogprobs, "StoredLogprobs");
 
@@ -392,10 +393,19 @@ struct StoredState {
     is_completion_confirmed: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     is_background: bool,
+    #[serde(with = "optional_resuming_key", default, skip_serializing_if = "is_default")]
+    resuming_key: Option<ResumingKey>,
     #[serde(rename = "d", default, skip_serializing_if = "is_default")]
     is_deleted: bool,
     #[serde(rename = "h", with = "super::packed::header", default, skip_serializing_if = "is_default")]
     header: Option<Arc<RequestHeader>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ResumingKey", deny_unknown_fields)]
+struct StoredResumingKey {
+    name: String,
+    generation: u32,
 }
 
 fn get_default_run_count() -> u32 {

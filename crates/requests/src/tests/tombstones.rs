@@ -204,6 +204,7 @@ fn join_of_states_is_commutative_and_associative() {
             is_cancelling: has_flag(3),
             is_completion_confirmed: has_flag(4),
             is_background: has_flag(5),
+            resuming_key: has_flag(10).then(|| crate::ResumingKey { name: "portal".into(), generation: get_value(11) }),
             is_provisional: has_flag(6) && get_value(0) == 1,
             ..State::new(
                 Version { epoch_counter: get_value(7).into(), sequence: 0 },

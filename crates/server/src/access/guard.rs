@@ -33,10 +33,17 @@ const UNKNOWN_ROUTE: &str = "other";
 const UNCONFIRMED_KEYS_MESSAGE: &str = "this node is in no serving group, and too few peers confirm its API keys; retry \
     later or on another node. `caldera status` names the cause";
 
+fn create_unconfirmed_keys_error() -> ApiError {
+    ApiError { message: UNCONFIRMED_KEYS_MESSAGE.into(), ..RequestError::Unavailable.into() }
+}
+
 /// Returns `None` for a route that needs no key, if the request has no valid one.
 async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap) -> Result<Option<Caller>, ApiError> {
     access.check_host_and_origin(headers)?;
     let is_status_route = STATUS_ROUTES.contains(&route);
+    if is_status_route && route != HEALTH_PATH && !access.is_key_required() {
+        access.keys.wait_for_peer_lists().await;
+    }
     // After a start on an empty or old disk, an unknown key may be valid, a known one revoked, and a key required.
     let are_keys_stale = access.keys.is_stale();
     let caller = access.authenticate(headers);
@@ -55,7 +62,7 @@ async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap
         };
     }
     if are_keys_stale || !access.keys.wait_for_current_keys().await {
-        return Err(ApiError { message: UNCONFIRMED_KEYS_MESSAGE.into(), ..RequestError::Unavailable.into() });
+        return Err(create_unconfirmed_keys_error());
     }
     // The key list may have changed during the wait.
     match access.authenticate(headers) {
@@ -75,8 +82,15 @@ pub async fn guard_request(State(state): SharedState, request: Request, next: Ne
     let resume_call = ResumeCall::from_parts(route, &mut parts).await;
     let mut request = Request::from_parts(parts, body);
     state.access.reload_keys().await;
+    let were_keys_stale = state.access.keys.is_stale();
     let mut response = match authorize_route(&state.access, route, request.headers()).await {
         Ok(None) => next.run(request).await,
+        Ok(Some(caller @ Caller(None))) if were_keys_stale && STATUS_ROUTES.contains(&route) => {
+            request.extensions_mut().insert(caller);
+            let response = next.run(request).await;
+            // The handler may have read the first heartbeat of a peer with keys.
+            if state.access.is_key_required() { create_unconfirmed_keys_error().into_response() } else { response }
+        }
         Ok(Some(caller)) => {
             let revocation = state.access.watch_revocation(&caller);
             request.extensions_mut().insert(caller);

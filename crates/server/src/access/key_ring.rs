@@ -1,14 +1,17 @@
 //! The keys that a running node accepts: the union of its key file and of its peers' lists.
 
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use caldera_cluster::network::Membership;
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use super::keys::{KeyError, KeyFile, KeyList};
+
+/// Since the node's start. A running peer connects and sends its list within this time.
+const PEER_LIST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Changes whenever the file is replaced or edited. `None` if it does not exist.
 type FileVersion = Option<(u64, u64, Option<SystemTime>)>;
@@ -18,9 +21,10 @@ pub struct KeyRing {
     /// The version that was last seen, and whether it could be read.
     file_version: Mutex<(FileVersion, bool)>,
     keys: watch::Sender<Arc<KeyList>>,
-    is_stale: AtomicBool,
+    is_stale: watch::Sender<bool>,
     /// Unset for a server without a node.
     membership: OnceLock<Arc<Membership>>,
+    peer_list_deadline: OnceLock<Instant>,
 }
 
 impl KeyRing {
@@ -39,8 +43,9 @@ impl KeyRing {
             file,
             file_version: Mutex::new((version, keys.is_some())),
             keys: watch::Sender::new(Arc::new(keys.unwrap_or_default())),
-            is_stale: AtomicBool::new(false),
+            is_stale: watch::Sender::new(false),
             membership: OnceLock::new(),
+            peer_list_deadline: OnceLock::new(),
         };
         if !ring.merge_unreadable_files() || is_file_damaged {
             ring.add_keys(&KeyList::create_placeholder());
@@ -74,11 +79,25 @@ impl KeyRing {
 
     /// Returns whether a peer may have keys or revocations that this node has not merged since it started.
     pub fn is_stale(&self) -> bool {
-        self.is_stale.load(Ordering::Acquire)
+        *self.is_stale.borrow()
     }
 
     pub fn set_stale(&self, is_stale: bool) {
-        self.is_stale.store(is_stale, Ordering::Release);
+        self.is_stale.send_replace(is_stale);
+    }
+
+    /// Returns whether a key has ever been created, according to this node's list or to a peer whose list it may lack.
+    pub fn has_group_had_keys(&self) -> bool {
+        // A merge precedes the end of `is_stale`, so the list must be read last.
+        self.is_stale() && self.membership.get().is_some_and(|membership| membership.has_peer_with_api_keys())
+            || self.get_keys().has_had_keys()
+    }
+
+    /// Waits while `is_stale` holds, but only within `PEER_LIST_TIMEOUT` of `set_membership`.
+    pub async fn wait_for_peer_lists(&self) {
+        if let Some(&deadline) = self.peer_list_deadline.get() {
+            let _ = timeout_at(deadline, self.is_stale.subscribe().wait_for(|is_stale| !is_stale)).await;
+        }
     }
 
     /// Returns whether a group may have revoked a key without this node learning of it.
@@ -96,6 +115,7 @@ impl KeyRing {
 
     pub fn set_membership(&self, membership: Arc<Membership>) {
         self.membership.get_or_init(|| membership);
+        self.peer_list_deadline.get_or_init(|| Instant::now() + PEER_LIST_TIMEOUT);
     }
 
     pub fn get_keys(&self) -> Arc<KeyList> {

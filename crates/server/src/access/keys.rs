@@ -12,11 +12,11 @@ use std::time::SystemTime;
 
 use axum::http::HeaderName;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use caldera_cluster::network::API_KEY_FILE_NAME;
 use caldera_requests::{GenerationLimit, flag_legacy_directory};
 use caldera_system::is_unreadable_block;
 use serde::{Deserialize, Serialize};
 
-const FILE_NAME: &str = "api-keys.json";
 const UNREADABLE_FILE_PREFIX: &str = "api-keys.unreadable-";
 const CORRUPT_FILE_PREFIX: &str = "api-keys.corrupt-";
 const DISABLED_FILE_PREFIX: &str = "api-keys.disabled-";
@@ -325,7 +325,7 @@ impl KeyFile {
     }
 
     pub fn get_path(&self) -> PathBuf {
-        self.directory.join(FILE_NAME)
+        self.directory.join(API_KEY_FILE_NAME)
     }
 
     /// A missing file is an empty list.
@@ -398,7 +398,7 @@ impl KeyFile {
         let (result, json) = (change(&mut list)?, list.to_json());
         // Comparing the bytes also adds the checksums to the file of an earlier version.
         if !list.is_empty() && !std::fs::read(self.get_path()).is_ok_and(|saved_json| saved_json == json) {
-            self.write_file(FILE_NAME, &json).map_err(create_error)?;
+            self.write_file(API_KEY_FILE_NAME, &json).map_err(create_error)?;
         }
         Ok(result)
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use caldera_requests::{ANONYMOUS_OWNER, Owner};
+use caldera_requests::{ANONYMOUS_OWNER, Owner, RequestBackend, RequestId, ResumingKey};
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, Header, HeaderMapExt, Host, Origin};
 
@@ -124,11 +124,15 @@ impl AccessPolicy {
     }
 
     /// A key is required off loopback, behind a reverse proxy, and as soon as one has been created.
+    fn is_key_required(&self) -> bool {
+        !self.is_loopback || !self.allowed_hosts.is_empty() || self.keys.has_group_had_keys()
+    }
+
     pub fn authenticate(&self, headers: &HeaderMap) -> Result<Caller, ApiError> {
-        let keys = self.keys.get_keys();
-        if self.is_loopback && self.allowed_hosts.is_empty() && !keys.has_had_keys() {
+        if !self.is_key_required() {
             return Ok(Caller(None));
         }
+        let keys = self.keys.get_keys();
         let find_key = |hash: String| {
             Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
         };
@@ -158,6 +162,15 @@ impl Caller {
     /// Returns the owner's latest generation, since a key that was created on a stale list may have an earlier one.
     pub fn get_key_generation(&self) -> u32 {
         self.0.as_ref().and_then(|key| key.keys.find_latest_generation(&key.record.name)).unwrap_or(0)
+    }
+
+    /// Attributes a request of version 0.4.0 to the gateway that has resumed it, so that only the revocation of that
+    /// gateway stops it. After an error, the stream is still valid, and the request may be interrupted once more.
+    pub async fn attribute_resumed_request(&self, backend: &dyn RequestBackend, owner: Owner, id: RequestId) {
+        if self.0.as_ref().is_some_and(|key| key.record.identity_header.is_some()) {
+            let key = ResumingKey { name: self.get_key_name(), generation: self.get_key_generation() };
+            let _ = backend.save_resuming_key(owner, id, key).await;
+        }
     }
 
     pub fn get_limits(&self) -> KeyLimits {

@@ -79,6 +79,7 @@ impl RequestPath {
     ) -> Result<OutputSource, ApiError> {
         let (start, backend) = (CallStart::new(headers), &state.get_services()?.backend);
         let stream = backend.open_stream(self.owner, self.id, token_index, state.get_admission()).await?;
+        self.caller.attribute_resumed_request(&**backend, self.owner, self.id).await;
         OutputSource::new(state, &self.caller, start, stream)
     }
 

@@ -103,6 +103,9 @@ pub async fn create_request(
         }
     };
     let (first_info, is_new) = (streams[0].info.clone(), streams[0].is_new);
+    if !is_new {
+        caller.attribute_resumed_request(&*state.get_services()?.backend, owner, first_info.id).await;
+    }
     if let Some(conversation) = conversation.filter(|_| !responds_early) {
         let stream = prefill_after_reply(&state, conversation, streams.remove(0));
         streams.insert(0, stream);

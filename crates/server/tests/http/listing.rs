@@ -1,5 +1,7 @@
 //! Listing and deleting requests by label.
 
+use std::time::Duration;
+
 use caldera_requests::{ANONYMOUS_OWNER, Admission, NewRequest, Owner, RequestBackend};
 use caldera_server::{KeyFile, KeyList};
 use reqwest::Method;
@@ -197,4 +199,45 @@ async fn revocation_of_one_of_two_gateways_interrupts_their_requests_of_version_
     // A later pass must not interrupt a request that has a stream.
     service.interrupt_request(requests[1].0, requests[1].1).await.unwrap();
     assert_eq!([get_status(requests[0]).await, get_status(requests[1]).await], ["interrupted", "running"]);
+}
+
+/// A revocation starts the same passes of `enforce_revocations` as a node's restart.
+#[tokio::test]
+async fn resumed_request_of_version_0_4_0_is_stopped_only_by_the_revocation_of_its_own_gateway() {
+    let mut server = TestServer::start(Setup::new(&["a"])).await;
+    fetch_json(server.post(CHAT, json!({})), 200).await;
+    let id = list_ids(&fetch_json(server.get("/v1/requests"), 200).await)[0].as_str().unwrap().parse().unwrap();
+    let owner = Owner::from_identity(ANONYMOUS_OWNER.as_bytes());
+    let info = server.group.service.get_request(owner, id).await.unwrap().info;
+    server.lock_script().stall_index = Some(0);
+    let keys = ["intranet", "portal", "wiki", "chat"].map(|name| server.create_key(name, Some("X-User")));
+    let (service, key_file) = (server.group.service.clone(), KeyFile::new(server.directory.path()));
+    let submit_request = async |identity| {
+        let (output_options_json, presentation) = (info.output_options_json.clone(), info.presentation.clone());
+        let request = NewRequest { output_options_json, presentation, ..create_saved_request(identity) };
+        (request.owner, service.submit(request, Admission::Open).await.unwrap().info.id)
+    };
+    let get_status = async |(owner, id)| service.get_request(owner, id).await.unwrap().status.get_name();
+    let revoke_and_wait = async |name, request| {
+        key_file.update(|keys| keys.revoke_keys(name)).unwrap();
+        let wait_for_stop = async {
+            while get_status(request).await == "running" {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_stop).await.unwrap();
+        get_status(request).await
+    };
+    // A pass interrupts the newest request first, so it has handled `request` once it interrupts `older_request`.
+    let (older_request, request) = (submit_request("wiki/bob").await, submit_request("intranet/bob").await);
+    assert_eq!(revoke_and_wait("portal", older_request).await, "interrupted");
+    assert_eq!(get_status(request).await, "interrupted");
+    let resume = server.get(&format!("/v1/requests/{}/stream", request.1)).bearer_auth(&keys[0]);
+    assert_eq!(resume.header("X-User", "bob").send().await.unwrap().status(), 200);
+    server.end_epoch().await;
+    server.start_epoch().await;
+    drop(service.open_stream(older_request.0, older_request.1, None, Admission::Open).await.unwrap());
+    assert_eq!(revoke_and_wait("wiki", older_request).await, "interrupted");
+    assert_eq!(get_status(request).await, "running");
+    assert_eq!(revoke_and_wait("intranet", request).await, "cancelled");
 }
