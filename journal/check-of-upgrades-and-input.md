@@ -20,7 +20,8 @@ Builds of 9467c48, 0.4.0, 0.5.0 and 0.6.0 wrote formats 1 to 4, and were killed.
 | A request of 0.5.0 under its owner's new key | It ran through the upgrade and two restarts |
 
 By reading, two legacy stores still count as newer, and can bring back an unacknowledged submission: one with neither a
-header nor a key list, and one that 0.6.0 opened but never merged.
+header nor a key list, and one that 0.6.0 opened but never merged. Both were [later reproduced and
+fixed](upgrade-completion.md#stores-whose-header-hides-their-origin), as was the repeated interruption.
 
 ## Keys under faults
 
@@ -35,7 +36,8 @@ kills, pauses, emptied directories, and old or corrupt lists. No active key got 
 
 All 20 read the status or the metrics of the emptied node, within 0.6 s. It equals a new node of a group without keys
 until a peer's list arrives. Answering 503 until then closed that, but also hid the status of every starting group without
-keys, and 5 of 30 tests of operations failed. That change was reverted, and this is a known issue.
+keys, and 5 of 30 tests of operations failed. That change was reverted, and [another rule](confirmed-keys.md#an-emptied-node-on-loopback)
+replaced it.
 
 ## Input
 

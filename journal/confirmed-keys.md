@@ -45,3 +45,28 @@ One fault test made the empty list `{}` unreadable, which no version writes, and
 access without a key. It now creates a key and uses it.
 The reproduction of [the oversized list](bug-key-count-stops-group.md) created its keys on four
 stopped nodes, and now creates them in four groups of one.
+
+## An emptied node on loopback
+
+**Problem.** Such a node requires no key until a peer's list arrives. Heartbeats overtake the list, so its status and
+metrics showed the peers' reports to a revoked key, or without one.
+
+| Option | Result |
+|---|---|
+| 503 until the lists arrive | [Reverted](check-of-upgrades-and-input.md): it hid the status of every starting group without keys |
+| A flag in the node's report | Rejected by reading: a cable's heartbeat has the peer's announcement, but no report |
+| The digest in the report | Rejected by reading: a starting or legacy node reports none, with or without keys |
+| A flag in every heartbeat, and a wait in the node's first second | Chosen |
+
+The flag is saved under the lock that saves the heartbeat, and checked again after the handler has read the status. So no
+data of a peer with keys is served without a key, at any timing. The wait also covers the time before the first heartbeat
+of a running peer. `/health` does not wait.
+
+**Evidence.** Two nodes were killed and emptied in turn, 10 times, while six clients called three routes with an active
+key, a revoked key and none. Before, 192 of 9,591 answers to the last two were 200. Now 0 of 9,000 are. The active key never
+got 401. The two parts were not measured separately. A test whose peer never sends its list checks the flag alone.
+
+**Limit.** An empty node that reaches no peer with keys has the files and the messages of a new node of a group without
+keys, so it must answer alike. It shows its configuration, its own counters, and the reports of peers without keys. The
+expected failure demanded 503 for that case. Its replacement demands that this status has no peer data, and that the first
+heartbeat ends the access.

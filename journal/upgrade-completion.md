@@ -39,6 +39,26 @@ requests stayed deleted.
 **Cost.** During an upgrade from before 0.6.0, no key reads the status until the group forms. The ID that accepted a
 rotation from an outdated backup of 0.5.0 is gone, since it also accepted another installation with the same API authority.
 
+## Stores whose header hides their origin
+
+Two legacy stores still joined an upgraded group. Both were reproduced on two nodes, and are now refused.
+
+| Store | Evidence of its origin |
+|---|---|
+| 0.6.0 upgraded it, and was killed in its first merge | It has the marker of that upgrade, and no `requests.epoch`, which 0.6.0 wrote after each merge |
+| It has neither a readable header nor a key list | It is not empty, and has neither that file nor `merged-epoch`, which each start since 0.6.0 writes |
+
+A request that 0.6.0 or later accepted, or a merge in format 5, overrides both. A scan of the frames finds these before
+the node connects, and runs only without `requests.epoch` and a conclusive header. That file now stays until the header has
+format 5, since an ordinary store would otherwise look unmerged after a kill before its first epoch. The recorded store of
+0.6.0 is accepted with and without its header and its `requests.epoch`.
+
+**Wrong guesses.** Starting 0.6.0 alone did not reproduce the first case: its header stays in the write-ahead log until an
+epoch begins. And `merged-epoch` cannot show a merge, so the first rule missed a store with both defects.
+
+**Limit.** The evidence is partly beside the store. A store that is copied without it, and has only requests from before
+0.6.0, needs the import. One of these two stores that is copied beside another's `requests.epoch` is accepted.
+
 ## Migrations for old versions
 
 | Saved by | What it lacks | Migration |
@@ -49,6 +69,12 @@ rotation from an outdated backup of 0.5.0 is gone, since it also accepted anothe
 
 With the released binaries, the upgrade to 0.6.0 left the revoked gateway's request running and cancelled that of the new
 key. This version interrupted the first and continued the second.
+
+The first migration ran again at each node's start, and interrupted a request that its gateway had resumed. A resume or
+retry now saves the gateway's key name and generation in the request's state, so only that gateway's revocation stops it.
+A flag for "already interrupted" was rejected, since a later revocation would miss the request. The run count cannot show
+a resume, since each formation raises it. With a store of the released 0.4.0, the resumed request stopped at the first
+restart before, and now ran through three, and was cancelled with its own gateway.
 
 ## Limits without a fix
 
