@@ -50,7 +50,7 @@ The differential test could take a false alarm for one of its own faults, so it 
 
 | Seeds | Build | Result |
 |---|---|---|
-| 7000 to 7079 | Unchanged | Passed, and no rank printed a mismatch |
+| 7000 to 7079 | Unchanged | Passed |
 | 7080 to 7299 | With that assertion, and own sums always verified | Passed |
 | 8000 to 8059 | Also with random splits, scattered rows and joint experts | Passed |
 
