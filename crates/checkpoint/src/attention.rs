@@ -115,17 +115,6 @@ impl ModelConfig {
         }
     }
 
-    /// Returns the multiply-adds of one query head for one token that it attends to.
-    pub fn count_head_products(&self) -> usize {
-        self.get_latent().map_or(self.head_size + self.value_size, |latent| 2 * latent.latent_size + latent.rope_size)
-    }
-
-    /// Returns the multiply-adds of the indexer of layer `layer_index` for one row and one token of its context.
-    pub fn count_index_products(&self, layer_index: usize) -> usize {
-        let indexer = self.get_latent().and_then(|latent| latent.get_layer_indexer(layer_index));
-        indexer.map_or(0, |indexer| indexer.head_count * indexer.head_size)
-    }
-
     pub(crate) fn validate_attention(&self) -> Result<()> {
         let validate_size = |name: &str, size: usize| {
             ensure!((1..=MAX_TOKEN_MAJOR_SIZE).contains(&size), "{name} {size} is outside 1..={MAX_TOKEN_MAJOR_SIZE}");

@@ -15,7 +15,9 @@ mod weights;
 pub use error::ModelError;
 pub use forward::*;
 pub use local_group::InProcessGroup;
-pub use mixers::{LayerState, MixerWeights, get_kv_shape, list_layer_states, predict_latent_row_byte_count};
+pub use mixers::{
+    LayerState, LayerStates, MixerWeights, get_kv_shape, list_layer_states, predict_mixer_row_byte_count,
+};
 pub use numerics::{Numerics, Precision, PrecisionError};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
 pub use placement::Assignment;

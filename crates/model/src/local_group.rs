@@ -2,12 +2,12 @@
 
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{Communicator, LinkEmulation, Topology, connect_local_group};
-use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use crate::{
-    AttentionSplit, BatchState, Executor, LoadOptions, ModelError, ModelShard, Numerics, Partition, RankWeights,
-    Segment, StepTimer,
+    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelError, ModelShard, Numerics, Partition,
+    RankWeights, Segment, StepTimer,
 };
 
 const CHUNK_ROW_COUNT: usize = 256;
@@ -36,10 +36,9 @@ fn split_segments<'a>(token_ids: &'a [u32], pages: &'a [u32], is_output: impl Fn
     segments
 }
 
-fn create_kv_cache(shard: &ModelShard, page_count: usize) -> Result<KvCache, ModelError> {
-    let shape = shard.get_kv_shape();
-    let byte_count = shape.get_page_byte_count() * page_count;
-    KvCache::new(shape, page_count).map_err(|cause| ModelError::Allocation { byte_count, cause })
+fn allocate_states(shard: &ModelShard, page_count: usize) -> Result<LayerStates, ModelError> {
+    let byte_count = shard.get_kv_shape().get_page_byte_count() * page_count;
+    LayerStates::new(shard, page_count).map_err(|cause| ModelError::Allocation { byte_count, cause })
 }
 
 impl InProcessGroup {
@@ -80,16 +79,16 @@ impl InProcessGroup {
         let mut remaining_rows: Vec<_> = logits.chunks_mut(vocabulary_size).collect();
         let mut ranks = Vec::new();
         for shard in &self.shards {
-            let (kv_cache, share_size) = (create_kv_cache(shard, pages.len())?, shard.share.vocabulary.len());
+            let (states, share_size) = (allocate_states(shard, pages.len())?, shard.share.vocabulary.len());
             let output_rows: Vec<_> =
                 remaining_rows.iter_mut().flat_map(|row| row.split_off_mut(..share_size)).collect();
-            ranks.push((shard, kv_cache, output_rows));
+            ranks.push((shard, states, output_rows));
         }
         let topology = Topology::mesh(ranks.len()).expect("the partition has a valid rank count");
         let mut communicators = connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park);
         std::thread::scope(|scope| {
-            for ((shard, kv_cache, output_rows), communicator) in ranks.into_iter().zip(&mut communicators) {
-                scope.spawn(|| self.run_rank(shard, kv_cache, communicator, &segments, output_rows));
+            for ((shard, states, output_rows), communicator) in ranks.into_iter().zip(&mut communicators) {
+                scope.spawn(|| self.run_rank(shard, states, communicator, &segments, output_rows));
             }
         });
         // Each rank has marked only its own vocabulary range.
@@ -106,21 +105,21 @@ impl InProcessGroup {
             panic!("a group has more than one rank");
         };
         let pages: Vec<u32> = (0..token_ids.len().div_ceil(PAGE_TOKEN_COUNT) as u32).collect();
-        let (mut kv_cache, mut prediction_cache) =
-            (create_kv_cache(shard, pages.len())?, create_kv_cache(prediction_shard, pages.len())?);
+        let (mut states, mut prediction_states) =
+            (allocate_states(shard, pages.len())?, allocate_states(prediction_shard, pages.len())?);
         let pool = ThreadPool::new(&PoolOptions::with_parked_threads(self.threads_per_rank));
         let (mut timer, [mut batch, mut prediction_batch], mut logits) =
             (StepTimer::default(), <[BatchState; 2]>::default(), Vec::new());
         for segment in split_segments(&token_ids[..token_ids.len().saturating_sub(1)], &pages, |_| true) {
-            let mut executor = Executor::with_single_rank(shard, &pool, &mut kv_cache, &mut timer);
+            let mut executor = Executor::with_single_rank(shard, &pool, &mut states, &mut timer);
             executor.run_step(&mut batch, &[segment]).expect("this machine has a memory error");
-            let states: Vec<f32> =
+            let hidden_states: Vec<f32> =
                 batch.list_hidden_states().flat_map(|row| shard.normalize_hidden_state(row)).collect();
             let segment =
                 Segment { token_ids: &token_ids[segment.first_position + 1..][..segment.token_ids.len()], ..segment };
-            let mut executor = Executor::with_single_rank(prediction_shard, &pool, &mut prediction_cache, &mut timer);
+            let mut executor = Executor::with_single_rank(prediction_shard, &pool, &mut prediction_states, &mut timer);
             executor
-                .run_prediction_step(&mut prediction_batch, &[segment], &states)
+                .run_prediction_step(&mut prediction_batch, &[segment], &hidden_states)
                 .expect("this machine has a memory error");
             logits.extend(prediction_batch.list_logits().flatten());
         }
@@ -130,7 +129,7 @@ impl InProcessGroup {
     fn run_rank(
         &self,
         shard: &ModelShard,
-        mut kv_cache: KvCache,
+        mut states: LayerStates,
         communicator: &mut Communicator,
         segments: &[Segment],
         output_rows: Vec<&mut [f32]>,
@@ -138,7 +137,7 @@ impl InProcessGroup {
         let pool = ThreadPool::new(&PoolOptions::with_parked_threads(self.threads_per_rank));
         let (mut timer, mut batch, mut output_rows) =
             (StepTimer::default(), BatchState::default(), output_rows.into_iter());
-        let mut executor = Executor::with_single_rank(shard, &pool, &mut kv_cache, &mut timer);
+        let mut executor = Executor::with_single_rank(shard, &pool, &mut states, &mut timer);
         executor.communicator = Some(communicator);
         for &segment in segments {
             executor.run_step(&mut batch, &[segment]).expect("a loopback link or a checksum failed");

@@ -10,6 +10,7 @@ use caldera_system::{NodeSet, split_evenly};
 
 use crate::AttentionSplit;
 use crate::error::ModelError;
+use crate::mixers::describe_replication;
 
 const MIN_SLICE_COUNT: usize = 48;
 
@@ -124,6 +125,16 @@ impl ReplicaSet {
     }
 }
 
+/// How a layer kind replicates its heads among ranks.
+pub(crate) struct HeadReplication {
+    /// The rank count of a `ReplicaSet`. The last set also takes the remaining ranks.
+    pub set_size: usize,
+    /// Whether each rank stores the query heads of its whole set, even without standby copies.
+    pub has_full_replicas: bool,
+    /// Whether each rank stores all KV heads, instead of those that its query heads read.
+    pub has_all_kv_heads: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct Partition {
     shares: Vec<RankShare>,
@@ -153,15 +164,11 @@ impl Partition {
             return Err(ModelError::Partition { rank_count, max_rank_count, reason });
         }
         let (head_count, group_size) = (config.head_count, config.head_count / config.kv_head_count);
-        // Every rank stores the one latent KV head, but the weights of all query heads would be too much to read.
-        let is_latent = config.get_latent().is_some();
-        let has_replicas =
-            !is_latent && rank_count > config.kv_head_count && rank_count.is_multiple_of(config.kv_head_count);
-        let replica_count = has_replicas.then(|| rank_count / config.kv_head_count);
-        // Other ranks form pairs, since each further replica would store another KV head.
-        let set_size = replica_count.unwrap_or(if is_latent { rank_count } else { rank_count.min(2) });
+        let HeadReplication { set_size, has_full_replicas, has_all_kv_heads } =
+            describe_replication(config, rank_count);
+        let replica_count = has_full_replicas.then_some(set_size);
         // Without whole-group replicas, ranks without heads come last, so the ranks of a KV head are consecutive.
-        let primary_count = if has_replicas { rank_count } else { rank_count.min(head_count) };
+        let primary_count = if has_full_replicas { rank_count } else { rank_count.min(head_count) };
         let get_first_head =
             |rank| if rank < primary_count { split_evenly(head_count, primary_count, rank).start } else { head_count };
         let build_share = |rank: usize| {
@@ -172,15 +179,19 @@ impl Partition {
             let has_standby_copies = rank_count > 1 && standby_nodes.contains(rank);
             let owned_heads = get_first_head(rank)..get_first_head(rank + 1);
             let set_heads = get_first_head(replicas.start)..get_first_head(replicas.end);
-            let stored_heads = if has_replicas || has_standby_copies { set_heads.clone() } else { owned_heads.clone() };
+            let stored_heads =
+                if has_full_replicas || has_standby_copies { set_heads.clone() } else { owned_heads.clone() };
             let mut bounds = BTreeSet::from([0, stored_heads.len()]);
             if stored_heads == set_heads {
                 let peer_count = replicas.len() - 1;
                 bounds.extend(replicas.clone().map(|replica| get_first_head(replica) - set_heads.start));
                 bounds.extend((0..peer_count).map(|index| split_evenly(set_heads.len(), peer_count, index).start));
             }
-            let kv_heads =
-                if is_latent { 0..1 } else { stored_heads.start / group_size..stored_heads.end.div_ceil(group_size) };
+            let kv_heads = if has_all_kv_heads {
+                0..config.kv_head_count
+            } else {
+                stored_heads.start / group_size..stored_heads.end.div_ceil(group_size)
+            };
             RankShare {
                 rank,
                 rank_count,
@@ -208,8 +219,7 @@ impl Partition {
     }
 
     /// Returns the number of ranks that store each KV head, if each of them stores that head's whole query group even
-    /// without standby copies. That is so when the rank count is a proper multiple of the KV head count, except with
-    /// latent attention.
+    /// without standby copies.
     pub fn get_replica_count(&self) -> Option<usize> {
         self.replica_count
     }

@@ -1,10 +1,10 @@
 //! A pass through one part at a time gives the logits of the whole model, bit for bit.
 
 use caldera_checkpoint::{Architecture, Checkpoint, GeneratedShape, ModelPart, OpenOptions, generate_model};
-use caldera_kernels::{Kernels, KvCache};
+use caldera_kernels::Kernels;
 use caldera_model::{
-    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, Precision, RankWeights,
-    Segment, SegmentState, StepTimer,
+    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, Precision,
+    RankWeights, Segment, SegmentState, StepTimer,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
@@ -20,8 +20,8 @@ fn compute_logit_bits(
     let weights = RankWeights::load(checkpoint, &share, options).unwrap();
     let shard = ModelShard::new(checkpoint, share, weights, Kernels::detect(), numerics);
     let pool = ThreadPool::new(&PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Spin, cores: Vec::new() });
-    let (mut kv_cache, mut batch) = (KvCache::new(shard.get_kv_shape(), PAGES.len()).unwrap(), BatchState::default());
-    run_batch(&mut Executor::with_single_rank(&shard, &pool, &mut kv_cache, &mut StepTimer::default()), &mut batch);
+    let (mut states, mut batch) = (LayerStates::new(&shard, PAGES.len()).unwrap(), BatchState::default());
+    run_batch(&mut Executor::with_single_rank(&shard, &pool, &mut states, &mut StepTimer::default()), &mut batch);
     batch.list_logits().flatten().map(|logit| logit.to_bits()).collect()
 }
 

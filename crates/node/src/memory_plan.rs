@@ -9,7 +9,7 @@ use caldera_engine::{
     predict_queue_byte_count,
 };
 use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
-use caldera_model::{Partition, RankWeights, StandbyWeights, get_kv_shape, predict_latent_row_byte_count};
+use caldera_model::{Partition, RankWeights, StandbyWeights, get_kv_shape, predict_mixer_row_byte_count};
 use caldera_system::NodeSet;
 
 use crate::NodePlan;
@@ -147,8 +147,7 @@ impl MemoryDemand<'_> {
         let share = partition.get_share(self.rank);
         let weight_byte_count = RankWeights::predict_byte_count(checkpoint, share);
         let standby_byte_count = StandbyWeights::predict_byte_count(checkpoint, share);
-        let latent_byte_count =
-            MAX_BUFFERED_ROW_COUNT * predict_latent_row_byte_count(config, share.stored_heads.len());
+        let latent_byte_count = MAX_BUFFERED_ROW_COUNT * predict_mixer_row_byte_count(config, share.stored_heads.len());
         let used_byte_count =
             (weight_byte_count + standby_byte_count + self.other_byte_count + latent_byte_count) as u64;
         let free_byte_count = available_memory.0.saturating_sub(used_byte_count);

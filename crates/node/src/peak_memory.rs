@@ -6,7 +6,7 @@ use caldera_engine::{
     CHUNK_ROWS_PER_STEP_ROW, EXCHANGE_BYTE_COUNT_PER_STEP_ROW, RELOAD_BYTE_COUNT_PER_STEP_ROW,
     get_max_sampled_row_count,
 };
-use caldera_model::{RankShare, predict_latent_row_byte_count};
+use caldera_model::{RankShare, predict_mixer_row_byte_count};
 
 /// The program while it loads, and with the links, the store and the requests of a serving node.
 const LOADING_PROGRAM_BYTE_COUNT: usize = 14 << 20;
@@ -71,7 +71,7 @@ pub fn predict_serving_peak(config: &ModelConfig, share: &RankShare, step_row_co
         config.experts.as_ref().map_or(0, |experts| experts.active_count * count_channels(experts.ffn_size));
     let head_channel_count = share.stored_heads.len() * (config.head_size + config.value_size);
     let row_byte_count = config.hidden_size * SERVING_BYTE_COUNT_PER_ACTIVATION
-        + predict_latent_row_byte_count(config, share.stored_heads.len())
+        + predict_mixer_row_byte_count(config, share.stored_heads.len())
         + (count_channels(config.ffn_size) + expert_channel_count + head_channel_count) * size_of::<f32>();
     // A first micro-batch keeps the size of an undivided batch, and a second one half of that.
     let row_capacity = (CHUNK_ROWS_PER_STEP_ROW + 1) * step_row_count * 3 / 2;

@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use caldera_checkpoint::Checkpoint;
-use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, RankWeights, Segment, StepTimer,
+    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, RankWeights,
+    Segment, StepTimer,
 };
 use caldera_system::{ThreadPool, get_monotonic_ns};
 
@@ -113,7 +114,7 @@ struct PassRows {
 
 pub struct DraftModel {
     shard: ModelShard,
-    kv_cache: KvCache,
+    states: LayerStates,
     batch: BatchState,
     weights: Vec<f32>,
     /// The tokens that both models have.
@@ -138,19 +139,15 @@ impl DraftModel {
         let shard =
             load_shard(checkpoint, &Partition::new(checkpoint.get_config(), 1)?, 0, (kernels, numerics), load_options)?;
         let byte_count = options.context_count * page_count * shard.get_kv_shape().get_page_byte_count();
-        let kv_cache = KvCache::new(shard.get_kv_shape(), options.context_count * page_count)
+        let states = LayerStates::new(&shard, options.context_count * page_count)
             .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
         // Otherwise the first request of each context waits for a huge-page fault in every layer.
-        let committer = kv_cache.get_committer();
-        for arena in 0..committer.get_arena_count() {
-            // After an error, the pages are committed on first access.
-            let _ = committer.commit_pages(arena, 0..kv_cache.get_page_count());
-        }
-        let pages: Vec<u32> = (0..kv_cache.get_page_count() as u32).collect();
+        states.commit_memory();
+        let pages: Vec<u32> = (0..states.get_page_count() as u32).collect();
         Ok(Self {
             vocabulary_size: vocabulary_size.min(shard.config.vocabulary_size),
             shard,
-            kv_cache,
+            states,
             batch: BatchState::default(),
             weights: Vec::new(),
             free_pages: pages.chunks(page_count).map(<[u32]>::to_vec).collect(),
@@ -170,13 +167,13 @@ impl DraftModel {
 
     /// Returns whether any pass has read damaged weights, KV or sums. Those cannot change a token, and are not repaired.
     pub fn has_mismatch(&self) -> bool {
-        self.has_sum_mismatch || self.shard.weights.has_mismatch() || self.kv_cache.get_mismatch_flag().has_mismatch()
+        self.has_sum_mismatch || self.shard.weights.has_mismatch() || self.states.has_mismatch()
     }
 
     /// Erases the context of `id`, if this node has it.
     pub fn release_context(&mut self, id: GenerationId) {
         if let Some(Context { pages, written_count, .. }) = self.contexts.remove(&id) {
-            pages[..written_count.div_ceil(PAGE_TOKEN_COUNT)].iter().for_each(|&page| self.kv_cache.poison_page(page));
+            pages[..written_count.div_ceil(PAGE_TOKEN_COUNT)].iter().for_each(|&page| self.states.poison_page(page));
             self.free_pages.push(pages);
         }
     }
@@ -304,7 +301,7 @@ impl DraftModel {
             })
             .collect();
         let timer = &mut StepTimer::default();
-        let mut executor = Executor::with_single_rank(&self.shard, pool, &mut self.kv_cache, timer);
+        let mut executor = Executor::with_single_rank(&self.shard, pool, &mut self.states, timer);
         executor.on_progress = on_progress;
         let hidden_states: Vec<f32> = rows.iter().flat_map(|rows| &rows.hidden_states).copied().collect();
         let result = match self.shard.weights.prediction {

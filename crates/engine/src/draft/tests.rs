@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
-use caldera_kernels::{Kernels, KvCache};
-use caldera_model::{AttentionSplit, BatchState, Executor, LoadOptions, Numerics, Partition, Segment, StepTimer};
+use caldera_kernels::Kernels;
+use caldera_model::{
+    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, Numerics, Partition, Segment, StepTimer,
+};
 use caldera_sampling::{RowSampling, SamplingParameters};
 use caldera_system::{NodeId, PoolOptions, ThreadPool};
 use rand::{RngExt, SeedableRng};
@@ -45,9 +47,9 @@ fn compute_expected_drafts(checkpoint: &Checkpoint, mut token_ids: Vec<u32>, mut
         (Partition::new(checkpoint.get_config(), 1).unwrap(), ThreadPool::new(&PoolOptions::with_parked_threads(1)));
     let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
     let shard = load_shard(checkpoint, &partition, 0, (Kernels::detect(), Numerics::default()), options).unwrap();
-    let (mut kv_cache, mut timer) = (KvCache::new(shard.get_kv_shape(), 4).unwrap(), StepTimer::default());
+    let (mut layer_states, mut timer) = (LayerStates::new(&shard, 4).unwrap(), StepTimer::default());
     let (mut executor, mut batch) =
-        (Executor::with_single_rank(&shard, &pool, &mut kv_cache, &mut timer), BatchState::default());
+        (Executor::with_single_rank(&shard, &pool, &mut layer_states, &mut timer), BatchState::default());
     for _ in 0..3 {
         let pages = &[0, 1, 2, 3][..token_ids.len().div_ceil(64)];
         let segments = [Segment {

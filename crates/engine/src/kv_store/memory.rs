@@ -1,7 +1,7 @@
 //! A rank's KV memory, with the table that says what it holds. Every write passes through here, so the two agree.
 
-use caldera_kernels::{KvCache, KvImportError};
-use caldera_model::ModelShard;
+use caldera_kernels::KvImportError;
+use caldera_model::{LayerStates, ModelShard};
 use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
 
 use super::page_table::PageTable;
@@ -11,10 +11,10 @@ use crate::error::{EpochError, LoadError};
 use crate::protocol::{PageId, PageOperation, RecoveredPage, StateGroupId, StepPlan};
 
 pub struct KvMemory {
-    cache: KvCache,
+    states: LayerStates,
     prefaulter: KvPrefaulter,
     table: PageTable,
-    /// The state group of the first head of `cache`.
+    /// The state group of the first head of `states`.
     first_group_id: StateGroupId,
     next_scrubbed_page: usize,
     /// A page arrived damaged, so a disk of the group may hold it in that state.
@@ -22,8 +22,8 @@ pub struct KvMemory {
 }
 
 impl KvMemory {
-    /// Reserves the pages that fit in `byte_count`, and the lookapage parts.
-    fn allocate_cache(shard: &ModelShard, byte_count: usize) -> Result<KvCache, LoadError> {
+    /// Reserves the pages that fit in `byte_count`, and the lookahead pages.
+    fn allocate_states(shard: &ModelShard, byte_count: usize) -> Result<LayerStates, LoadError> {
         let shape = shard.get_kv_shape();
         // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.
         let page_byte_count = shape.get_page_byte_count().max(shape.get_head_page_byte_count());
@@ -31,16 +31,16 @@ impl KvMemory {
         if page_count == 0 {
             return Err(LoadError::KvMemoryTooSmall { byte_count, page_byte_count });
         }
-        KvCache::new(shape, page_count + LOOKAHEAD_PAGE_COUNT)
+        LayerStates::new(shard, page_count + LOOKAHEAD_PAGE_COUNT)
             .map_err(|cause| LoadError::KvAllocation { byte_count, cause })
     }
 
     pub fn new(shard: &ModelShard, byte_count: usize, pool: &ThreadPool) -> Result<Self, LoadError> {
-        let cache = Self::allocate_cache(shard, byte_count)?;
+        let states = Self::allocate_states(shard, byte_count)?;
         Ok(Self {
-            prefaulter: KvPrefaulter::new(&cache, pool),
-            table: PageTable::new(shard.share.rank, cache.get_page_count()),
-            cache,
+            prefaulter: KvPrefaulter::new(states.get_kv_cache(), pool),
+            table: PageTable::new(shard.share.rank, states.get_page_count()),
+            states,
             first_group_id: shard.share.kv_heads.start as StateGroupId,
             next_scrubbed_page: 0,
             has_damaged_import: false,
@@ -52,7 +52,7 @@ impl KvMemory {
     }
 
     pub fn apply_operation(&mut self, operation: PageOperation, now_ns: u64) {
-        self.table.apply_operation(operation, &mut self.cache, now_ns);
+        self.table.apply_operation(operation, self.states.get_kv_cache_mut(), now_ns);
     }
 
     pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage]) {
@@ -62,43 +62,48 @@ impl KvMemory {
     /// Appends a page part to `output`, unless it is damaged, which fails `check_integrity`.
     /// This rank must hold `group_id`.
     pub fn export_part(&self, page: PageId, group_id: StateGroupId, output: &mut Vec<u8>) {
-        self.cache.export_head_page(page, (group_id - self.first_group_id).into(), output);
+        self.states.get_kv_cache().export_head_page(page, (group_id - self.first_group_id).into(), output);
     }
 
     /// `bytes` must be a whole page part. The page counts as missing until `record_transfer`, or until it is sealed.
     /// Returns false for damaged `bytes`, which fail `check_integrity`.
     pub fn import_part(&mut self, page: PageId, group_id: StateGroupId, bytes: &[u8]) -> bool {
         self.table.begin_write(page);
-        let result = self.cache.import_head_page(page, (group_id - self.first_group_id).into(), bytes);
+        let result =
+            self.states.get_kv_cache_mut().import_head_page(page, (group_id - self.first_group_id).into(), bytes);
         assert!(!matches!(result, Err(KvImportError::WrongSize { .. })), "reads and messages have whole page parts");
-        self.cache.get_mismatch_flag().record_check(result.is_ok());
+        self.states.get_kv_cache().get_mismatch_flag().record_check(result.is_ok());
         self.has_damaged_import |= result.is_err();
         result.is_ok()
     }
 
-    pub fn get_cache(&self) -> &KvCache {
-        &self.cache
+    pub fn get_states(&self) -> &LayerStates {
+        &self.states
     }
 
     /// Fails if damaged KV was read since the last `remove_damaged_pages`.
     pub fn check_integrity(&self) -> Result<(), EpochError> {
-        if self.cache.get_mismatch_flag().has_mismatch() { Err(EpochError::DamagedMemory) } else { Ok(()) }
+        if self.states.has_mismatch() { Err(EpochError::DamagedMemory) } else { Ok(()) }
     }
 
     /// Verifies the next pages. `get_byte_count` maps the size of all used pages to the size of those.
     pub fn scrub_pages(&mut self, get_byte_count: impl FnOnce(usize) -> usize) {
         let (page_count, page_byte_count) =
-            (self.table.find_unused_start(), self.cache.get_shape().get_page_byte_count());
+            (self.table.find_unused_start(), self.states.get_kv_cache().get_shape().get_page_byte_count());
         for _ in 0..get_byte_count(page_count * page_byte_count).div_ceil(page_byte_count.max(1)) {
             let page = self.next_scrubbed_page % page_count;
-            self.cache.get_mismatch_flag().record_check(self.cache.is_page_intact(page as PageId));
+            self.states
+                .get_kv_cache()
+                .get_mismatch_flag()
+                .record_check(self.states.get_kv_cache().is_page_intact(page as PageId));
             self.next_scrubbed_page = page + 1;
         }
     }
 
     /// Verifies all used pages, and makes the damaged ones missing. Returns those, and whether an import was damaged.
     pub fn remove_damaged_pages(&mut self, pool: &ThreadPool) -> (Vec<PageId>, bool) {
-        let (page_count, thread_count, cache) = (self.table.find_unused_start(), pool.get_thread_count(), &self.cache);
+        let (page_count, thread_count, cache) =
+            (self.table.find_unused_start(), pool.get_thread_count(), self.states.get_kv_cache());
         let mut pages_by_thread = vec![Vec::new(); thread_count];
         pool.run_with(&mut pages_by_thread, |thread_index, damaged_pages| {
             let pages = split_evenly(page_count, thread_count, thread_index).map(|page| page as PageId);
@@ -110,8 +115,8 @@ impl KvMemory {
         for page in (0..page_count as PageId).filter(is_removed) {
             self.table.begin_write(page);
         }
-        damaged_pages.iter().for_each(|&page| self.cache.poison_page(page));
-        self.cache.get_mismatch_flag().take_mismatch();
+        damaged_pages.iter().for_each(|&page| self.states.poison_page(page));
+        self.states.get_kv_cache().get_mismatch_flag().take_mismatch();
         (damaged_pages, std::mem::take(&mut self.has_damaged_import))
     }
 
@@ -122,16 +127,16 @@ impl KvMemory {
 
     /// Commits a bounded part of the memory up to `page` and beyond.
     pub fn prefault_page(&mut self, pool: &ThreadPool, page: PageId) {
-        self.prefaulter.extend_headroom(&self.cache, pool, page as usize + 1, true);
+        self.prefaulter.extend_headroom(self.states.get_kv_cache(), pool, page as usize + 1, true);
     }
 
-    /// Readies the pages that the segments of `plan` write, and returns the cache for their forward pass.
-    pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut KvCache {
+    /// Readies the pages that the segments of `plan` write, and returns the states for their forward pass.
+    pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut LayerStates {
         if let Some(&last_page) = plan.segments.iter().flat_map(|segment| &segment.pages).max() {
             let is_decoding = self.prefaulter.record_step(plan.is_decoding(), plan.chunk_stages.is_some());
-            self.prefaulter.extend_headroom(&self.cache, pool, last_page as usize + 1, is_decoding);
+            self.prefaulter.extend_headroom(self.states.get_kv_cache(), pool, last_page as usize + 1, is_decoding);
         }
         self.table.begin_segments(&plan.segments);
-        &mut self.cache
+        &mut self.states
     }
 }

@@ -8,8 +8,7 @@ mod prefaulter;
 mod transfer;
 
 use caldera_collective::Communicator;
-use caldera_kernels::KvCache;
-use caldera_model::ModelShard;
+use caldera_model::{LayerStates, ModelShard};
 use caldera_system::{ThreadPool, get_monotonic_ns};
 
 use self::disk::DiskTier;
@@ -65,8 +64,8 @@ impl KvStore {
         self.disk.clear_pages();
     }
 
-    pub fn get_cache(&self) -> &KvCache {
-        self.memory.get_cache()
+    pub fn get_states(&self) -> &LayerStates {
+        self.memory.get_states()
     }
 
     /// Verifies the next pages in memory. `get_byte_count` maps the size of all used pages to the size of those.
@@ -136,7 +135,7 @@ impl KvStore {
     }
 
     /// Readies the pages that the segments of `plan` write, and returns the cache for their forward pass.
-    pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut KvCache {
+    pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut LayerStates {
         self.memory.begin_segments(pool, plan)
     }
 

@@ -175,7 +175,7 @@ impl Rank {
     }
 
     pub fn get_kv_cache(&self) -> &KvCache {
-        self.executor.get_kv_store().get_cache()
+        self.executor.get_kv_store().get_states().get_kv_cache()
     }
 
     /// Call it before each `join_epoch`, with the checkpoint of `load`. It does nothing unless there was a memory error.

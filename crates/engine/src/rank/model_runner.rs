@@ -4,10 +4,10 @@ use std::time::Instant;
 
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator};
-use caldera_kernels::{KvCache, MismatchFlag, PAGE_TOKEN_COUNT};
+use caldera_kernels::{MismatchFlag, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, ModelError, ModelShard, Segment, StepTimer,
-    WeightLocation, count_stages,
+    AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, LayerStates, ModelError, ModelShard, Segment,
+    StepTimer, WeightLocation, count_stages,
 };
 use caldera_sampling::SampledToken;
 use caldera_system::ThreadPool;
@@ -89,14 +89,14 @@ impl ModelRunner {
 
     /// Begins a batch and the largest chunk, which computes no layer and touches no KV. Otherwise streams wait for the
     /// page faults of their buffers in the first large step.
-    pub fn allocate_buffers(&mut self, pool: &ThreadPool, kv_cache: &mut KvCache, options: &SchedulerOptions) {
+    pub fn allocate_buffers(&mut self, pool: &ThreadPool, states: &mut LayerStates, options: &SchedulerOptions) {
         // The layout of a dense model's smaller chunks depends on the links, and the buffers of another would be wasted.
         if self.shard.config.experts.is_none() {
             return;
         }
         let max_row_count = options.max_prefill_row_count.min(self.shard.config.context_length);
         let timer = &mut StepTimer::default();
-        let mut executor = Executor::with_single_rank(&self.shard, pool, kv_cache, timer);
+        let mut executor = Executor::with_single_rank(&self.shard, pool, states, timer);
         let step_row_count = options.max_step_row_count;
         for (batch, row_limit) in [
             (&mut self.batch, BATCH_ROW_COUNT.min(step_row_count)),
@@ -122,7 +122,7 @@ impl ModelRunner {
         &mut self,
         context: &RankContext,
         communicator: &mut Communicator,
-        kv_cache: &mut KvCache,
+        states: &mut LayerStates,
         timer: &mut StepTimer,
         plan: &StepPlan,
     ) -> Result<ForwardResult, CollectiveError> {
@@ -134,7 +134,7 @@ impl ModelRunner {
         let mut executor = Executor {
             shard: &self.shard,
             pool: &context.pool,
-            kv_cache,
+            states,
             timer,
             communicator: Some(communicator),
             assignment: plan.assignment,

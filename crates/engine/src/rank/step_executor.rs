@@ -91,7 +91,7 @@ impl StepExecutor {
     pub fn check_integrity(&self) -> Result<(), EpochError> {
         let has_mismatch = self.runner.get_shard().weights.has_mismatch()
             || self.runner.has_damaged_sums()
-            || self.kv_store.get_cache().get_mismatch_flag().has_mismatch();
+            || self.kv_store.get_states().has_mismatch();
         if has_mismatch { Err(EpochError::DamagedMemory) } else { Ok(()) }
     }
 
@@ -255,12 +255,12 @@ impl StepExecutor {
         sampling_ranks: &[usize],
     ) -> Result<StepReport, EpochError> {
         let Self { context, runner, kv_store, sampler, timer, .. } = self;
-        let kv_cache = kv_store.begin_segments(&context.pool, plan);
+        let states = kv_store.begin_segments(&context.pool, plan);
         timer.start_step();
         timer.times.add_collective_times(communicator.take_times());
         let previous_times = timer.times;
         let ForwardResult { hidden_state_checksum, failed_rows } =
-            runner.run_forward_pass(context, communicator, kv_cache, timer, plan)?;
+            runner.run_forward_pass(context, communicator, states, timer, plan)?;
         let tokens =
             sampler.sample_own_rows(context, communicator, timer, plan, sampling_ranks, runner.list_logits())?;
         let (draft_proposals, draft_times) = runner.propose_drafts(context, timer, plan, sampling_ranks, &tokens);

@@ -2,7 +2,7 @@
 
 use caldera_checkpoint::{Checkpoint, ModelConfig, ModelPart};
 use caldera_kernels::{PAGE_TOKEN_COUNT, PANEL_WIDTH};
-use caldera_model::{Numerics, Partition, RankWeights, SegmentState, get_kv_shape, predict_latent_row_byte_count};
+use caldera_model::{Numerics, Partition, RankWeights, SegmentState, get_kv_shape, predict_mixer_row_byte_count};
 
 use super::CHUNK_ROW_COUNT;
 use super::replay::{Sample, get_max_branch_row_count};
@@ -79,7 +79,7 @@ impl<'a> ReferenceMemory<'a> {
         let row_byte_count = ACTIVATION_BYTE_COUNT * self.list_input_widths().iter().sum::<usize>()
             + size_of::<f32>() * (config.hidden_size + head_value_count + score_count)
             + size_of::<i64>() * config.hidden_size
-            + predict_latent_row_byte_count(config, config.head_count);
+            + predict_mixer_row_byte_count(config, config.head_count);
         SESSION_BYTE_COUNT
             + CHUNK_ROW_COUNT * row_byte_count
             + (logit_row_count + SAMPLER_ROW_COUNT) * model.vocabulary_size * size_of::<f32>()

@@ -5,9 +5,9 @@ mod replay;
 mod streaming;
 
 use caldera_checkpoint::{Checkpoint, ModelConfig};
-use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
+    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
 };
 use caldera_sampling::{LogitsProcessor, Lookahead, RowSampling, SampledToken, Sampler};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
@@ -45,7 +45,7 @@ pub struct Reference {
 struct ReferenceSession<'a> {
     shard: &'a ModelShard,
     pool: ThreadPool,
-    kv_cache: KvCache,
+    states: LayerStates,
     pages: Vec<u32>,
     batch: BatchState,
     position: usize,
@@ -54,12 +54,12 @@ struct ReferenceSession<'a> {
 impl<'a> ReferenceSession<'a> {
     fn new(shard: &'a ModelShard, token_count: usize, thread_count: usize) -> Result<Self, Refusal> {
         let page_count = token_count.div_ceil(PAGE_TOKEN_COUNT);
-        let kv_cache = KvCache::new(shard.get_kv_shape(), page_count)
+        let states = LayerStates::new(shard, page_count)
             .map_err(|_| Refusal::KvCapacityExceeded { token_count, kv_token_capacity: 0 })?;
         Ok(Self {
             shard,
             pool: create_pool(thread_count),
-            kv_cache,
+            states,
             pages: (0..page_count as u32).collect(),
             batch: BatchState::default(),
             position: 0,
@@ -79,7 +79,7 @@ impl<'a> ReferenceSession<'a> {
                 output_row_count: end_position.saturating_sub(first_output_position).min(chunk.len()),
             };
             let timer = &mut StepTimer::default();
-            let mut executor = Executor::with_single_rank(self.shard, &self.pool, &mut self.kv_cache, timer);
+            let mut executor = Executor::with_single_rank(self.shard, &self.pool, &mut self.states, timer);
             executor.run_step(&mut self.batch, &[segment]).expect("this machine has a memory error");
             if self.batch.list_row_failures().any(|has_failed| has_failed) {
                 return Err(Refusal::NonFiniteValue);

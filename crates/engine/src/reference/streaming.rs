@@ -1,8 +1,8 @@
 //! The reference for a model that exceeds the memory: it loads one part at a time, and passes all recorded rows through it.
 
 use caldera_checkpoint::{Checkpoint, ModelPart};
-use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
-use caldera_model::{AttentionSplit, BatchState, Executor, ModelShard, Numerics, Segment, StepTimer};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
+use caldera_model::{AttentionSplit, BatchState, Executor, LayerStates, ModelShard, Numerics, Segment, StepTimer};
 use caldera_sampling::Sampler;
 use caldera_system::{MAX_THREAD_COUNT, release_free_memory};
 
@@ -64,8 +64,8 @@ impl StreamingReference<'_> {
         let shard = self.load_part(part)?;
         let page_count = replays.iter().flat_map(|replay| &replay.chunks).map(count_pages).max().unwrap_or(0);
         let byte_count = page_count * shard.get_kv_shape().get_page_byte_count();
-        let mut kv_cache = KvCache::new(shard.get_kv_shape(), page_count)
-            .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
+        let mut states =
+            LayerStates::new(&shard, page_count).map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
         let (pages, pool) =
             (Vec::from_iter(0..page_count as u32), create_pool(self.thread_count.min(MAX_THREAD_COUNT)));
         let (mut batch, mut sampler) = (BatchState::default(), Sampler::new(self.kernels));
@@ -79,7 +79,7 @@ impl StreamingReference<'_> {
                     attention_split: AttentionSplit::Heads,
                     output_row_count: if keeps_all_rows { chunk.token_ids.len() } else { chunk.output_row_count },
                 };
-                Executor::with_single_rank(&shard, &pool, &mut kv_cache, &mut StepTimer::default())
+                Executor::with_single_rank(&shard, &pool, &mut states, &mut StepTimer::default())
                     .run_part(&mut batch, part, segment, &mut chunk.state)
                     .expect("this machine has a memory error");
                 if part == ModelPart::OutputHead {

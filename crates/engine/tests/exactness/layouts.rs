@@ -4,10 +4,10 @@ use std::cell::Cell;
 
 use caldera_collective::{LinkEmulation, Topology, connect_local_group};
 use caldera_engine::Numerics;
-use caldera_kernels::{Kernels, KvCache};
+use caldera_kernels::Kernels;
 use caldera_model::{
-    AttentionSplit, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment,
-    StepTimer, count_stages,
+    AttentionSplit, BatchLayout, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Partition, RankWeights,
+    Segment, StepTimer, count_stages,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
@@ -69,8 +69,8 @@ fn run_batch(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout, abo
                     }
                 };
                 let (pool, timer) = (ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
-                let kv_cache = &mut KvCache::new(shard.get_kv_shape(), segments.len()).unwrap();
-                let executor = Executor::with_single_rank(shard, &pool, kv_cache, timer);
+                let states = &mut LayerStates::new(shard, segments.len()).unwrap();
+                let executor = Executor::with_single_rank(shard, &pool, states, timer);
                 let mut executor = Executor { communicator: Some(communicator), on_progress, ..executor };
                 match layout {
                     BALANCED => executor.begin_balanced_batch(batch, segments, layout),

@@ -6,10 +6,10 @@ use std::time::Duration;
 use caldera_checkpoint::{Architecture, ModelConfig};
 use caldera_collective::{Communicator, LinkEmulation, TopologyKind, connect_local_group};
 use caldera_engine::{Numerics, Precision, compute_fingerprint};
-use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    Assignment, AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Partition,
-    RankWeights, Segment, StandbyWeights, StepTimer, count_stages,
+    Assignment, AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, LayerStates, LoadOptions,
+    ModelShard, Partition, RankWeights, Segment, StandbyWeights, StepTimer, count_stages,
 };
 use caldera_system::{MAX_RANK_COUNT, NodeSet, PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
@@ -165,8 +165,8 @@ fn plan_steps<'a>(partition: &Partition, scenario: &Scenario, sequences: &'a [Se
 fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicator: &mut Communicator) -> Vec<Vec<f32>> {
     let (thread_count, page_count) = (scenario.thread_count, SEQUENCE_LENGTHS.len() * PAGES_PER_SEQUENCE);
     let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
-    let mut kv_cache = KvCache::new(shard.get_kv_shape(), page_count + 1).unwrap();
-    (0..page_count as u32).for_each(|page| kv_cache.poison_page(page));
+    let mut states = LayerStates::new(shard, page_count + 1).unwrap();
+    (0..page_count as u32).for_each(|page| states.poison_page(page));
     // Randomizes the order in which the ranks' partial sums arrive.
     let rng =
         RefCell::new(scenario.shuffle_seed.map(|seed| ChaCha8Rng::seed_from_u64(seed << 8 | shard.share.rank as u64)));
@@ -175,10 +175,10 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
             .iter_mut()
             .for_each(|rng| std::thread::sleep(Duration::from_micros(rng.random_range(0..3000))));
     };
-    let (kv_cache, timer) = (&mut kv_cache, &mut StepTimer::default());
+    let (states, timer) = (&mut states, &mut StepTimer::default());
     let (communicator, assignment) = (Some(communicator), scenario.assignment);
     let mut executor =
-        Executor { shard, pool: &pool, kv_cache, timer, communicator, assignment, on_progress, background: None };
+        Executor { shard, pool: &pool, states, timer, communicator, assignment, on_progress, background: None };
     let (mut batch, mut other_batch, stage_count) =
         (BatchState::default(), BatchState::default(), count_stages(shard.config.layer_count));
     let mut task_rng = ChaCha8Rng::seed_from_u64(shard.share.rank as u64);
@@ -204,7 +204,7 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
                     let (batch, timer) = (&mut batch, &mut StepTimer::default());
                     let mut executor = Executor {
                         background: task_ns.map(|task_ns| BackgroundWork { batch, task_ns, timer }),
-                        kv_cache: executor.kv_cache,
+                        states: executor.states,
                         timer: executor.timer,
                         communicator: executor.communicator.as_deref_mut(),
                         ..executor

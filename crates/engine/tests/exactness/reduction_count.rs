@@ -3,9 +3,10 @@
 use std::cell::Cell;
 
 use caldera_engine::Numerics;
-use caldera_kernels::{Kernels, KvCache};
+use caldera_kernels::Kernels;
 use caldera_model::{
-    AttentionSplit, BatchState, Executor, LoadOptions, ModelShard, Partition, RankWeights, Segment, StepTimer,
+    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Partition, RankWeights, Segment,
+    StepTimer,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
@@ -30,10 +31,10 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
                 output_row_count: 1,
             };
             let segments: Vec<_> = pages.chunks(1).map(create_segment).collect();
-            let kv_cache = &mut KvCache::new(shard.get_kv_shape(), session_count).unwrap();
+            let states = &mut LayerStates::new(&shard, session_count).unwrap();
             let (timer, collective_count) = (&mut StepTimer::default(), Cell::new(0));
             let on_progress = &|| collective_count.update(|count| count + 1);
-            let mut executor = Executor { on_progress, ..Executor::with_single_rank(&shard, &pool, kv_cache, timer) };
+            let mut executor = Executor { on_progress, ..Executor::with_single_rank(&shard, &pool, states, timer) };
             executor.run_step(&mut BatchState::default(), &segments).unwrap();
             assert_eq!(collective_count.get(), 2 * shard.config.layer_count, "{session_count} sessions");
         }

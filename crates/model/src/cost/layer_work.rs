@@ -1,19 +1,18 @@
 //! What one row reads and multiplies in each layer, on all ranks together.
 
-use caldera_checkpoint::{Checkpoint, MatrixRole, MlpTensors, Tensor};
-use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvLayer, PAGE_TOKEN_COUNT, TokenMajorShape};
+use caldera_checkpoint::{Checkpoint, MatrixRole, MixerKind, MlpTensors, ModelConfig, Tensor};
+use caldera_kernels::{ActivationForms, BLOCK_WIDTH, KvLayer, KvType, PAGE_TOKEN_COUNT};
 
 use super::rates::Work;
 use super::routing::RoutingModel;
-use crate::{LayerState, Numerics, list_layer_states};
+use crate::Numerics;
+use crate::mixers::describe_mixer_work;
 
 /// The rates of float matrices and of attention's 16-bit products, relative to the int8 rate.
 const FLOAT_RATE_RATIO: f64 = 0.4;
 const ATTENTION_RATE_RATIO: f64 = 0.75;
 /// The softmax of one score costs as much as this many more channels of the head.
 const SOFTMAX_CHANNEL_COUNT: f64 = 22.0;
-/// The kernel calls that latent attention has in addition to those of grouped attention.
-const LATENT_CALL_COUNT: f64 = 8.0;
 /// The popularity of the experts is unknown before the first step, so a layout assumes that of full-width.
 const ASSUMED_ROUTING_SKEW: f32 = 0.3;
 
@@ -62,6 +61,32 @@ pub struct ProjectionShare {
     pub indexed_rows: f64,
 }
 
+/// Returns the bytes that one KV head of `layer` stores for a token.
+pub fn count_token_bytes(layer: KvLayer, kv_type: KvType) -> f64 {
+    (layer.get_page_byte_count(kv_type) / PAGE_TOKEN_COUNT) as f64
+}
+
+/// The fields of `LayerWork` that the module of a layer's kind provides.
+pub struct MixerWork {
+    pub can_read_replica_heads: bool,
+    pub extra_call_count: f64,
+    pub attention: Work,
+    pub attended_token_limit: Option<usize>,
+    pub indexing: Work,
+}
+
+impl MixerWork {
+    /// Returns the work of softmax attention to one token, with `token_byte_count` bytes for each KV head and
+    /// `head_product_count` multiply-adds for each query head.
+    pub fn get_attention_work(config: &ModelConfig, token_byte_count: f64, head_product_count: usize) -> Work {
+        let product_count = head_product_count.next_multiple_of(2 * BLOCK_WIDTH) as f64 + 2.0 * SOFTMAX_CHANNEL_COUNT;
+        Work {
+            byte_count: config.kv_head_count as f64 * token_byte_count,
+            mac_count: config.head_count as f64 * product_count / ATTENTION_RATE_RATIO,
+        }
+    }
+}
+
 /// The work of one row in one layer.
 #[derive(Clone, Copy)]
 pub struct LayerWork {
@@ -69,6 +94,8 @@ pub struct LayerWork {
     head_matrices: Work,
     kv_matrices: Work,
     index_matrices: Work,
+    /// Whether a rank may also read the matrices of the query heads of its replicas.
+    pub can_read_replica_heads: bool,
     /// The mixer's kernel calls beyond those of grouped attention.
     pub extra_call_count: f64,
     /// For each of at most `attended_token_limit` tokens of the context. That limit may be infinite.
@@ -82,39 +109,24 @@ pub struct LayerWork {
 }
 
 impl LayerWork {
-    fn new(checkpoint: &Checkpoint, layer_index: usize, state: LayerState, numerics: Numerics) -> Self {
+    fn new(checkpoint: &Checkpoint, layer_index: usize, kind: MixerKind, numerics: Numerics) -> Self {
         let (config, layer) = (checkpoint.get_config(), &checkpoint.get_tensors().layers[layer_index]);
         let sum_matrices = |role: MatrixRole| {
             let matrices = layer.mixer.list_matrices().into_iter().chain([(MatrixRole::QueryHeads, &layer.output)]);
             let matrices = matrices.filter(|matrix| matrix.0 == role);
             matrices.map(|(_, tensor)| get_tensor_work(tensor, numerics)).sum()
         };
-        let count_token_bytes =
-            |layer: KvLayer| (layer.get_page_byte_count(numerics.kv_type) / PAGE_TOKEN_COUNT) as f64;
-        let LayerState::Paged(kv_layer) = state;
-        let attended_byte_count = count_token_bytes(match kv_layer {
-            KvLayer::TokenMajor(shape) => KvLayer::TokenMajor(TokenMajorShape { index_key_size: 0, ..shape }),
-            KvLayer::Grouped { .. } => kv_layer,
-        });
-        let product_count =
-            config.count_head_products().next_multiple_of(2 * BLOCK_WIDTH) as f64 + 2.0 * SOFTMAX_CHANNEL_COUNT;
+        let mixer = describe_mixer_work(kind, config, layer_index, numerics.kv_type);
         let experts = layer.router.as_ref().zip(layer.experts.first()).zip(config.experts.as_ref());
         Self {
             head_matrices: sum_matrices(MatrixRole::QueryHeads),
             kv_matrices: sum_matrices(MatrixRole::KvHeads),
             index_matrices: sum_matrices(MatrixRole::IndexQuery),
-            extra_call_count: if config.get_latent().is_some() { LATENT_CALL_COUNT } else { 0.0 },
-            attention: Work {
-                byte_count: config.kv_head_count as f64 * attended_byte_count,
-                mac_count: config.head_count as f64 * product_count / ATTENTION_RATE_RATIO,
-            },
-            attended_token_limit: config
-                .get_attended_token_limit(layer_index)
-                .map_or(f64::INFINITY, |limit| limit as f64),
-            indexing: Work {
-                byte_count: count_token_bytes(kv_layer) - attended_byte_count,
-                mac_count: config.count_index_products(layer_index) as f64,
-            },
+            can_read_replica_heads: mixer.can_read_replica_heads,
+            extra_call_count: mixer.extra_call_count,
+            attention: mixer.attention,
+            attended_token_limit: mixer.attended_token_limit.map_or(f64::INFINITY, |limit| limit as f64),
+            indexing: mixer.indexing,
             dense: layer.dense.as_ref().map(|dense| MlpWork::new(dense, numerics)),
             experts: experts.map(|((router, expert), experts)| ExpertWork {
                 router: get_tensor_work(router, numerics),
@@ -144,9 +156,9 @@ pub struct ModelWork {
 impl ModelWork {
     pub fn new(checkpoint: &Checkpoint, numerics: Numerics) -> Self {
         let config = checkpoint.get_config();
-        let states = list_layer_states(config).into_iter().enumerate();
+        let kinds = config.list_mixer_kinds().enumerate();
         Self {
-            layers: states.map(|(index, state)| LayerWork::new(checkpoint, index, state, numerics)).collect(),
+            layers: kinds.map(|(index, kind)| LayerWork::new(checkpoint, index, kind, numerics)).collect(),
             output_head: get_tensor_work(&checkpoint.get_tensors().output, numerics),
             routing: config.experts.as_ref().map(|experts| RoutingModel::new(experts, ASSUMED_ROUTING_SKEW)),
         }

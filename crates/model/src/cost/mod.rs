@@ -8,5 +8,6 @@ mod rates;
 mod routing;
 
 pub use self::layer_work::{ExpertWork, LayerWork, MlpWork, ModelWork, ProjectionShare};
+pub(crate) use self::layer_work::{MixerWork, count_token_bytes};
 pub use self::rates::{ACTIVATION_VALUE_NS, KERNEL_EFFICIENCY, LOGIT_NS, MachineRates, Work};
 pub use self::routing::RoutingModel;

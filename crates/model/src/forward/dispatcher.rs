@@ -4,12 +4,12 @@
 use std::task::{Poll, ready};
 
 use caldera_collective::{CollectiveError, Communicator, Wait};
-use caldera_kernels::KvCache;
 
 use super::BackgroundWork;
 use super::micro_batch::MicroBatch;
 use super::prefetch::UpcomingReads;
 use super::task::{Collective, ForwardPass, Task, TaskResources};
+use crate::LayerStates;
 use crate::layers::{JointExperts, LayerContext};
 
 /// The passes of the micro-batches of one batch, in row order.
@@ -46,7 +46,7 @@ enum PassStatus {
 
 pub struct Dispatcher<'a> {
     pub context: LayerContext<'a>,
-    pub kv_cache: &'a mut KvCache,
+    pub states: &'a mut LayerStates,
     pub communicator: Option<&'a mut Communicator>,
     pub on_progress: &'a dyn Fn(),
 }
@@ -86,7 +86,7 @@ impl Dispatcher<'_> {
                 blocked_count = 0;
             } else if blocked_count >= active_passes.len() {
                 if let Some(background) = &mut background {
-                    background.run_task(&self.context, self.kv_cache);
+                    background.run_task(&self.context, self.states);
                 }
                 self.poll_links(Wait::BLOCKING)?;
                 blocked_count = 0;
@@ -127,12 +127,8 @@ impl Dispatcher<'_> {
                 Task::AwaitTurn(_) => return Ok(status),
                 Task::Compute(task) => {
                     let joint_experts = batch.joint_experts.as_deref_mut().map(|experts| (experts, active.pass_index));
-                    let resources = TaskResources {
-                        context: &self.context,
-                        kv_cache: self.kv_cache,
-                        joint_experts,
-                        is_interleaved,
-                    };
+                    let resources =
+                        TaskResources { context: &self.context, states: self.states, joint_experts, is_interleaved };
                     let turn_count = pass.count_turns();
                     pass.next_task = pass.run_task(task, resources)?;
                     if is_interleaved && matches!(pass.next_task, Task::Compute(_)) {
@@ -176,7 +172,7 @@ impl Dispatcher<'_> {
                 communicator.poll_all_reduce(pool, channel, mixers.get_exchange_sums(layer_index), wait)
             }
             Collective::ReduceSums => {
-                let reads = UpcomingReads { shard, kv_cache: self.kv_cache, mixers, rows: &input.rows, stage };
+                let reads = UpcomingReads { shard, states: self.states, mixers, rows: &input.rows, stage };
                 let prefetch = |thread_index| prefetcher.prefetch_next_bytes(&reads, thread_index);
                 let wait = if is_interleaved { Wait::None } else { Wait::Blocking(&prefetch) };
                 match scattered_rows {

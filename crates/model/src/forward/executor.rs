@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use caldera_collective::{CollectiveError, Communicator};
-use caldera_kernels::KvCache;
 use caldera_system::ThreadPool;
 
 use super::dispatcher::{BatchPasses, Dispatcher};
@@ -15,13 +14,13 @@ use super::{
     BackgroundWork, BatchLayout, BatchState, LayoutEstimate, Segment, SegmentDivision, StepTimer, count_stages,
 };
 use crate::layers::{LayerContext, project_prediction_input};
-use crate::{Assignment, ModelShard};
+use crate::{Assignment, LayerStates, ModelShard};
 
 /// What one step works with. All ranks call the same methods with equal arguments.
 pub struct Executor<'a> {
     pub shard: &'a ModelShard,
     pub pool: &'a ThreadPool,
-    pub kv_cache: &'a mut KvCache,
+    pub states: &'a mut LayerStates,
     pub timer: &'a mut StepTimer,
     /// `None` if `shard` is the whole model. The only error is then `CollectiveError::ChecksumMismatch`.
     pub communicator: Option<&'a mut Communicator>,
@@ -38,13 +37,13 @@ impl<'a> Executor<'a> {
     pub fn with_single_rank(
         shard: &'a ModelShard,
         pool: &'a ThreadPool,
-        kv_cache: &'a mut KvCache,
+        states: &'a mut LayerStates,
         timer: &'a mut StepTimer,
     ) -> Self {
         Self {
             shard,
             pool,
-            kv_cache,
+            states,
             timer,
             communicator: None,
             assignment: Assignment::default(),
@@ -149,7 +148,7 @@ impl<'a> Executor<'a> {
         let context = LayerContext { shard, pool, assignment, timer: RefCell::new(self.timer) };
         let mut batch_passes = Vec::with_capacity(batches.len());
         for (batch, stages) in batches.iter_mut() {
-            let has_sums = batch.finish_prefill_tasks(&context, self.kv_cache);
+            let has_sums = batch.finish_prefill_tasks(&context, self.states);
             assert_eq!(batch.next_stage_index.take(), Some(stages.start), "the batch cannot run stages {stages:?}");
             assert_eq!(batch.participants, context.get_participants(), "the participants have changed");
             let (micro_batches, joint_experts) = batch.split_parts();
@@ -157,7 +156,7 @@ impl<'a> Executor<'a> {
             batch_passes
                 .push(BatchPasses { passes: micro_batches.iter_mut().map(begin_pass).collect(), joint_experts });
         }
-        Dispatcher { context, kv_cache: self.kv_cache, communicator: self.communicator.as_deref_mut(), on_progress }
+        Dispatcher { context, states: self.states, communicator: self.communicator.as_deref_mut(), on_progress }
             .run_passes(&mut batch_passes, self.background.as_mut())?;
         for (batch, stages) in batches {
             batch.next_stage_index = Some(stages.end);

@@ -107,11 +107,10 @@ impl<'a> LayerModel<'a> {
         self.predict_us(work) / self.config.layer_count as f64
     }
 
-    /// A rank may read the query heads of its replicas too, except in latent attention.
     pub fn estimate_projection_us(&self, row_count: usize) -> f64 {
         let own_fraction = 1.0 / self.member_count;
         let kv_heads = own_fraction.max(1.0 / self.config.kv_head_count as f64);
-        let read_heads = if self.config.get_latent().is_some() { own_fraction } else { kv_heads };
+        let read_heads = if self.layer.can_read_replica_heads { kv_heads } else { own_fraction };
         let share = ProjectionShare { read_heads, computed_heads: own_fraction, kv_heads, indexed_rows: own_fraction };
         self.predict_us(self.layer.get_projection_work(share, row_count, row_count))
     }

@@ -5,6 +5,7 @@ use caldera_collective::CollectiveError;
 use caldera_kernels::TokenSelections;
 
 use super::{BatchLayout, BatchState, Executor, Segment, Stage, count_stages};
+use crate::mixers::predict_selection_byte_count;
 
 /// What the rows of a segment pass from one part of the model to the next.
 #[derive(Default)]
@@ -17,8 +18,7 @@ pub struct SegmentState {
 
 impl SegmentState {
     pub fn predict_row_byte_count(config: &ModelConfig) -> usize {
-        let indexer = config.get_latent().and_then(|latent| latent.indexer.as_ref());
-        config.hidden_size * size_of::<f32>() + indexer.map_or(0, |indexer| indexer.top_k * size_of::<u32>())
+        config.hidden_size * size_of::<f32>() + predict_selection_byte_count(config)
     }
 }
 

@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use caldera_kernels::{KvCache, Projection};
+use caldera_kernels::Projection;
 use caldera_system::load_into_cache;
 use crossbeam_utils::CachePadded;
 
 use super::Stage;
-use crate::ModelShard;
 use crate::layers::{MlpStage, PoolThread};
 use crate::mixers::LayerMixers;
+use crate::{LayerStates, ModelShard};
 
 /// What one call of the idle task requests: about a microsecond of one core's memory bandwidth.
 const CALL_BYTE_COUNT: usize = 16 << 10;
@@ -22,7 +22,7 @@ const MAX_KV_BYTE_COUNT: usize = 2 << 20;
 /// What determines the reads that follow a reduction.
 pub struct UpcomingReads<'a> {
     pub shard: &'a ModelShard,
-    pub kv_cache: &'a KvCache,
+    pub states: &'a LayerStates,
     pub mixers: &'a LayerMixers,
     pub rows: &'a [u32],
     pub stage: Stage,
@@ -103,7 +103,7 @@ impl Prefetcher {
             return true;
         }
         queues.weights.prefetch_next_bytes(&[reads.shard.weights.get_arena(), reads.get_router_bytes()])
-            || queues.kv.prefetch_next_bytes(&[reads.kv_cache.get_bytes()])
+            || queues.kv.prefetch_next_bytes(&reads.states.list_buffers())
     }
 }
 
@@ -145,7 +145,7 @@ impl UpcomingReads<'_> {
         queues.kv.clear();
         if let Some(layer_index) = layer_index {
             let push = &mut |bytes: &[u8]| queues.kv.push_bytes(bytes, MAX_KV_BYTE_COUNT);
-            self.mixers.get_mixer(layer_index).visit_state_bytes(self.kv_cache, layer_index, thread, push);
+            self.mixers.get_mixer(layer_index).visit_state_bytes(self.states, layer_index, thread, push);
         }
     }
 }

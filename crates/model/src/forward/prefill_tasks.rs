@@ -7,15 +7,15 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
-use caldera_kernels::{Activations, KvCache, PANEL_WIDTH};
+use caldera_kernels::{Activations, PANEL_WIDTH};
 use caldera_system::get_monotonic_ns;
 
 use super::micro_batch::MicroBatch;
 use super::segment::SegmentList;
 use super::{BatchState, Stage, StepTimer};
-use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
 use crate::mixers::has_exchange;
+use crate::{LayerStates, ModelShard};
 
 /// Each task of attention reads the projections and the KV again, which fewer rows would not repay.
 const ATTENTION_ROW_COUNTS: Range<usize> = 8..256;
@@ -68,11 +68,11 @@ pub struct BackgroundWork<'a> {
 }
 
 impl BackgroundWork<'_> {
-    pub(super) fn run_task(&mut self, context: &LayerContext, kv_cache: &mut KvCache) {
+    pub(super) fn run_task(&mut self, context: &LayerContext, states: &mut LayerStates) {
         context.record_part(|times| &mut times.wait_ns);
         self.timer.start_step();
         let task_context = LayerContext { timer: RefCell::new(self.timer), ..*context };
-        self.batch.run_prefill_task(&task_context, kv_cache, self.task_ns as f64);
+        self.batch.run_prefill_task(&task_context, states, self.task_ns as f64);
         context.record_part(|times| &mut times.background_ns);
     }
 }
@@ -103,16 +103,16 @@ impl BatchState {
     }
 
     /// Completes a stage that tasks have begun, and returns whether there was one.
-    pub(super) fn finish_prefill_tasks(&mut self, context: &LayerContext, kv_cache: &mut KvCache) -> bool {
+    pub(super) fn finish_prefill_tasks(&mut self, context: &LayerContext, states: &mut LayerStates) -> bool {
         let has_begun = self.prefill_tasks.cursor != Cursor::default();
         if has_begun {
-            self.run_prefill_task(context, kv_cache, f64::INFINITY);
+            self.run_prefill_task(context, states, f64::INFINITY);
         }
         self.prefill_tasks.discard_progress();
         has_begun
     }
 
-    fn run_prefill_task(&mut self, context: &LayerContext, kv_cache: &mut KvCache, task_ns: f64) {
+    fn run_prefill_task(&mut self, context: &LayerContext, states: &mut LayerStates, task_ns: f64) {
         let Some((layer_index, passes)) = self.list_passes(context.shard) else { return };
         let (tasks, mut used_ns) = (&mut self.prefill_tasks, 0.0);
         while tasks.cursor.micro_batch_index < self.micro_batch_count && used_ns <= MIN_USED_FRACTION * task_ns {
@@ -131,7 +131,7 @@ impl BatchState {
                 .clamp(lengths.start, lengths.end);
             let units = unit_index..unit_count.min(unit_index.saturating_add(length));
             if !units.is_empty() {
-                tasks.run_units(context, (batch, kv_cache), layer_index, pass, units.clone());
+                tasks.run_units(context, (batch, states), layer_index, pass, units.clone());
             }
             let duration_ns = (get_monotonic_ns() - start_ns) as f64;
             used_ns += duration_ns;
@@ -172,14 +172,14 @@ impl PrefillTasks {
     fn run_units(
         &mut self,
         context: &LayerContext,
-        (batch, kv_cache): (&mut MicroBatch, &mut KvCache),
+        (batch, states): (&mut MicroBatch, &mut LayerStates),
         layer_index: usize,
         pass: Pass,
         units: Range<usize>,
     ) {
         let MicroBatch { residual, input, mlp, experts, .. } = batch;
         match pass {
-            Pass::Attention => self.attend_rows(context, batch, kv_cache, layer_index, units),
+            Pass::Attention => self.attend_rows(context, batch, states, layer_index, units),
             Pass::Dense => mlp.run_dense(context, layer_index, input, units, residual.get_output()),
             Pass::Gated => experts.project_gated_jobs(context, layer_index, &input.activations, units),
             Pass::Down => experts.project_down_panels(context, layer_index, units, residual.get_output()),
@@ -191,7 +191,7 @@ impl PrefillTasks {
         &mut self,
         context: &LayerContext,
         batch: &mut MicroBatch,
-        kv_cache: &mut KvCache,
+        states: &mut LayerStates,
         layer_index: usize,
         rows: Range<usize>,
     ) {
@@ -215,7 +215,7 @@ impl PrefillTasks {
         batch.mixers.plan_rows(context, &segments.list_segments(), false);
         let mut mixer = batch.mixers.select_layer(context, layer_index);
         mixer.project_input(input);
-        assert!(mixer.mix_tokens(kv_cache).is_none(), "layer {layer_index} needs an exchange between ranks");
+        assert!(mixer.mix_tokens(states).is_none(), "layer {layer_index} needs an exchange between ranks");
         mixer.project_output(&batch.input.multipliers[rows.clone()], output);
         if rows.end == batch.input.rows.len() {
             batch.mixers.plan_rows(context, &all_segments, false);

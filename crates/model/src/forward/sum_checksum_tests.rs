@@ -11,12 +11,12 @@ use caldera_collective::{
     CollectiveError, Communicator, CommunicatorOptions, Interest, Link, LinkEmulation, LinkStream, PollSet, Topology,
     connect_local_links,
 };
-use caldera_kernels::{Kernels, KvCache};
+use caldera_kernels::Kernels;
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use super::{AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, Segment, StepTimer, count_stages};
 use crate::layers::LayerContext;
-use crate::{Assignment, LoadOptions, ModelShard, Numerics, Partition, RankWeights};
+use crate::{Assignment, LayerStates, LoadOptions, ModelShard, Numerics, Partition, RankWeights};
 
 const TOKEN_IDS: [u32; 12] = [5, 9, 2, 77, 31, 4, 18, 60, 3, 41, 8, 22];
 const SPLIT_ROW: usize = 6;
@@ -107,7 +107,7 @@ fn run_rank(
     fault: Fault,
 ) -> Result<u64, CollectiveError> {
     let (pool, timer) = (&ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
-    let kv_cache = &mut KvCache::new(shard.get_kv_shape(), 1).unwrap();
+    let states = &mut LayerStates::new(shard, 1).unwrap();
     let (link_monitor, collective_count) = (communicator.get_monitor(), AtomicUsize::new(0));
     let on_progress = &|| {
         if let Fault::Abort { collective_index } = fault
@@ -118,8 +118,7 @@ fn run_rank(
         }
     };
     let communicator = Some(communicator).filter(|_| shard.share.rank_count > 1);
-    let mut executor =
-        Executor { communicator, on_progress, ..Executor::with_single_rank(shard, pool, kv_cache, timer) };
+    let mut executor = Executor { communicator, on_progress, ..Executor::with_single_rank(shard, pool, states, timer) };
     let (token_ids, attention_split) = (&TOKEN_IDS, AttentionSplit::Heads);
     let segment = Segment { token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 1 };
     executor.begin_batch(batch, &[segment], layout);
@@ -134,7 +133,7 @@ fn run_rank(
             let context =
                 LayerContext { shard, pool, assignment: Assignment::default(), timer: RefCell::new(executor.timer) };
             BackgroundWork { batch, task_ns: u64::MAX, timer: &mut StepTimer::default() }
-                .run_task(&context, executor.kv_cache);
+                .run_task(&context, executor.states);
             assert!(!batch.has_prefill_tasks(shard));
             let sums = batch.buffers[0].residual.get_sums();
             assert!(sums.iter().any(|&sum| sum != 0));

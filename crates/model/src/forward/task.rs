@@ -4,10 +4,10 @@
 use std::ops::Range;
 
 use caldera_collective::CollectiveError;
-use caldera_kernels::KvCache;
 
 use super::Stage;
 use super::micro_batch::MicroBatch;
+use crate::LayerStates;
 use crate::layers::{JointExperts, LayerContext};
 
 /// Another micro-batch advances by one round after each part of the experts. With scattered rows on `cliques` it has four
@@ -75,7 +75,7 @@ impl Collective {
 /// What a compute task borrows besides its micro-batch.
 pub struct TaskResources<'a, 'b> {
     pub context: &'a LayerContext<'b>,
-    pub kv_cache: &'a mut KvCache,
+    pub states: &'a mut LayerStates,
     /// The experts that the micro-batches share, and this one's index in them.
     pub joint_experts: Option<(&'a mut JointExperts, usize)>,
     /// Whether other work gains from shorter tasks.
@@ -144,13 +144,13 @@ impl<'a> ForwardPass<'a> {
                 Task::Compute(ComputeTask::MixTokens(layer_index))
             }
             ComputeTask::MixTokens(layer_index) => {
-                match batch.mixers.select_layer(context, layer_index).mix_tokens(resources.kv_cache) {
+                match batch.mixers.select_layer(context, layer_index).mix_tokens(resources.states) {
                     Some(_) => Task::Collective(Collective::ExchangeSums(layer_index)),
                     None => self.finish_mixing(layer_index),
                 }
             }
             ComputeTask::FinishExchange(layer_index) => {
-                batch.mixers.select_layer(context, layer_index).finish_exchange(resources.kv_cache);
+                batch.mixers.select_layer(context, layer_index).finish_exchange(resources.states);
                 self.finish_mixing(layer_index)
             }
             ComputeTask::ProjectOutput(layer_index) => {

@@ -1,11 +1,12 @@
 //! Grouped-query attention: column-parallel Q, K and V, and attention over this rank's heads.
 
 use caldera_checkpoint::{AttentionKind, GroupedTensors, ModelConfig};
-use caldera_kernels::{AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, KvCache, KvLayer, Matrix};
+use caldera_kernels::{AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, KvLayer, KvType, Matrix};
 
 use super::head_groups::{HeadGroups, HeadSplit, get_head_channels};
-use super::qkv::{QkvBuffer, QkvMatrices, list_key_heads, split_qkv};
-use super::{LayerState, MixerWeights, PrefetchJobs, TokenMixer};
+use super::qkv::{self, QkvBuffer, QkvMatrices, list_key_heads, split_qkv};
+use super::{LayerState, LayerStates, MixerWeights, PrefetchJobs, TokenMixer};
+use crate::cost::MixerWork;
 use crate::layers::{LayerContext, PoolThread, StageInput, StageOutput};
 use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
@@ -37,8 +38,16 @@ pub fn split_tensors<S: WeightSink>(
     Ok(GroupedWeights { matrices: split_qkv(sink, &tensors.qkv, split), qkv_bias, query_norm, key_norm })
 }
 
+fn get_kv_layer(config: &ModelConfig) -> KvLayer {
+    KvLayer::Grouped { head_size: config.head_size }
+}
+
 pub fn describe_state(config: &ModelConfig) -> LayerState {
-    LayerState::Paged(KvLayer::Grouped { head_size: config.head_size })
+    LayerState::Paged(get_kv_layer(config))
+}
+
+pub fn describe_work(config: &ModelConfig, kv_type: KvType) -> MixerWork {
+    qkv::describe_work(config, get_kv_layer(config), kv_type)
 }
 
 fn get_weights(shard: &ModelShard, layer_index: usize) -> &GroupedWeights {
@@ -91,7 +100,7 @@ impl TokenMixer for GroupedAttention {
         self.qkv.project_input(context, &self.groups, &get_weights(context.shard, layer_index).matrices, input);
     }
 
-    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache) {
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &mut LayerStates) {
         let (ModelShard { config, kernels, .. }, weights) = (context.shard, get_weights(context.shard, layer_index));
         if weights.matrices.key_value.is_none() {
             return;
@@ -104,7 +113,14 @@ impl TokenMixer for GroupedAttention {
             epsilon: config.norm_epsilon,
             is_rotated: !matches!(&config.attention, AttentionKind::Grouped { layers_without_rope } if layers_without_rope.contains(&layer_index)),
         };
-        kernels.attend(context.pool, &mut self.plan, kv_cache, layer_index, input, &mut self.groups.attended);
+        kernels.attend(
+            context.pool,
+            &mut self.plan,
+            states.get_kv_cache_mut(),
+            layer_index,
+            input,
+            &mut self.groups.attended,
+        );
     }
 
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput) {
@@ -123,11 +139,11 @@ impl TokenMixer for GroupedAttention {
 
     fn visit_state_bytes(
         &self,
-        kv_cache: &KvCache,
+        states: &LayerStates,
         layer_index: usize,
         thread: PoolThread,
         visit: &mut dyn FnMut(&[u8]) -> bool,
     ) {
-        self.plan.visit_kv_bytes(kv_cache, layer_index, thread.index, visit);
+        self.plan.visit_kv_bytes(states.get_kv_cache(), layer_index, thread.index, visit);
     }
 }

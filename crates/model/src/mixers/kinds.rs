@@ -1,10 +1,12 @@
 //! Selects the module of a layer's kind. A new kind adds one arm to each `match` here.
 
-use caldera_checkpoint::{MixerKind, MixerTensors, ModelConfig, Tensor};
-use caldera_kernels::Matrix;
+use caldera_checkpoint::{AttentionKind, MixerKind, MixerTensors, ModelConfig, Tensor};
+use caldera_kernels::{KvType, Matrix};
 
-use super::{HeadSplit, LayerState, TokenMixer, grouped, latent, sparse, windowed};
+use super::{HeadSplit, LayerState, TokenMixer, grouped, latent, qkv, sparse, windowed};
 use crate::ModelShard;
+use crate::cost::MixerWork;
+use crate::partition::HeadReplication;
 use crate::weights::WeightSink;
 
 pub enum MixerWeights<M = Matrix> {
@@ -45,10 +47,44 @@ pub fn list_layer_states(config: &ModelConfig) -> Vec<LayerState> {
     let describe_state = |(layer_index, kind)| match kind {
         MixerKind::Grouped => grouped::describe_state(config),
         MixerKind::Windowed => windowed::describe_state(config, layer_index),
-        MixerKind::Latent => latent::describe_state(config, 0),
+        MixerKind::Latent => latent::describe_state(config),
         MixerKind::Sparse => sparse::describe_state(config, layer_index),
     };
     config.list_mixer_kinds().enumerate().map(describe_state).collect()
+}
+
+/// Returns which ranks store the same heads. All layers share the result.
+pub fn describe_replication(config: &ModelConfig, rank_count: usize) -> HeadReplication {
+    match config.attention {
+        AttentionKind::Grouped { .. } | AttentionKind::Windowed(_) => qkv::describe_replication(config, rank_count),
+        AttentionKind::Latent(_) => latent::describe_replication(rank_count),
+    }
+}
+
+pub fn describe_mixer_work(kind: MixerKind, config: &ModelConfig, layer_index: usize, kv_type: KvType) -> MixerWork {
+    match kind {
+        MixerKind::Grouped => grouped::describe_work(config, kv_type),
+        MixerKind::Windowed => windowed::describe_work(config, layer_index, kv_type),
+        MixerKind::Latent => latent::describe_work(config, kv_type),
+        MixerKind::Sparse => sparse::describe_work(config, layer_index, kv_type),
+    }
+}
+
+/// Returns about the memory for each row of a batch beyond that of grouped attention, on a rank that stores `head_count`
+/// heads.
+pub fn predict_mixer_row_byte_count(config: &ModelConfig, head_count: usize) -> usize {
+    match config.attention {
+        AttentionKind::Grouped { .. } | AttentionKind::Windowed(_) => 0,
+        AttentionKind::Latent(_) => latent::predict_row_byte_count(config, head_count),
+    }
+}
+
+/// Returns the size of one row of what `TokenMixer::swap_selections` exchanges.
+pub fn predict_selection_byte_count(config: &ModelConfig) -> usize {
+    match &config.attention {
+        AttentionKind::Grouped { .. } | AttentionKind::Windowed(_) => 0,
+        AttentionKind::Latent(latent) => sparse::predict_selection_byte_count(latent),
+    }
 }
 
 /// Returns whether `TokenMixer::get_exchange_sums` can have a result.

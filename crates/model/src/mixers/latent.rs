@@ -3,15 +3,20 @@
 
 use caldera_checkpoint::{LatentConfig, LatentTensors, ModelConfig, Tensor};
 use caldera_kernels::{
-    Activations, AttendedTokens, HeadLayout, HeadSource, KvCache, KvLayer, Matrix, Norm, Projection, RopeTable,
+    Activations, AttendedTokens, HeadLayout, HeadSource, KvLayer, KvType, Matrix, Norm, Projection, RopeTable,
     TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSequence,
 };
 
 use super::head_groups::{HeadGroups, HeadSplit, get_padded_size, list_positions};
-use super::{LayerState, MixerWeights, PrefetchJobs, TokenMixer};
+use super::{LayerState, LayerStates, MixerWeights, PrefetchJobs, TokenMixer};
+use crate::cost::{MixerWork, Work, count_token_bytes};
 use crate::layers::{LayerContext, StageInput, StageOutput};
+use crate::partition::HeadReplication;
 use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
+
+/// The kernel calls that latent attention has in addition to those of grouped attention.
+const EXTRA_CALL_COUNT: f64 = 8.0;
 
 /// All heads share the first three fields, so every rank stores them.
 pub struct LatentWeights<M = Matrix> {
@@ -52,15 +57,35 @@ pub fn list_input_matrices(tensors: &LatentTensors) -> Vec<&Tensor> {
 }
 
 /// Each token also stores `index_key_size` values for an indexer.
-pub fn describe_state(config: &ModelConfig, index_key_size: usize) -> LayerState {
+pub fn get_kv_layer(config: &ModelConfig, index_key_size: usize) -> KvLayer {
     let latent = get_config(config);
-    LayerState::Paged(KvLayer::TokenMajor(TokenMajorShape {
+    KvLayer::TokenMajor(TokenMajorShape {
         head_count: 1,
         key_size: latent.rope_size,
         value_size: latent.latent_size,
         is_value_in_key: true,
         index_key_size,
-    }))
+    })
+}
+
+pub fn describe_state(config: &ModelConfig) -> LayerState {
+    LayerState::Paged(get_kv_layer(config, 0))
+}
+
+/// Every rank stores the one KV head, but the weights of all query heads would be too much to read.
+pub fn describe_replication(rank_count: usize) -> HeadReplication {
+    HeadReplication { set_size: rank_count, has_full_replicas: false, has_all_kv_heads: true }
+}
+
+pub fn describe_work(config: &ModelConfig, kv_type: KvType) -> MixerWork {
+    let (latent, token_byte_count) = (get_config(config), count_token_bytes(get_kv_layer(config, 0), kv_type));
+    MixerWork {
+        attention: MixerWork::get_attention_work(config, token_byte_count, 2 * latent.latent_size + latent.rope_size),
+        attended_token_limit: None,
+        indexing: Work::default(),
+        extra_call_count: EXTRA_CALL_COUNT,
+        can_read_replica_heads: false,
+    }
 }
 
 /// For each row, the projections of the hidden state: the query's, the latent vector, the rotated key, and extra columns.
@@ -134,8 +159,8 @@ fn list_head_jobs<'a>(weights: &'a LatentWeights, head_rows: &'a [Vec<u32>], ind
 }
 
 /// Returns about the memory that latent attention adds to each row of a batch, on a rank that stores `head_count` heads.
-pub fn predict_latent_row_byte_count(config: &ModelConfig, head_count: usize) -> usize {
-    let Some(latent) = config.get_latent() else { return 0 };
+pub fn predict_row_byte_count(config: &ModelConfig, head_count: usize) -> usize {
+    let latent = get_config(config);
     // A selected position is stored once, and half of it again in the sums of 8 bytes.
     let index_count =
         latent.indexer.as_ref().map_or(0, |index| (index.head_count + 1) * index.head_size + 2 * index.top_k);
@@ -261,7 +286,7 @@ impl LatentAttention {
         &mut self,
         context: &LayerContext,
         layer_index: usize,
-        kv_cache: &KvCache,
+        states: &LayerStates,
         tokens: AttendedTokens,
     ) {
         let (config, head_count) = (&context.shard.config, self.head_rows.len());
@@ -286,7 +311,7 @@ impl LatentAttention {
             output_layout: HeadLayout::Rows { head_count },
         };
         let (kernels, output) = (context.shard.kernels, &mut self.attended_latents);
-        kernels.attend_tokens(context.pool, &mut self.batch, (kv_cache, layer_index), queries, output);
+        kernels.attend_tokens(context.pool, &mut self.batch, (states.get_kv_cache(), layer_index), queries, output);
     }
 
     /// Projects the attended latent vectors to the values of the heads, and those to `output`.
@@ -326,11 +351,11 @@ impl TokenMixer for LatentAttention {
         self.project_queries(context, weights, input);
     }
 
-    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache) {
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &mut LayerStates) {
         let LayerContext { shard, pool, .. } = *context;
         let tokens = self.compressed.describe_tokens(shard, get_weights(shard, layer_index));
-        shard.kernels.store_tokens(pool, &mut self.batch, kv_cache, layer_index, tokens);
-        self.attend_tokens(context, layer_index, kv_cache, AttendedTokens::All);
+        shard.kernels.store_tokens(pool, &mut self.batch, states.get_kv_cache_mut(), layer_index, tokens);
+        self.attend_tokens(context, layer_index, states, AttendedTokens::All);
     }
 
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput) {

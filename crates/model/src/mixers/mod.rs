@@ -1,7 +1,7 @@
 //! The first stage of a layer, in which a row reads the earlier tokens of its sequence.
 //!
-//! Each kind has one module, with its weights, their split among ranks, the description of its state, and its
-//! `TokenMixer`. Only `kinds` lists them.
+//! Each kind has one module, with its weights, their split among ranks, the descriptions of its state and its work,
+//! and its `TokenMixer`. Only `kinds` lists them.
 
 mod grouped;
 mod head_groups;
@@ -9,30 +9,19 @@ mod kinds;
 mod latent;
 mod qkv;
 mod sparse;
+mod states;
 mod windowed;
 
-use caldera_checkpoint::ModelConfig;
-use caldera_kernels::{KvCache, KvLayer, KvShape, KvType, Projection, ReducedProjection, TokenSelections};
+use caldera_kernels::{Projection, ReducedProjection, TokenSelections};
 
 pub(crate) use self::head_groups::HeadSplit;
-pub use self::kinds::{MixerWeights, list_layer_states};
-pub(crate) use self::kinds::{has_exchange, list_input_matrices};
-pub use self::latent::predict_latent_row_byte_count;
+pub use self::kinds::{MixerWeights, list_layer_states, predict_mixer_row_byte_count};
+pub(crate) use self::kinds::{
+    describe_mixer_work, describe_replication, has_exchange, list_input_matrices, predict_selection_byte_count,
+};
+pub use self::states::{LayerState, LayerStates, get_kv_shape};
 use crate::layers::{LayerContext, PoolThread, StageInput, StageOutput};
 use crate::{ModelShard, Segment};
-
-/// What a layer keeps of a sequence between steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LayerState {
-    /// An entry for each token and KV head, in pages of this layout. Every prefix of the entries is a valid state.
-    Paged(KvLayer),
-}
-
-/// Returns the shape of a cache that holds the paged state of `kv_head_count` of the model's KV heads.
-pub fn get_kv_shape(config: &ModelConfig, kv_type: KvType, kv_head_count: usize) -> KvShape {
-    let layers = list_layer_states(config).into_iter().map(|LayerState::Paged(layer)| layer).collect();
-    KvShape { kv_type, kv_head_count, layers }
-}
 
 /// The plan and the buffers of one micro-batch for all layers of one kind.
 ///
@@ -47,14 +36,14 @@ pub trait TokenMixer: Send + Sync {
     fn project_input(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput);
 
     /// Adds the rows to the state of their sequences, and reads that state unless it needs an exchange first.
-    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache);
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &mut LayerStates);
 
     /// Returns this rank's terms of the sums that `finish_exchange` reads.
     fn get_exchange_sums(&mut self) -> Option<&mut [i64]> {
         None
     }
 
-    fn finish_exchange(&mut self, _context: &LayerContext, _layer_index: usize, _kv_cache: &KvCache) {}
+    fn finish_exchange(&mut self, _context: &LayerContext, _layer_index: usize, _states: &LayerStates) {}
 
     /// `multipliers` has one entry for each row of `output`.
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput);
@@ -70,7 +59,7 @@ pub trait TokenMixer: Send + Sync {
     /// visits nothing if the kind assigns its jobs to threads only when they run.
     fn visit_state_bytes(
         &self,
-        _kv_cache: &KvCache,
+        _states: &LayerStates,
         _layer_index: usize,
         _thread: PoolThread,
         _visit: &mut dyn FnMut(&[u8]) -> bool,
@@ -141,14 +130,14 @@ impl MixerStage<'_, '_> {
 
     /// Returns `TokenMixer::get_exchange_sums`.
     #[must_use]
-    pub fn mix_tokens(&mut self, kv_cache: &mut KvCache) -> Option<&mut [i64]> {
-        self.mixer.mix_tokens(self.context, self.layer_index, kv_cache);
+    pub fn mix_tokens(&mut self, states: &mut LayerStates) -> Option<&mut [i64]> {
+        self.mixer.mix_tokens(self.context, self.layer_index, states);
         self.context.record_part(|times| &mut times.attention_ns);
         self.mixer.get_exchange_sums()
     }
 
-    pub fn finish_exchange(&mut self, kv_cache: &KvCache) {
-        self.mixer.finish_exchange(self.context, self.layer_index, kv_cache);
+    pub fn finish_exchange(&mut self, states: &LayerStates) {
+        self.mixer.finish_exchange(self.context, self.layer_index, states);
         self.context.record_part(|times| &mut times.attention_ns);
     }
 

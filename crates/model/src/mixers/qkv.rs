@@ -1,13 +1,15 @@
-//! The column-parallel Q, K and V projections of grouped and windowed attention.
+//! What grouped and windowed attention share: the column-parallel Q, K and V projections, their replicas and their work.
 
-use caldera_checkpoint::Tensor;
-use caldera_kernels::{Matrix, Projection};
+use caldera_checkpoint::{ModelConfig, Tensor};
+use caldera_kernels::{KvLayer, KvType, Matrix, Projection};
 use caldera_system::AlignedBuffer;
 
 use super::PrefetchJobs;
 use super::head_groups::{HeadGroups, HeadSplit, get_head_channels};
 use crate::ModelShard;
+use crate::cost::{MixerWork, Work, count_token_bytes};
 use crate::layers::{LayerContext, StageInput};
+use crate::partition::HeadReplication;
 use crate::weights::WeightSink;
 
 pub struct QkvMatrices<M = Matrix> {
@@ -30,6 +32,28 @@ pub fn split_qkv<S: WeightSink>(
         key_value: (!kv_heads.is_empty())
             .then(|| [key, value].map(|tensor| sink.add_outputs(tensor, get_channels(tensor)))),
         outputs: split.add_output_projections(sink),
+    }
+}
+
+pub fn describe_replication(config: &ModelConfig, rank_count: usize) -> HeadReplication {
+    let has_full_replicas = rank_count > config.kv_head_count && rank_count.is_multiple_of(config.kv_head_count);
+    // Other ranks form pairs, since each further replica would store another KV head.
+    let set_size = if has_full_replicas { rank_count / config.kv_head_count } else { rank_count.min(2) };
+    HeadReplication { set_size, has_full_replicas, has_all_kv_heads: false }
+}
+
+/// Returns the work of a layer that attends to all tokens.
+pub fn describe_work(config: &ModelConfig, kv_layer: KvLayer, kv_type: KvType) -> MixerWork {
+    MixerWork {
+        attention: MixerWork::get_attention_work(
+            config,
+            count_token_bytes(kv_layer, kv_type),
+            config.head_size + config.value_size,
+        ),
+        attended_token_limit: None,
+        indexing: Work::default(),
+        extra_call_count: 0.0,
+        can_read_replica_heads: true,
     }
 }
 

@@ -5,13 +5,14 @@ use std::cmp::Reverse;
 
 use caldera_checkpoint::{IndexerConfig, LatentConfig, ModelConfig, SparseTensors, Tensor};
 use caldera_kernels::{
-    AttendedTokens, HeadSource, IndexQueries, KvCache, Matrix, Norm, Projection, TokenInput, TokenSelections,
+    AttendedTokens, HeadSource, IndexQueries, KvLayer, KvType, Matrix, Norm, Projection, TokenInput, TokenSelections,
     TokenSequence,
 };
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
 use super::latent::{self, LatentAttention, LatentWeights};
-use super::{HeadSplit, LayerState, MixerWeights, PrefetchJobs, TokenMixer};
+use super::{HeadSplit, LayerState, LayerStates, MixerWeights, PrefetchJobs, TokenMixer};
+use crate::cost::{MixerWork, Work, count_token_bytes};
 use crate::layers::{LayerContext, StageInput, StageOutput};
 use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
@@ -61,9 +62,30 @@ pub fn list_input_matrices(tensors: &SparseTensors) -> Vec<&Tensor> {
     matrices
 }
 
-pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
+fn get_kv_layer(config: &ModelConfig, layer_index: usize) -> KvLayer {
     let indexer = latent::get_config(config).get_layer_indexer(layer_index);
-    latent::describe_state(config, indexer.map_or(0, |indexer| indexer.head_size))
+    latent::get_kv_layer(config, indexer.map_or(0, |indexer| indexer.head_size))
+}
+
+pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
+    LayerState::Paged(get_kv_layer(config, layer_index))
+}
+
+pub fn describe_work(config: &ModelConfig, layer_index: usize, kv_type: KvType) -> MixerWork {
+    let indexer = latent::get_config(config).get_layer_indexer(layer_index);
+    MixerWork {
+        attended_token_limit: config.get_attended_token_limit(layer_index),
+        indexing: Work {
+            byte_count: count_token_bytes(get_kv_layer(config, layer_index), kv_type)
+                - count_token_bytes(latent::get_kv_layer(config, 0), kv_type),
+            mac_count: indexer.map_or(0, |indexer| indexer.head_count * indexer.head_size) as f64,
+        },
+        ..latent::describe_work(config, kv_type)
+    }
+}
+
+pub fn predict_selection_byte_count(latent: &LatentConfig) -> usize {
+    latent.indexer.as_ref().map_or(0, |indexer| indexer.top_k * size_of::<u32>())
 }
 
 fn get_config(shard: &ModelShard) -> &IndexerConfig {
@@ -97,7 +119,7 @@ impl SparseAttention {
         &mut self,
         &LayerContext { shard, pool, .. }: &LayerContext,
         layer_index: usize,
-        kv_cache: &KvCache,
+        states: &LayerStates,
     ) {
         let (Self { latent: LatentAttention { batch, compressed, .. }, indexer }, config) = (self, get_config(shard));
         let queries = IndexQueries {
@@ -108,7 +130,13 @@ impl SparseAttention {
             weights: compressed.select_columns(compressed.first_extra_column + config.head_size, config.head_count),
             rows: &indexer.own_rows,
         };
-        shard.kernels.select_tokens(pool, batch, (kv_cache, layer_index), queries, &mut indexer.selections);
+        shard.kernels.select_tokens(
+            pool,
+            batch,
+            (states.get_kv_cache(), layer_index),
+            queries,
+            &mut indexer.selections,
+        );
         if shard.share.rank_count > 1 {
             indexer.encode_selections();
         }
@@ -136,7 +164,7 @@ impl TokenMixer for SparseAttention {
         self.latent.project_queries(context, &weights.latent, input);
     }
 
-    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache) {
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &mut LayerStates) {
         let LayerContext { shard, pool, .. } = *context;
         let (weights, config, compressed) =
             (get_weights(shard, layer_index), get_config(shard), &self.latent.compressed);
@@ -146,12 +174,12 @@ impl TokenMixer for SparseAttention {
             ..compressed.select_columns(compressed.first_extra_column, config.head_size)
         });
         let tokens = TokenInput { index_keys, ..compressed.describe_tokens(shard, &weights.latent) };
-        shard.kernels.store_tokens(pool, &mut self.latent.batch, kv_cache, layer_index, tokens);
+        shard.kernels.store_tokens(pool, &mut self.latent.batch, states.get_kv_cache_mut(), layer_index, tokens);
         if weights.indexer.is_some() {
-            self.select_tokens(context, layer_index, kv_cache);
+            self.select_tokens(context, layer_index, states);
         }
         if self.get_exchange_sums().is_none() {
-            self.finish_exchange(context, layer_index, kv_cache);
+            self.finish_exchange(context, layer_index, states);
         }
     }
 
@@ -159,9 +187,9 @@ impl TokenMixer for SparseAttention {
         Some(&mut self.indexer.sums[..]).filter(|sums| !sums.is_empty())
     }
 
-    fn finish_exchange(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &KvCache) {
+    fn finish_exchange(&mut self, context: &LayerContext, layer_index: usize, states: &LayerStates) {
         self.indexer.decode_selections();
-        self.latent.attend_tokens(context, layer_index, kv_cache, AttendedTokens::Selected(&self.indexer.selections));
+        self.latent.attend_tokens(context, layer_index, states, AttendedTokens::Selected(&self.indexer.selections));
     }
 
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput) {

@@ -2,13 +2,14 @@
 
 use caldera_checkpoint::{AttentionKind, ModelConfig, WindowedTensors};
 use caldera_kernels::{
-    AttendedTokens, HeadLayout, HeadSource, KvCache, KvLayer, Matrix, RopeTable, TokenBatch, TokenInput,
+    AttendedTokens, HeadLayout, HeadSource, KvLayer, KvType, Matrix, RopeTable, TokenBatch, TokenInput,
     TokenMajorShape, TokenQueries,
 };
 
 use super::head_groups::{HeadGroups, HeadSplit, list_positions};
-use super::qkv::{QkvBuffer, QkvMatrices, list_key_heads, split_qkv};
-use super::{LayerState, MixerWeights, PrefetchJobs, TokenMixer};
+use super::qkv::{self, QkvBuffer, QkvMatrices, list_key_heads, split_qkv};
+use super::{LayerState, LayerStates, MixerWeights, PrefetchJobs, TokenMixer};
+use crate::cost::MixerWork;
 use crate::layers::{LayerContext, StageInput, StageOutput};
 use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
@@ -28,14 +29,25 @@ pub fn split_tensors<S: WeightSink>(
     Ok(WindowedWeights { sinks: sinks.transpose()?, matrices: split_qkv(sink, &tensors.qkv, split) })
 }
 
-pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
-    LayerState::Paged(KvLayer::TokenMajor(TokenMajorShape {
+fn get_kv_layer(config: &ModelConfig, layer_index: usize) -> KvLayer {
+    KvLayer::TokenMajor(TokenMajorShape {
         head_count: config.get_layer_kv_head_count(layer_index) / config.kv_head_count,
         key_size: config.head_size,
         value_size: config.value_size,
         is_value_in_key: false,
         index_key_size: 0,
-    }))
+    })
+}
+
+pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
+    LayerState::Paged(get_kv_layer(config, layer_index))
+}
+
+pub fn describe_work(config: &ModelConfig, layer_index: usize, kv_type: KvType) -> MixerWork {
+    MixerWork {
+        attended_token_limit: config.get_attended_token_limit(layer_index),
+        ..qkv::describe_work(config, get_kv_layer(config, layer_index), kv_type)
+    }
 }
 
 fn get_weights(shard: &ModelShard, layer_index: usize) -> &WindowedWeights {
@@ -83,7 +95,7 @@ impl TokenMixer for WindowedAttention {
         self.qkv.project_input(context, &self.groups, &get_weights(context.shard, layer_index).matrices, input);
     }
 
-    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, kv_cache: &mut KvCache) {
+    fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &mut LayerStates) {
         let (ModelShard { config, kernels, .. }, weights) = (context.shard, get_weights(context.shard, layer_index));
         let window_length = config.get_attended_token_limit(layer_index);
         let type_index = usize::from(window_length.is_some());
@@ -97,7 +109,7 @@ impl TokenMixer for WindowedAttention {
             values: HeadSource::new(&values[*value_column..], *row_width, config.value_size),
             index_keys: None,
         };
-        kernels.store_tokens(context.pool, &mut self.batch, kv_cache, layer_index, tokens);
+        kernels.store_tokens(context.pool, &mut self.batch, states.get_kv_cache_mut(), layer_index, tokens);
         let queries = TokenQueries {
             key_queries: get_rotated_heads(0),
             value_queries: None,
@@ -111,7 +123,7 @@ impl TokenMixer for WindowedAttention {
         kernels.attend_tokens(
             context.pool,
             &mut self.batch,
-            (kv_cache, layer_index),
+            (states.get_kv_cache(), layer_index),
             queries,
             &mut self.groups.attended,
         );

@@ -6,10 +6,10 @@ use caldera_checkpoint::Checkpoint;
 use caldera_collective::{
     Communicator, LinkEmulation, LinkError, LinkModel, LinkRecorder, LinkRecording, Topology, connect_recorded_group,
 };
-use caldera_kernels::{Kernels, KvCache, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    BatchLayout, BatchState, Executor, LoadOptions, ModelShard, Numerics, Partition, RankWeights, StandbyWeights,
-    StepTimer, get_kv_shape,
+    BatchLayout, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, RankWeights,
+    StandbyWeights, StepTimer, get_kv_shape,
 };
 use caldera_system::{CpuTopology, NodeSet, PoolOptions, ThreadPool};
 
@@ -61,14 +61,14 @@ impl StepOutput {
 /// The weights and the KV of one rank.
 pub struct RankMemory {
     pub shard: ModelShard,
-    kv_cache: KvCache,
+    states: LayerStates,
 }
 
 impl RankMemory {
     fn new(shard: ModelShard, page_count: usize) -> Result<Self, LoadError> {
         let byte_count = page_count * shard.get_kv_shape().get_page_byte_count();
-        let kv_cache = KvCache::new(shard.get_kv_shape(), page_count);
-        Ok(Self { kv_cache: kv_cache.map_err(|cause| LoadError::KvAllocation { byte_count, cause })?, shard })
+        let states = LayerStates::new(&shard, page_count);
+        Ok(Self { states: states.map_err(|cause| LoadError::KvAllocation { byte_count, cause })?, shard })
     }
 
     /// Returns a copy of the weights with an empty KV cache. The few standby weights that a step reads are shared.
@@ -77,12 +77,12 @@ impl RankMemory {
         let mut copied_weights = weights.copy_arena(checkpoint, share, thread_count)?;
         copied_weights.standby = Arc::clone(&weights.standby);
         let shard = ModelShard::new(checkpoint, share.clone(), copied_weights, *kernels, *numerics);
-        Self::new(shard, self.kv_cache.get_page_count())
+        Self::new(shard, self.states.get_page_count())
     }
 
     /// Makes every page a copy of one of the first `COMPUTED_PAGE_COUNT`.
     pub fn fill_pages(&mut self) {
-        self.copy_computed_pages(COMPUTED_PAGE_COUNT as PageId..self.kv_cache.get_page_count() as PageId);
+        self.copy_computed_pages(COMPUTED_PAGE_COUNT as PageId..self.states.get_page_count() as PageId);
     }
 
     /// Repeats `fill_pages` for the pages that `plan` has written.
@@ -93,7 +93,7 @@ impl RankMemory {
     }
 
     fn copy_computed_pages(&mut self, pages: impl Iterator<Item = PageId>) {
-        pages.for_each(|page| self.kv_cache.copy_page(page % COMPUTED_PAGE_COUNT as PageId, page));
+        pages.for_each(|page| self.states.copy_page(page % COMPUTED_PAGE_COUNT as PageId, page));
     }
 }
 
@@ -117,13 +117,13 @@ impl StepRunner {
         step_id: u64,
         plan: &StepPlan,
     ) -> Result<(StepTimer, BatchLayout), BenchmarkError> {
-        let (RankMemory { shard, kv_cache }, segments) = (memory, plan.list_segments());
+        let (RankMemory { shard, states }, segments) = (memory, plan.list_segments());
         let mut timer = StepTimer::with_layer_times(shard.config.layer_count);
         self.communicator.begin_step(step_id)?;
         // The workers may have parked since the last step.
         self.pool.run(|_| {});
         timer.start_step();
-        let mut executor = Executor::with_single_rank(shard, &self.pool, kv_cache, &mut timer);
+        let mut executor = Executor::with_single_rank(shard, &self.pool, states, &mut timer);
         (executor.communicator, executor.assignment) = (Some(&mut self.communicator), plan.assignment);
         let BatchLayout { split_row, has_scattered_rows, .. } = executor.choose_layout(&segments);
         let layout = BatchLayout::new(
@@ -133,7 +133,7 @@ impl StepRunner {
             self.options.has_scattered_rows.unwrap_or(has_scattered_rows),
         );
         executor.run_step_with_layout(&mut self.batch, &segments, layout)?;
-        if shard.weights.has_mismatch() || kv_cache.get_mismatch_flag().has_mismatch() {
+        if shard.weights.has_mismatch() || states.has_mismatch() {
             return Err(EpochError::DamagedMemory.into());
         }
         if self.batch.list_row_failures().any(|has_failed| has_failed) {
