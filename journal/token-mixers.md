@@ -15,6 +15,8 @@ The indexer was an `Option` that latent attention tested in every method. No typ
 | Is sparse attention a kind? | It shares all matrices with latent attention | Yes. It contains a `LatentAttention`, and adds its projections to that one's first kernel call, so the fork-joins are unchanged |
 | Who runs the indexer's all-reduce? | The mixer could take a communicator | The mixer returns the sums to exchange. No mixer waits |
 | What describes state? | The checkpoint derived KV layouts, in another crate than the code that fills them | Each kind returns a `LayerState`. It has only `Paged`, since a variant for snapshots would have no producer yet |
+| What does the forward pass carry? | The first version passed `KvCache`. An independent reading found it in 22 source files, so another state would have changed the tasks, the dispatcher and the executor | An opaque `LayerStates`. It is a struct, since a model with two kinds of state needs both at once. `Segment` still names only pages: its creators must supply a state index, whatever type wraps it |
+| Who knows a kind's replicas and work? | The partition, the layout model and `LayerWork` each tested for latent attention | The kind's module returns a `HeadReplication` and a `MixerWork`. A comparison with the previous code gave equal partitions and bit-identical work for all presets and architectures |
 
 The arena of a latent model now has the matrices in the order of their use, so its weight cache is rebuilt once.
 
