@@ -62,32 +62,37 @@ fn run_product(
     matrix.get_mismatch_flag().take_mismatch()
 }
 
+/// The types run concurrently, because together they take many minutes under emulation.
 #[test]
 fn products_report_exactly_the_matrices_with_a_flipped_bit() {
-    let (configurations, mut random) = (Configurations::new(), Random::new(41));
-    for weight_type in WeightType::ALL {
-        for (inputs, forms) in [(96..256, REMAINDER_FORMS), (0..2304, ActivationForms::ALL)] {
-            let matrix = Tensor::generate(&mut random, weight_type, OUTPUT_COUNT, inputs.end).pack(inputs.clone());
-            let values = random.draw_values(MAX_ROW_COUNT * inputs.len());
-            let input = create_activations_with_forms(Kernels::detect(), &values, inputs.len(), forms);
-            let layout = matrix.get_layout().get_unit_layout();
-            for row_count in [1, 2, 5, 14, MAX_ROW_COUNT] {
-                let (rows, index) = (Vec::from_iter(0..row_count as u32), random.draw_index(layout.unit_count));
-                let (panel, checksum) =
-                    (layout.locate_units(index..index + 1), layout.locate_checksums(index..index + 1));
-                let regions = [panel.start..panel.start + 64, panel.end - 64..panel.end, panel, checksum];
-                let flips =
-                    regions.map(|bytes| (bytes.start + random.draw_index(bytes.len()), 1 << random.draw_index(8)));
-                for (offset, mask) in flips.into_iter().chain([(0, 0)]) {
-                    let copy = copy_with_mask(&matrix, offset, mask);
-                    assert_eq!(copy.is_intact(Kernels::detect()), mask == 0);
-                    for name in PRODUCT_NAMES {
-                        let label = format!("{name}, {weight_type}, {row_count} rows, offset {offset}, mask {mask}");
-                        let has_mismatch = configurations.compute_everywhere(&label, |kernels, pool| {
-                            run_product(name, (kernels, pool), &copy, &input, &rows)
-                        });
-                        assert_eq!(has_mismatch, mask != 0, "{label}");
-                    }
+    std::thread::scope(|scope| {
+        for (weight_type, seed) in WeightType::ALL.into_iter().zip(41..) {
+            scope.spawn(move || assert_products_report_flips(weight_type, Random::new(seed)));
+        }
+    });
+}
+
+fn assert_products_report_flips(weight_type: WeightType, mut random: Random) {
+    let configurations = Configurations::new();
+    for (inputs, forms) in [(96..256, REMAINDER_FORMS), (0..2304, ActivationForms::ALL)] {
+        let matrix = Tensor::generate(&mut random, weight_type, OUTPUT_COUNT, inputs.end).pack(inputs.clone());
+        let values = random.draw_values(MAX_ROW_COUNT * inputs.len());
+        let input = create_activations_with_forms(Kernels::detect(), &values, inputs.len(), forms);
+        let layout = matrix.get_layout().get_unit_layout();
+        for row_count in [1, 2, 5, 14, MAX_ROW_COUNT] {
+            let (rows, index) = (Vec::from_iter(0..row_count as u32), random.draw_index(layout.unit_count));
+            let (panel, checksum) = (layout.locate_units(index..index + 1), layout.locate_checksums(index..index + 1));
+            let regions = [panel.start..panel.start + 64, panel.end - 64..panel.end, panel, checksum];
+            let flips = regions.map(|bytes| (bytes.start + random.draw_index(bytes.len()), 1 << random.draw_index(8)));
+            for (offset, mask) in flips.into_iter().chain([(0, 0)]) {
+                let copy = copy_with_mask(&matrix, offset, mask);
+                assert_eq!(copy.is_intact(Kernels::detect()), mask == 0);
+                for name in PRODUCT_NAMES {
+                    let label = format!("{name}, {weight_type}, {row_count} rows, offset {offset}, mask {mask}");
+                    let has_mismatch = configurations.compute_everywhere(&label, |kernels, pool| {
+                        run_product(name, (kernels, pool), &copy, &input, &rows)
+                    });
+                    assert_eq!(has_mismatch, mask != 0, "{label}");
                 }
             }
         }
