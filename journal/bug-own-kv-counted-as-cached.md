@@ -53,8 +53,9 @@ A deletion frees exactly the pages that do not count. The leader does not know w
 that starts again before its count is saved reports no hit from the disks, even a true one.
 
 The rank now also reports its recovered cache before the coordinator exists. A submission passes the leader's store after
-the query for deleted requests, so the purge precedes it. A request that was acknowledged before a crash may still share
-the pages of one whose purge that crash interrupted. It contains the same tokens, so it may keep them.
+the query for deleted requests, so the purge precedes it. That query first followed the start of restored requests, which
+could then share the pages of a request whose purge a fault had interrupted. A [later history](store-check.md) showed
+that, and the query now precedes formation's writes.
 
 ## Backups that a slow disk drops
 

@@ -104,9 +104,10 @@ impl Leader {
         }
     }
 
-    /// Looks for cached pages whose request is deleted or was never saved, once the stores are merged.
+    /// Looks for cached pages whose request is deleted or was never saved, once the stores are merged. The reply
+    /// precedes the confirmation of formation's writes, so no restored request can share those pages.
     pub(super) fn check_recovered_cache(&mut self) {
-        if let Some(ids) = self.cached_ids.take_if(|_| self.serving_since.is_some()) {
+        if let Some(ids) = self.cached_ids.take_if(|_| self.merge.is_none()) {
             self.query_store(Pending::ListErased, StoreCommand::ListErased(ids));
         }
     }

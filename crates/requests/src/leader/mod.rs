@@ -379,6 +379,7 @@ impl Leader {
                 self.merge = None;
                 self.load_merged_records(running_records);
                 self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::FinishMerge);
+                self.check_recovered_cache();
                 self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }
@@ -391,7 +392,6 @@ impl Leader {
         self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::SetMerged);
         self.broadcast_message(&Message::Serve);
         self.finish_stopped_requests();
-        self.check_recovered_cache();
     }
 
     fn allocate_sequence(&mut self) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use caldera_engine::FinishReason;
+use caldera_engine::{FinishReason, GenerationEvent, SchedulerCommand};
 
 use super::absences::{create_keyed_request, form_without};
 use super::engine::{OWNER, create_request};
@@ -73,6 +73,26 @@ fn usage_is_exact_after_an_interrupted_merge_of_tombstones() {
     assert_eq!([0, 1000].map(count_requests_after_interrupted_merge), [DELETED_REQUEST_COUNT; 2]);
     let request_counts: BTreeSet<_> = (0..80).step_by(4).map(count_requests_after_interrupted_merge).collect();
     assert_eq!(request_counts, [DELETED_REQUEST_COUNT].into(), "an interrupted merge changed the usage");
+}
+
+#[test]
+fn formation_purges_the_kv_of_a_deleted_request_before_it_starts_another() {
+    let mut group = Group::start(2);
+    let (id, _) = group.submit_request(0, create_request(1, 2)).unwrap();
+    group.run_steps(10);
+    group.call_operation(id, Operation::Delete).unwrap();
+    group.submit_request(0, create_request(1, 2)).unwrap();
+    group.start_epoch();
+    let event = GenerationEvent::CacheRecovered { request_tags: vec![id.0] };
+    group.update_node(0, |node| node.handle_generation_events(vec![event]));
+    group.deliver_all();
+    let commands = Vec::from_iter(group.engine.as_ref().unwrap().port.commands.try_iter());
+    let [SchedulerCommand::PurgeRequests(tags), SchedulerCommand::Start(_) | SchedulerCommand::StartWithPermit(_)] =
+        &commands[..]
+    else {
+        panic!("expected a purge and then a start");
+    };
+    assert_eq!(tags[..], [id.0]);
 }
 
 /// See journal/bug-narrowed-promises.md.
