@@ -5,7 +5,7 @@ use std::sync::Arc;
 use caldera_sampling::{MaskError, TokenConstraint, TokenMask, TokenSet};
 use caldera_text::{REASONING_END, REASONING_START, TextModel, ToolCallFormat};
 
-use crate::call_ends::CallEndTokens;
+use crate::call_ends::list_call_end_tokens;
 use crate::parser::{MaskOptions, MaskParser};
 use crate::validation::ReplyValidator;
 use crate::{Definition, GrammarCompiler, MASK_VERSION, ReasoningBudget};
@@ -41,11 +41,10 @@ impl TokenConstraint for GrammarConstraint {
             if let Some(validation) = self.definition.as_ref().and_then(|definition| definition.validation.as_ref()) {
                 let factory = self.compiler.get_factory().as_ref().map_err(|_| MaskError::Failed)?;
                 let format = validation.output_options.get_tool_call_format();
-                let call_end_marker = format.and_then(ToolCallFormat::get_call_end_marker);
                 self.parser = MaskParser::new(MaskOptions {
                     fails_undecided_numbers: true,
                     argument_tags: format.and_then(ToolCallFormat::get_argument_tags),
-                    call_end_tokens: call_end_marker.map(|marker| CallEndTokens::new(factory, marker)),
+                    call_end_tokens: format.map_or_else(Vec::new, |format| list_call_end_tokens(factory, format)),
                 });
             }
         }

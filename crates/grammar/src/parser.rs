@@ -56,8 +56,8 @@ pub struct MaskOptions {
     pub fails_undecided_numbers: bool,
     /// `Some` if the grammar ends unquoted strings at the terminators of these tags.
     pub argument_tags: Option<ArgumentTags>,
-    /// `Some` if a validator must accept each call before it is delivered.
-    pub call_end_tokens: Option<CallEndTokens>,
+    /// Empty unless a validator must accept each call before it is delivered.
+    pub call_end_tokens: Vec<CallEndTokens>,
 }
 
 #[derive(Default)]
@@ -300,7 +300,7 @@ impl ParserState {
         if !is_unresolved {
             tentative.sub(&allowed);
         }
-        if let Some(call_end_tokens) = &options.call_end_tokens {
+        for call_end_tokens in &options.call_end_tokens {
             let token_ids = self.parser.parser.with_recognizer(|parser| {
                 let recognizer = &mut ValueRecognizer::new(parser, rules, number.clone());
                 call_end_tokens.select_tokens(factory.get_trie(), recognizer, &self.consumed_token_ids, &allowed)

@@ -28,6 +28,8 @@ pub struct MaskFactory {
     pub markup_tokens: SimpleVob,
     /// The tokens for which `may_overlap_tag` holds.
     pub tag_token_ids: Vec<u32>,
+    /// The tokens that contain `}`.
+    pub closing_brace_token_ids: Vec<u32>,
     /// Whether `spans_end_tag` holds for any token.
     pub has_token_spanning_end_tag: bool,
 }
@@ -61,6 +63,7 @@ impl MaskFactory {
         let markup_tokens =
             select_tokens(|word| matches!(word.trim_ascii_start(), [b'<' | TokTrie::SPECIAL_TOKEN_MARKER, ..]));
         let tag_token_ids = select_tokens(may_overlap_tag).to_list();
+        let closing_brace_token_ids = select_tokens(|word| word.contains(&b'}')).to_list();
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
         // Without a canonical tokenizer, llguidance forces no tokenization, so a mask depends on the token table alone.
@@ -89,6 +92,7 @@ impl MaskFactory {
             number_continuation_tokens,
             markup_tokens,
             tag_token_ids,
+            closing_brace_token_ids,
             has_token_spanning_end_tag: words.iter().any(|word| spans_end_tag(word)),
         })
     }

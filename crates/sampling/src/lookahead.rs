@@ -22,6 +22,8 @@ pub struct Lookahead {
     substitute: OutputToken,
     /// `SampledToken::next_choice` of those logits.
     next_choice: Option<OutputToken>,
+    /// `SampledToken::is_substitute_tentative` of those logits.
+    is_substitute_tentative: bool,
 }
 
 impl Lookahead {
@@ -41,13 +43,20 @@ impl Lookahead {
         if self.tokens.is_empty() {
             self.substitute = (sample.token_id, sample.logprobs);
             self.next_choice = sample.next_choice;
+            self.is_substitute_tentative = sample.is_substitute_tentative;
         }
         match sample.tentative.filter(|_| has_next_row && self.tokens.len() < MAX_TENTATIVE_TOKEN_COUNT) {
             Some(token) => self.tokens.push(token),
             None => {
-                let Self { tokens, substitute, next_choice } = take(self);
+                let Self { tokens, substitute, next_choice, is_substitute_tentative } = take(self);
                 let has_changed_value = !tokens.is_empty() && !sample.is_redundant;
-                released.push(next_choice.filter(|_| has_changed_value).unwrap_or(substitute));
+                let token = next_choice.filter(|_| has_changed_value).unwrap_or(substitute);
+                if is_substitute_tentative {
+                    // It needs only the next row's mask, and even the context's last position has such a row.
+                    (self.tokens, self.substitute) = (vec![token.clone()], token);
+                } else {
+                    released.push(token);
+                }
             }
         }
         released

@@ -30,6 +30,8 @@ pub struct SampledToken {
     pub next_choice: Option<OutputToken>,
     /// See `TokenMask::is_redundant`.
     pub is_redundant: bool,
+    /// `token_id` or `next_choice` is itself tentative, so it is released only after the next mask has succeeded.
+    pub is_substitute_tentative: bool,
 }
 
 /// Sorts by descending value, then by ascending token ID.
@@ -79,7 +81,8 @@ impl Sampler {
             Some(tentative) => select_token(candidates.map(|set| set.compute_union(tentative)).as_ref(), 0)?,
             None => select_token(candidates, 0)?,
         };
-        let tentative_id = sets.tentative.as_ref().and_then(|set| set.contains_token(first_id).then_some(first_id));
+        let is_tentative = |token_id| sets.tentative.as_ref().is_some_and(|set| set.contains_token(token_id));
+        let tentative_id = is_tentative(first_id).then_some(first_id);
         let is_masked = |tokens: Option<&TokenSet>, token_id| tokens.is_some_and(|set| !set.contains_token(token_id));
         let mut token_id = if is_masked(candidates, first_id) { select_token(candidates, 2)? } else { first_id };
         let mut next_choice_id = None;
@@ -101,6 +104,8 @@ impl Sampler {
             is_unresolved: sets.is_unresolved,
             next_choice: next_choice_id.map(|token_id| (token_id, compute_logprobs(token_id))),
             is_redundant: sets.is_redundant,
+            is_substitute_tentative: !sets.is_unresolved
+                && (is_tentative(token_id) || next_choice_id.is_some_and(is_tentative)),
         })
     }
 

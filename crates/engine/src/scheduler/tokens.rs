@@ -65,7 +65,11 @@ pub fn apply_outcome(
             }
         }
         // The next row is valid only if its input, the draft, is the token that was just released.
-        if has_ended || is_tentative || entry.drafts.get(draft_index) != sequence.token_ids.last() {
+        if has_ended
+            || is_tentative
+            || sequence.has_tentative_tokens()
+            || entry.drafts.get(draft_index) != sequence.token_ids.last()
+        {
             break;
         }
     }

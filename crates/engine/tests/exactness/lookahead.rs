@@ -138,6 +138,49 @@ fn a_run_is_discarded_at_the_context_length() {
     );
 }
 
+/// Allows only `CALL_END_ID` at index 1, and makes it tentative. Unless `is_valid`, the mask after it fails.
+struct CallEndConstraint {
+    is_valid: bool,
+    is_substitute: bool,
+}
+
+const CALL_END_ID: u32 = 5;
+
+impl TokenConstraint for CallEndConstraint {
+    fn compute_mask(&mut self, generated: &[u32]) -> Result<Option<TokenMask>, MaskError> {
+        let allowed = TokenSet::from_iter([CALL_END_ID]);
+        let fallback = self.is_substitute.then(|| Fallback { candidates: None, substitutes: allowed.clone() });
+        match generated.len() {
+            1 => Ok(Some(TokenMask { fallback, tentative: Some(allowed.clone()), ..allowed.into() })),
+            2 if !self.is_valid => Err(MaskError::Failed),
+            _ => Ok(None),
+        }
+    }
+}
+
+#[test]
+fn a_call_end_waits_for_the_next_mask_as_a_substitute_and_at_each_limit() {
+    let shape = GeneratedShape { context_length: PAGE_TOKEN_COUNT, ..GeneratedShape::from_name("tiny").unwrap() };
+    let model = TestModel::from_shape(&shape);
+    let mut group = Group::load(&model, Topology::mesh(2).unwrap(), 1);
+    for (free_position_count, max_token_count) in [(2, 9), (9, 2), (9, 9)] {
+        for is_substitute in [false, true] {
+            let [valid, invalid] = [true, false].map(|is_valid| {
+                let constraint = Some(Constraint::start(Box::new(CallEndConstraint { is_valid, is_substitute })));
+                [Generation {
+                    constraint,
+                    ..create_generation(1, PAGE_TOKEN_COUNT - free_position_count, max_token_count)
+                }]
+            });
+            let expected_tokens = model.list_expected_tokens(&valid);
+            assert_eq!(expected_tokens[0][1].0, CALL_END_ID);
+            assert_expected_tokens(&group.run_generations(&valid), &expected_tokens);
+            let stream = group.run_generations(&invalid).remove(0);
+            assert_eq!((stream.failure, stream.tokens.len()), (Some(Refusal::ConstraintFailed), 1));
+        }
+    }
+}
+
 /// The KV capacity differs between groups, so it must not select the substitute.
 #[test]
 fn tentative_tokens_need_no_kv_capacity() {

@@ -205,7 +205,7 @@ impl Fixture {
     /// Returns the tokens of a greedy model that prefers `intended` and a stop token, up to the first substitute.
     fn generate_until_substitute(&self, constraint: &Constraint, intended: &[u32]) -> Result<Vec<u32>, MaskError> {
         let mut generated = Vec::new();
-        self.release_tokens(constraint, intended, &mut generated).map(|()| generated)
+        self.release_tokens(constraint, intended, usize::MAX, &mut generated).map(|()| generated)
     }
 
     /// Like `generate_until_substitute`, but `generated` also keeps the tokens that were released before an error.
@@ -213,17 +213,20 @@ impl Fixture {
         &self,
         constraint: &Constraint,
         intended: &[u32],
+        context_length: usize,
         generated: &mut Vec<u32>,
     ) -> Result<(), MaskError> {
         let (intended, mut sampler) = ([intended, &[PLAIN_END_OF_TURN_ID]].concat(), Sampler::new(Kernels::detect()));
         let row = RowSampling::new(0, SamplingParameters { temperature: 0.0, ..SamplingParameters::default() });
         let mut lookahead = Lookahead::default();
-        while generated.len() < intended.len() && intended.starts_with(generated) {
+        while generated.len() < intended.len().min(context_length) && intended.starts_with(generated) {
             let token_ids = [generated.clone(), lookahead.list_token_ids()].concat();
             let mut logits = vec![0.0; self.text_model.get_token_count()];
-            logits[intended[token_ids.len()] as usize] = 100.0;
+            logits[*intended.get(token_ids.len()).unwrap_or(&PLAIN_END_OF_TURN_ID) as usize] = 100.0;
             let sample = sampler.sample_token(&logits, &row, &compute_token_sets(constraint, &token_ids)?).unwrap();
-            generated.extend(lookahead.push_sample(sample, usize::MAX).into_iter().map(|(token_id, _)| token_id));
+            let free_position_count = context_length - generated.len();
+            let tokens = lookahead.push_sample(sample, free_position_count).into_iter().take(free_position_count);
+            generated.extend(tokens.map(|(token_id, _)| token_id));
         }
         Ok(())
     }

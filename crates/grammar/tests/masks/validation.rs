@@ -68,12 +68,47 @@ fn an_invalid_strict_call_is_not_delivered() {
                 assert!(fixture.is_reply_unchanged(&call.constraint, &valid_ids), "seed {seed}: {reply}");
                 let invalid_ids = fixture.encode_randomly(&reply.replacen("second", "first", 1), random);
                 let mut released_ids = Vec::new();
-                let result = fixture.release_tokens(&call.constraint, &invalid_ids, &mut released_ids);
+                let result = fixture.release_tokens(&call.constraint, &invalid_ids, usize::MAX, &mut released_ids);
                 let calls = fixture.decode_reply(&call.chat, released_ids).calls;
                 assert_eq!((result, calls), (Err(MaskError::Failed), Vec::new()), "seed {seed}: {reply}");
             }
         }
     }
+}
+
+#[test]
+fn no_token_limit_delivers_an_invalid_strict_call_or_changes_a_valid_one() {
+    let parameters = json!({"properties": {"map": {"type": "object", "minProperties": 2}}});
+    let (fixture, arguments) = (Fixture::with_tag_pieces(), json!({"map": {"first": 1, "second": 2}}));
+    let element = format!("{{\"name\": \"chart\", \"arguments\": {arguments}\n}}");
+    let replies = FORMATS.map(|format| (format, format_call(format, Encoder::Python, &arguments, &parameters)));
+    let array_reply = (ToolCallFormat::Hermes, format!("<tool_call>[{element}, {element}]"));
+    let mut failures = Vec::new();
+    for (format, reply) in replies.into_iter().chain([array_reply]) {
+        let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let [valid_ids, invalid_ids] =
+            [&reply, &reply.replacen("second", "first", 1)].map(|reply| fixture.encode_randomly(reply, random));
+        for limit in 1..=valid_ids.len() {
+            let mut released_ids = Vec::new();
+            fixture.release_tokens(&call.constraint, &valid_ids, limit, &mut released_ids).unwrap();
+            assert_eq!(released_ids, valid_ids[..limit], "{reply}");
+        }
+        // `max_tokens` only truncates the tokens of an unlimited context.
+        for (limit, context_length) in (1..=invalid_ids.len()).flat_map(|limit| [(limit, limit), (limit, usize::MAX)]) {
+            let mut released_ids = Vec::new();
+            let result = fixture.release_tokens(&call.constraint, &invalid_ids, context_length, &mut released_ids);
+            let Some(token_ids) = released_ids.get(..limit) else {
+                assert_eq!(result, Err(MaskError::Failed));
+                continue;
+            };
+            let options = caldera_text::OutputOptions { chat: Some(call.chat.clone()), ..Default::default() };
+            let mut decoder = caldera_text::OutputDecoder::new(&fixture.text_model, &options);
+            (1..).zip(token_ids).for_each(|(count, &token_id)| drop(decoder.push(token_id, count == limit)));
+            failures.extend((decoder.get_tool_call_count() > 0).then_some((format, limit, context_length)));
+        }
+    }
+    assert_eq!(failures, []);
 }
 
 #[test]
