@@ -25,6 +25,9 @@ const TOMBSTONE_CELL_HEADER: [u8; 4] = [27, 3, 44, 28];
 /// What precedes the key of a `FrameKind::Deletion` in its row: the field's name and the value's size in MessagePack.
 const DELETION_FIELD_HEADER: [u8; 4] = [0xa1, b'd', 0xc4, 24];
 
+/// The same for a `FrameKind::Expiry`.
+const EXPIRY_FIELD_HEADER: [u8; 4] = [0xa1, b'd', 0xc4, 32];
+
 /// With its key and header, a frame stays below the 4,061 bytes from which a table with row IDs uses overflow pages.
 pub const MAX_PART_BYTE_COUNT: usize = 4000;
 
@@ -42,6 +45,19 @@ const MAX_CORRECTION_ATTEMPT_COUNT: usize = 32;
 /// The request ID, the first token index, a hash of the whole value, and the part's index. Integers are big-endian.
 pub type PartKey = [u8; 28];
 
+/// The request ID, the run count, and that count again.
+type ExpiryKey = [u8; 24];
+
+pub fn create_expiry_key(id: RequestId, run_count: u32) -> Vec<u8> {
+    [&id.0[..], &run_count.to_le_bytes(), &run_count.to_le_bytes()].concat()
+}
+
+/// Returns the run count of an `ExpiryKey`, or `None` if its two copies differ.
+pub fn parse_expiry_run_count(key: &[u8]) -> Option<u32> {
+    let (prefix, copy) = key.split_last_chunk()?;
+    Some(u32::from_le_bytes(*prefix.last_chunk()?)).filter(|run_count| *run_count == u32::from_le_bytes(*copy))
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FrameKind {
     Metadata = 1,
@@ -54,13 +70,24 @@ pub enum FrameKind {
     LastEscapedPart = 6,
     /// Has the layout of `Tombstone`, and lies inside the row of a deleted request. A scan finds it if that row is damaged.
     Deletion = 7,
+    /// Like `Deletion`, for an expired request. It has an `ExpiryKey`, since it must not erase a later run.
+    Expiry = 8,
 }
 
 impl FrameKind {
     fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Metadata, Self::Row, Self::Tombstone, Self::Part, Self::LastPart, Self::LastEscapedPart, Self::Deletion]
-            .into_iter()
-            .find(|&kind| kind as u8 == byte)
+        [
+            Self::Metadata,
+            Self::Row,
+            Self::Tombstone,
+            Self::Part,
+            Self::LastPart,
+            Self::LastEscapedPart,
+            Self::Deletion,
+            Self::Expiry,
+        ]
+        .into_iter()
+        .find(|&kind| kind as u8 == byte)
     }
 
     pub fn is_part(self) -> bool {
@@ -68,11 +95,15 @@ impl FrameKind {
     }
 
     fn has_payload(self) -> bool {
-        !matches!(self, Self::Tombstone | Self::Deletion)
+        !matches!(self, Self::Tombstone | Self::Deletion | Self::Expiry)
     }
 
     fn get_key_byte_count(self) -> usize {
-        if self.is_part() { size_of::<PartKey>() } else { size_of::<RequestId>() }
+        match self {
+            Self::Expiry => size_of::<ExpiryKey>(),
+            _ if self.is_part() => size_of::<PartKey>(),
+            _ => size_of::<RequestId>(),
+        }
     }
 
     /// Returns the byte counts before and after the payload.
@@ -164,7 +195,8 @@ impl<'a> Frame<'a> {
         }
         let (header_byte_count, checksum_byte_count) = kind.get_overhead();
         let (bytes, checksum) = data.split_at(byte_count - checksum_byte_count);
-        let is_valid = compute_checksum(key, bytes).as_bytes().starts_with(checksum);
+        let is_valid = compute_checksum(key, bytes).as_bytes().starts_with(checksum)
+            && (kind != FrameKind::Expiry || parse_expiry_run_count(key).is_some());
         is_valid.then(|| Self { kind, key, payload: &bytes[header_byte_count..] })
     }
 
@@ -194,38 +226,45 @@ fn correct_bit(bytes: &mut [u8], offset: usize) -> bool {
     false
 }
 
-/// Returns the key that matches `checksum` if at most `bit_count` bits of the two have flipped, from `first_bit_index` on.
-fn find_tombstone_key(
+/// Makes `key` match `checksum` if at most `bit_count` bits of the two have flipped, from `first_bit_index` on. Returns
+/// whether it matches.
+fn correct_tombstone_key(
     kind: FrameKind,
-    key: [u8; 16],
+    key: &mut [u8],
     checksum: &[u8],
     first_bit_index: usize,
     bit_count: u32,
-) -> Option<[u8; 16]> {
-    let data = Frame { kind, key: &key, payload: &[] }.encode_data();
+) -> bool {
+    let data = Frame { kind, key, payload: &[] }.encode_data();
     if count_differing_bits(&data[data.len() - checksum.len()..], checksum) <= bit_count {
-        return Some(key);
+        return true;
     }
-    let remaining_bit_count = bit_count.checked_sub(1)?;
-    (first_bit_index..key.len() * 8).find_map(|bit_index| {
-        let key = (u128::from_le_bytes(key) ^ 1 << bit_index).to_le_bytes();
-        find_tombstone_key(kind, key, checksum, bit_index + 1, remaining_bit_count)
-    })
+    let Some(remaining_bit_count) = bit_count.checked_sub(1) else { return false };
+    for bit_index in first_bit_index..key.len() * 8 {
+        key[bit_index / 8] ^= 1 << (bit_index % 8);
+        if correct_tombstone_key(kind, key, checksum, bit_index + 1, remaining_bit_count) {
+            return true;
+        }
+        key[bit_index / 8] ^= 1 << (bit_index % 8);
+    }
+    false
 }
 
-/// Repairs the tombstone at `offset` if it has two flipped bits, or if both of its headers are intact. A deleted request
-/// could return without it, whereas a tombstone with a damaged random ID selects nothing.
+/// Repairs the tombstone at `offset` if it has two flipped bits, or if both of its headers and any run count are intact.
+/// An erased request could return without it, whereas a tombstone with a damaged random ID selects nothing.
 fn correct_tombstone(kind: FrameKind, bytes: &mut [u8], offset: usize) -> Option<()> {
     let (preceding_bytes, data) = bytes.split_at_mut(offset);
-    let (preceding_bytes, key) = preceding_bytes.split_last_chunk_mut()?;
+    let (preceding_bytes, key) = preceding_bytes.split_at_mut(offset.checked_sub(kind.get_key_byte_count())?);
     let data = data.first_chunk_mut::<8>()?;
     let distance = count_differing_bits(&[&MARKER[..], &[kind as u8]].concat(), data);
-    let outer_header = if kind == FrameKind::Deletion { DELETION_FIELD_HEADER } else { TOMBSTONE_CELL_HEADER };
-    let has_intact_headers = distance == 0 && preceding_bytes.ends_with(&outer_header);
-    *key = find_tombstone_key(kind, *key, &data[4..], 0, 2u32.checked_sub(distance)?)
-        .or(has_intact_headers.then_some(*key))?;
-    data.copy_from_slice(&Frame { kind, key, payload: &[] }.encode_data());
-    Some(())
+    let has_intact_prefix = match kind {
+        FrameKind::Expiry => preceding_bytes.ends_with(&EXPIRY_FIELD_HEADER) && parse_expiry_run_count(key).is_some(),
+        FrameKind::Deletion => preceding_bytes.ends_with(&DELETION_FIELD_HEADER),
+        _ => preceding_bytes.ends_with(&TOMBSTONE_CELL_HEADER),
+    };
+    let is_repairable = correct_tombstone_key(kind, key, &data[4..], 0, 2u32.checked_sub(distance)?)
+        || distance == 0 && has_intact_prefix;
+    is_repairable.then(|| data.copy_from_slice(&Frame { kind, key, payload: &[] }.encode_data()))
 }
 
 /// Where a scan found a frame in its file.
@@ -265,7 +304,7 @@ pub fn scan_frames(
                 is_corrected = correct_bit(&mut bytes, offset);
                 record_progress();
             }
-            for kind in [FrameKind::Tombstone, FrameKind::Deletion] {
+            for kind in [FrameKind::Tombstone, FrameKind::Deletion, FrameKind::Expiry] {
                 is_corrected |=
                     Frame::parse_at(&bytes, offset).is_none() && correct_tombstone(kind, &mut bytes, offset).is_some();
             }

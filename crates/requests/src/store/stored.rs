@@ -21,7 +21,7 @@ use caldera_engine::{FinishReason, Refusal, SamplingParameters, SchedulingPolicy
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT};
+use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT, create_expiry_key, parse_expiry_run_count};
 use super::lookup::LookupKey;
 use super::packed::{PackedToken, SavedList, pack_list};
 use super::{Metadata, Row, StoreError, StoreResult};
@@ -457,9 +457,9 @@ struct StoredRow<'a> {
     forced_token_count: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     max_retention_s: Option<u32>,
-    /// The ID and a frame of `FrameKind::Deletion`.
+    /// The key and the frame of a `FrameKind::Deletion` or a `FrameKind::Expiry`.
     #[serde(rename = "d", with = "serde_bytes", default, skip_serializing_if = "is_default")]
-    deletion_frame: Option<Vec<u8>>,
+    erasure_frame: Option<Vec<u8>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -511,6 +511,17 @@ pub fn decode_tokens(id: RequestId, bytes: &[u8]) -> StoreResult<Vec<Token>> {
     })
 }
 
+fn encode_erasure_frame(id: RequestId, state: &State) -> Option<Vec<u8>> {
+    let (kind, key) = match state {
+        State { is_deleted: true, .. } => (FrameKind::Deletion, id.0.to_vec()),
+        State { is_expired: true, is_provisional: false, .. } => {
+            (FrameKind::Expiry, create_expiry_key(id, state.run_count))
+        }
+        _ => return None,
+    };
+    Some([&key[..], &Frame { kind, key: &key, payload: &[] }.encode_data()].concat())
+}
+
 /// Returns the `data` column.
 pub fn encode_row(
     Row {
@@ -537,9 +548,7 @@ pub fn encode_row(
         prompt_token_count: prompt_token_count.unwrap_or(0),
         forced_token_count: *forced_token_count,
         max_retention_s: *max_retention_s,
-        deletion_frame: state.is_deleted.then(|| {
-            [&id.0[..], &Frame { kind: FrameKind::Deletion, key: &id.0, payload: &[] }.encode_data()].concat()
-        }),
+        erasure_frame: encode_erasure_frame(*id, state),
     });
     debug_assert!(payload.len() <= MAX_ROW_BYTE_COUNT, "a scan cannot find a row of {} bytes", payload.len());
     Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }.encode_data()
@@ -549,10 +558,12 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
     let id = frame.get_id();
     match frame.kind {
         FrameKind::Tombstone => Ok(Row::from_summary(Summary { id, state: State::TOMBSTONE, token_count: 0 })),
-        FrameKind::Deletion => {
+        FrameKind::Deletion | FrameKind::Expiry => {
             // A join takes every other field from an intact copy.
             let state = State::new(Version::default(), Phase::Failed(RequestError::Deleted));
-            let state = State { is_deleted: true, run_count: 0, released_count: Some(0), ..state };
+            let is_expired = frame.kind == FrameKind::Expiry;
+            let run_count = parse_expiry_run_count(frame.key).filter(|_| is_expired).unwrap_or(0);
+            let state = State { is_deleted: !is_expired, is_expired, run_count, released_count: Some(0), ..state };
             Ok(Row::from_summary(Summary { id, state, token_count: 0 }))
         }
         FrameKind::Row => {
@@ -566,7 +577,7 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
                 prompt_token_count,
                 forced_token_count,
                 max_retention_s,
-                deletion_frame: _,
+                erasure_frame: _,
             } = decode_named(frame.payload, || format!("the state of {id}"))?;
             let summary = Summary { id, state, token_count };
             Ok(Row {

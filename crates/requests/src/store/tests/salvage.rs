@@ -177,6 +177,50 @@ fn deletion_survives_the_destruction_of_its_checksum() {
     assert!(salvaged.is_some_and(|record| record.state.is_deleted));
 }
 
+/// Returns the state of request 1 after a merge with a stale copy. `select_bits` takes the size of the row of its expiry,
+/// and returns the indexes of the bits to flip in it.
+fn merge_damaged_expiry(stale_run_count: u32, select_bits: impl FnOnce(usize) -> Vec<usize>) -> State {
+    let (directory, mut record) = (tempdir().unwrap(), create_canary_record(1, 3));
+    record.state.set_run_count(2);
+    let write = StoreCommand::Write(vec![create_tombstone(&record, Erasure::Expiry)]);
+    execute_command(&mut open_worker(directory.path()), write);
+    let (path, mut row_range) = (get_files(directory.path()).get_database_path(), 0..0);
+    frame::scan_frames(fs::File::open(&path).unwrap(), &|| {}, |frame, location| {
+        if frame.kind == FrameKind::Row && frame.get_id() == record.id {
+            row_range = location.range.start as usize..location.range.end as usize;
+        }
+    })
+    .unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    select_bits(row_range.len()).into_iter().for_each(|index| bytes[row_range.start + index / 8] ^= 1 << (index % 8));
+    fs::write(path, bytes).unwrap();
+    let mut worker = open_worker(directory.path());
+    record.state.set_run_count(stale_run_count);
+    run_merge(&mut worker, vec![record]);
+    read_one_record(&mut worker, 1).unwrap().unwrap().state
+}
+
+#[test]
+fn expiry_survives_two_flipped_bits_and_erases_no_later_run() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for case_index in 0..60 {
+        let run_count = 1 + case_index % 3;
+        let select_bits = |byte_count| rand::seq::index::sample(&mut random, byte_count * 8, 2).into_vec();
+        let state = merge_damaged_expiry(run_count, select_bits);
+        let expected = (run_count <= 2, false, run_count.max(2));
+        assert_eq!((state.is_expired, state.is_deleted, state.run_count), expected, "case {case_index}");
+    }
+}
+
+/// The row ends with two copies of the run count, the expiry's checksum of 4 bytes and the row's checksum of 8.
+#[test]
+fn expiry_survives_the_destruction_of_its_checksums_but_takes_no_damaged_run_count() {
+    assert!(merge_damaged_expiry(2, |end| Vec::from_iter((end - 12) * 8..end * 8)).is_expired);
+    assert!(merge_damaged_expiry(2, |end| vec![(end - 20) * 8, (end - 16) * 8]).is_expired);
+    let state = merge_damaged_expiry(3, |end| Vec::from_iter((end - 20) * 8..(end - 16) * 8));
+    assert_eq!((state.is_expired, state.run_count), (false, 3));
+}
+
 fn create_provisional_record(index: u32) -> Update {
     let mut record = create_canary_record(index, 3);
     (record.state.phase, record.state.is_provisional) = (Phase::Running(CrashHistory::default()), true);
