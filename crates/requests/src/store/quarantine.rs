@@ -17,13 +17,14 @@ use std::time::{Duration, Instant};
 use caldera_system::overwrite_blocks;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::retry::RETRY_INTERVAL;
 use self::retry::{RetryResult, start_retries};
 use super::files::{DamagedFileReader, StoreFiles, get_partial_state_path, open_private_file};
 use super::salvage::{SalvageReport, erase_deleted_frames, salvage_records};
 use super::sqlite::SqliteDatabase;
 use super::{Store, StoreError, StoreResult};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An intermittent error repeats the salvage. After `READ_TIMEOUT`, retries pause for this multiple of each repetition's
 /// duration, which bounds its share of the store thread.

@@ -32,9 +32,9 @@ const RECORD_OVERHEAD_BYTE_COUNT: usize = 512;
 const FILE_LAYOUTS: [(usize, usize); 2] = [(0, 0), (wal::HEADER_BYTE_COUNT, wal::FRAME_HEADER_BYTE_COUNT)];
 
 #[cfg(not(test))]
-type SourceFile = File;
+pub(super) type SourceFile = File;
 #[cfg(test)]
-type SourceFile = super::tests::unreadable_file::FaultyFile;
+pub(super) type SourceFile = super::tests::unreadable_file::FaultyFile;
 
 /// (index in the result of `open_files`, offset).
 pub type BlockLocation = (usize, u64);

@@ -9,11 +9,13 @@ mod segment;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use self::segment::{MIN_SEGMENT_BYTE_COUNT, Segment, encode_frame, sync_file};
 use super::files::StoreFiles;
+use super::quarantine::RETRY_INTERVAL;
 use super::worker::ReplyAddress;
 use super::{Database, Store, StoreReply, StoreResult};
 use crate::api::{RequestId, Token};
@@ -63,6 +65,8 @@ struct UnsavedRuns {
     needs_rotation: bool,
     /// The segments are from an earlier process, so either may hold the only copy of a run.
     needs_replay: bool,
+    /// The last batch that `move_runs_to_store` has kept.
+    kept_batch_number: Option<u64>,
 }
 
 struct Segments {
@@ -86,8 +90,13 @@ pub(crate) struct TokenLog {
 impl TokenLog {
     pub(super) fn open(files: StoreFiles) -> io::Result<Self> {
         let [first_path, second_path] = files.get_token_log_paths();
-        let ((active, first_runs), (spare, second_runs)) = (Segment::open(first_path)?, Segment::open(second_path)?);
+        let (mut active, mut spare) = (Segment::open(first_path)?, Segment::open(second_path)?);
         let needs_replay = active.get_file().or(spare.get_file()).is_some();
+        let (first_runs, second_runs) = (active.read_runs()?, spare.read_runs()?);
+        // The first rotation overwrites `spare` before it has synced the runs that it keeps.
+        if first_runs.is_empty() && !second_runs.is_empty() {
+            std::mem::swap(&mut active, &mut spare);
+        }
         let runs = first_runs.into_iter().chain(second_runs).map(|run| (0, run)).collect();
         Ok(Self {
             files,
@@ -99,6 +108,24 @@ impl TokenLog {
                 ..UnsavedRuns::default()
             }),
         })
+    }
+
+    /// Blocks until it has read every frame, or a read that started after `timeout` has failed. It must precede every write.
+    pub(super) fn retry_unreadable_frames(&self, timeout: Duration) -> io::Result<()> {
+        let Segments { active, spare, .. } = &mut *self.lock_segments();
+        let (started_at, mut has_timed_out) = (Instant::now(), false);
+        while active.has_unread_frames || spare.has_unread_frames {
+            if has_timed_out {
+                tracing::error!(?timeout, "dropping the unreadable frames of the token log");
+                break;
+            }
+            tracing::warn!(?timeout, "the token log has an unreadable block and may be the only copy; retrying");
+            std::thread::sleep(RETRY_INTERVAL);
+            has_timed_out = started_at.elapsed() >= timeout;
+            let runs = active.read_runs()?.into_iter().chain(spare.read_runs()?);
+            self.lock_unsaved().runs.extend(runs.map(|run| (0, run)));
+        }
+        Ok(())
     }
 
     fn lock_segments(&self) -> MutexGuard<'_, Segments> {
@@ -169,27 +196,45 @@ impl TokenLog {
         self.lock_unsaved().needs_replay
     }
 
-    /// Passes all runs to `save_runs`, which must commit them, and then erases them from the disk.
+    /// Passes all runs to `save_runs`, which must commit them, and then erases them from the disk. With `keeps_runs`,
+    /// they stay until `erase_kept_runs`, since the store may lack their requests.
     pub(super) fn move_runs_to_store(
         &self,
+        keeps_runs: bool,
         save_runs: impl FnOnce(Vec<TokenRun>) -> StoreResult<()>,
     ) -> StoreResult<()> {
         let runs = self.lock_unsaved().runs.iter().map(|(_, run)| run.clone()).collect();
         save_runs(runs)?;
-        self.erase_runs(|_| true, true)?;
-        self.lock_unsaved().needs_replay = false;
+        self.erase_runs(|_, _| !keeps_runs, true)?;
+        let mut unsaved = self.lock_unsaved();
+        (unsaved.needs_replay, unsaved.kept_batch_number) = (false, keeps_runs.then_some(unsaved.batch_count));
         Ok(())
+    }
+
+    pub(super) fn erase_kept_runs(&self) -> io::Result<()> {
+        let Some(last_number) = self.lock_unsaved().kept_batch_number else { return Ok(()) };
+        self.erase_runs(|number, _| number <= last_number, true)?;
+        self.lock_unsaved().kept_batch_number = None;
+        Ok(())
+    }
+
+    /// Returns the runs of an earlier process, and those that `move_runs_to_store` has kept.
+    pub(super) fn list_kept_runs(&self) -> Vec<TokenRun> {
+        let unsaved = self.lock_unsaved();
+        let runs = unsaved.runs.iter().filter(|(number, _)| *number <= unsaved.kept_batch_number.unwrap_or(0));
+        runs.map(|(_, run)| run.clone()).collect()
     }
 
     /// Erases the runs that the committed `updates` supersede. A deletion's are off the disk when it returns.
     pub(super) fn erase_saved_runs(&self, updates: &[Update]) -> io::Result<()> {
         let has_deletion = updates.iter().any(|update| update.state.is_tombstone());
-        self.erase_runs(|run| updates.iter().any(|update| run.is_superseded_by(update)), has_deletion)
+        self.erase_runs(|_, run| updates.iter().any(|update| run.is_superseded_by(update)), has_deletion)
     }
 
-    fn erase_runs(&self, is_selected: impl Fn(&TokenRun) -> bool, needs_sync: bool) -> io::Result<()> {
+    /// `is_selected` takes the batch number and the run.
+    fn erase_runs(&self, is_selected: impl Fn(u64, &TokenRun) -> bool, needs_sync: bool) -> io::Result<()> {
         let mut unsaved = self.lock_unsaved();
-        unsaved.needs_rotation |= unsaved.runs.extract_if(.., |(_, run)| is_selected(run)).count() > 0;
+        unsaved.needs_rotation |= unsaved.runs.extract_if(.., |(number, run)| is_selected(*number, run)).count() > 0;
         // While requests run, the rotation shares the sync of their next step.
         if !(needs_sync || unsaved.needs_rotation && unsaved.runs.is_empty()) {
             return Ok(());

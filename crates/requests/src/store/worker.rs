@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::StoreFiles;
-use super::quarantine::Quarantine;
+use super::quarantine::{Quarantine, READ_TIMEOUT};
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::{TokenLog, replay_runs};
 use super::verification::Verification;
@@ -113,7 +113,16 @@ impl StoreWorker {
             Err(StoreError::Corrupt(_)) => drop(worker.execute_batch(&[])?),
             Err(error) => return Err(error),
         }
+        if worker.may_have_hidden_records()
+            || worker.store.as_ref().is_some_and(|store| !store.index.running_ids.is_empty())
+        {
+            worker.token_log.retry_unreadable_frames(READ_TIMEOUT)?;
+        }
         Ok(worker)
+    }
+
+    fn may_have_hidden_records(&self) -> bool {
+        self.quarantine.require_readable_files().is_err()
     }
 
     pub fn has_unmerged_loss(&self) -> bool {
@@ -271,6 +280,9 @@ impl StoreWorker {
                 self.token_log.erase_saved_runs(updates)?;
             }
         }
+        if !self.may_have_hidden_records() {
+            self.token_log.erase_kept_runs()?;
+        }
         self.counters.is_upgrade_complete.store(store.index.markers.is_upgrade_complete, Ordering::Relaxed);
         self.store = Some(store);
         if std::mem::take(&mut self.has_recovered_records) { Err(StoreError::RecordsRecovered) } else { Ok(replies) }
@@ -286,13 +298,14 @@ impl StoreWorker {
         let had_recovered_records = std::mem::replace(&mut self.has_recovered_records, true);
         self.expected_digests.clear();
         self.quarantine.salvage_recovered_files(store, record_progress)?;
-        self.expected_digests = vec![store.compute_digest()];
+        replay_runs(self.token_log.list_kept_runs(), store)?;
+        self.commit_store(store)?;
         self.has_recovered_records = had_recovered_records || store.compute_digest() != previous_digest;
         Ok(())
     }
 
     fn replay_token_log(&mut self, store: &mut Store<SqliteDatabase>) -> StoreResult<()> {
-        Arc::clone(&self.token_log).move_runs_to_store(|runs| {
+        Arc::clone(&self.token_log).move_runs_to_store(self.may_have_hidden_records(), |runs| {
             replay_runs(runs, store)?;
             self.commit_store(store)
         })

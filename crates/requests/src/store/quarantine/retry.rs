@@ -9,7 +9,7 @@ use caldera_system::panic_guard::PanicGuard;
 
 use crate::store::salvage::{BlockLocation, is_any_block_readable};
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum RetryResult {
     /// No block was readable in an attempt that started at this time.

@@ -51,7 +51,7 @@ impl SimulatedDisk {
             }
             Ok(())
         };
-        TokenLog::open(files).unwrap().move_runs_to_store(check_runs).unwrap();
+        TokenLog::open(files).unwrap().move_runs_to_store(false, check_runs).unwrap();
     }
 }
 

@@ -38,7 +38,7 @@ fn erase_files(worker: &mut StoreWorker) -> bool {
     matches!(reply, StoreReply::QuarantinedFiles { is_erased: true })
 }
 
-fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+pub(super) fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(30);
     while !is_done() {
         assert!(Instant::now() < deadline, "timeout while waiting until {description}");
@@ -46,13 +46,13 @@ fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     }
 }
 
-fn wait_for_recovery(worker: &mut StoreWorker) {
+pub(super) fn wait_for_recovery(worker: &mut StoreWorker) {
     wait_until("the store recovers records", || {
         matches!(worker.execute_batch(&[StoreCommand::MaintainQuarantine]), Err(StoreError::RecordsRecovered))
     });
 }
 
-fn pass_read_timeout(worker: &mut StoreWorker) {
+pub(super) fn pass_read_timeout(worker: &mut StoreWorker) {
     worker.quarantine.advance_ages(Duration::from_secs(60));
     wait_until("a retry fails", || worker.execute_batch(&[StoreCommand::RequireReadableFiles]).is_ok());
 }

@@ -1,9 +1,13 @@
 //! The tokens between two saves.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
+use super::quarantine::{wait_for_recovery, wait_until};
+use super::unreadable_file::ReadFault;
 use super::*;
-use crate::store::token_log::TokenRun;
+use crate::store::token_log::{TokenLog, TokenRun};
 use crate::tests::compute_token;
 
 fn create_running_record(index: u32, token_count: u32) -> Update {
@@ -70,6 +74,63 @@ fn damage_to_the_log_loses_only_logged_tokens() {
         let counts = count_tokens(&mut open_worker(directory.path()), [0, 1]);
         assert!([[2, 5], [4, 5], [5, 5], [5, 9]].contains(&counts), "{counts:?} after damage at {offset}");
     }
+}
+
+#[test]
+fn transient_read_error_in_the_log_loses_no_token() {
+    let directory = tempdir().unwrap();
+    let fault = ReadFault::inject(&write_log(directory.path()).0, 0..1);
+    std::thread::scope(|scope| {
+        let counts = scope.spawn(|| count_tokens(&mut open_worker(directory.path()), [0, 1]));
+        let has_failed_twice = || fault.successful_read_count.load(Ordering::Relaxed) <= -2;
+        wait_until("two reads fail", || has_failed_twice() || counts.is_finished());
+        drop(fault);
+        assert_eq!(counts.join().unwrap(), [5, 9]);
+    });
+}
+
+#[test]
+fn permanent_read_error_is_retried_until_the_timeout_only_if_it_hides_a_frame() {
+    for (offset, hides_frame) in [(0, true), (8192, false)] {
+        let directory = tempdir().unwrap();
+        let _fault = ReadFault::inject(&write_log(directory.path()).0, offset..offset + 4096);
+        let (timeout, started_at) = (Duration::from_secs(if hides_frame { 2 } else { 30 }), Instant::now());
+        TokenLog::open(get_files(directory.path())).unwrap().retry_unreadable_frames(timeout).unwrap();
+        assert_eq!(started_at.elapsed() >= timeout, hides_frame);
+    }
+}
+
+/// Makes the whole database of `write_log` unreadable, so that the store lacks the requests of the logged runs.
+fn hide_logged_requests(directory: &Path) -> Arc<ReadFault> {
+    write_log(directory);
+    let fault = ReadFault::inject(&get_files(directory).get_database_path(), 0..u64::MAX);
+    get_files(directory).quarantine_database(true).unwrap();
+    fault
+}
+
+#[test]
+fn transient_read_error_in_the_store_loses_no_logged_token() {
+    let directory = tempdir().unwrap();
+    let fault = hide_logged_requests(directory.path());
+    assert_eq!(count_tokens(&mut open_worker(directory.path()), [0, 1]), [0, 0]);
+    let mut worker = open_worker(directory.path());
+    assert_eq!(count_tokens(&mut worker, [0, 1]), [0, 0]);
+    drop(fault);
+    wait_for_recovery(&mut worker);
+    assert_eq!(count_tokens(&mut worker, [0, 1]), [5, 9]);
+    assert!(read_used_segments(directory.path()).is_empty());
+}
+
+#[test]
+fn runs_of_hidden_requests_are_erased_with_the_quarantined_file() {
+    let directory = tempdir().unwrap();
+    let _fault = hide_logged_requests(directory.path());
+    let mut worker = open_worker(directory.path());
+    assert_eq!(count_tokens(&mut worker, [0, 1]), [0, 0]);
+    quarantine::pass_read_timeout(&mut worker);
+    let reply = execute_command(&mut worker, StoreCommand::EraseQuarantinedFiles);
+    assert!(matches!(reply, StoreReply::QuarantinedFiles { is_erased: true }));
+    assert!(read_used_segments(directory.path()).is_empty());
 }
 
 #[test]

@@ -13,6 +13,7 @@ use caldera_system::overwrite_blocks;
 use super::TokenRun;
 use crate::record::encode_value;
 use crate::store::files::{DamagedFileReader, StoreFiles, open_private_file};
+use crate::store::salvage::SourceFile;
 
 /// Names the first version with this encoding of `TokenRun`. Frames with another context fail their checksums.
 const CHECKSUM_CONTEXT: &str = "caldera token log 0.5.0";
@@ -59,23 +60,43 @@ pub(super) struct Segment {
     pub end_offset: u64,
     /// The end of the bytes that may not be zero.
     dirty_byte_count: u64,
+    /// The end of the frames that `read_runs` has returned.
+    read_offset: u64,
+    /// A frame may start at `read_offset`. After `read_runs`, only a read error leaves this true.
+    pub has_unread_frames: bool,
 }
 
 impl Segment {
-    /// Also returns the runs of the frames before the first damaged one. `erase_frames` must precede `append_frame`.
-    pub fn open(path: PathBuf) -> io::Result<(Self, Vec<TokenRun>)> {
-        let (mut bytes, mut runs, mut file) = (Vec::new(), Vec::new(), None);
-        if path.try_exists()? {
-            let source = File::open(&path)?;
-            DamagedFileReader::new(&source, source.metadata()?.len()).read_to_end(&mut bytes)?;
-            file = Some(Arc::new(open_private_file(&path)?));
+    /// `erase_frames` must precede `append_frame`.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let file = path.try_exists()?.then(|| open_private_file(&path).map(Arc::new)).transpose()?;
+        let dirty_byte_count = file.as_ref().map_or(Ok(0), |file| file.metadata().map(|metadata| metadata.len()))?;
+        Ok(Self { path, has_unread_frames: file.is_some(), file, dirty_byte_count, ..Self::default() })
+    }
+
+    /// Returns the runs that no earlier call has returned, up to the first damaged or unreadable frame. It must precede
+    /// every write.
+    pub fn read_runs(&mut self) -> io::Result<Vec<TokenRun>> {
+        let (mut bytes, mut runs) = (Vec::new(), Vec::new());
+        if !self.has_unread_frames {
+            return Ok(runs);
         }
+        let source = SourceFile::from(File::open(&self.path)?);
+        let mut reader = DamagedFileReader::new(&source, self.dirty_byte_count);
+        reader.offset = self.read_offset;
+        reader.read_to_end(&mut bytes)?;
         let mut remainder = &bytes[..];
         while let Some((frame_runs, next_bytes)) = decode_frame(remainder) {
             runs.extend(frame_runs);
             remainder = next_bytes;
         }
-        Ok((Self { path, file, dirty_byte_count: bytes.len() as u64, ..Self::default() }, runs))
+        self.read_offset += (bytes.len() - remainder.len()) as u64;
+        let payload_byte_count = remainder.first_chunk().map_or(0, |length| u32::from_le_bytes(*length));
+        let checksum_byte_count = if payload_byte_count == 0 { 0 } else { CHECKSUM_BYTE_COUNT };
+        let frame_end =
+            self.read_offset + u64::from(payload_byte_count) + (size_of::<u32>() + checksum_byte_count) as u64;
+        self.has_unread_frames = reader.unreadable_offsets.iter().any(|&offset| offset < frame_end);
+        Ok(runs)
     }
 
     pub fn get_file(&self) -> Option<Arc<File>> {
