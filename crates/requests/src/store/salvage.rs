@@ -200,17 +200,21 @@ fn has_frames(files: &[SourceFile], report: &mut SalvageReport, record_progress:
 fn find_embedded_frames(
     files: &[SourceFile],
     file_index: usize,
+    report: &mut SalvageReport,
     record_progress: &dyn Fn(),
 ) -> io::Result<BTreeSet<u64>> {
     let create_reader =
         |index: usize| io::Result::Ok(DamagedFileReader::new(&files[index], files[index].metadata()?.len()));
     let (mut page_frames, mut starts) = (BTreeMap::<u64, Vec<_>>::new(), BTreeSet::new());
     let escapes_markers = |version: &u32| (4..=STORE_FORMAT_VERSION).contains(version);
-    if read_format_versions(create_reader(0)?).is_ok_and(|versions| versions.iter().any(escapes_markers)) {
+    let mut header_reader = create_reader(0)?;
+    if read_format_versions(&mut header_reader).is_ok_and(|versions| versions.iter().any(escapes_markers)) {
         return Ok(starts);
     }
     let (header_byte_count, page_offset) = FILE_LAYOUTS[file_index];
-    scan_frames(create_reader(file_index)?, record_progress, |frame, FrameLocation { range, payload_offset }| {
+    report.add_unreadable_blocks(0, &header_reader);
+    let mut reader = create_reader(file_index)?;
+    scan_frames(&mut reader, record_progress, |frame, FrameLocation { range, payload_offset }| {
         let start =
             (range.start as usize).saturating_sub(header_byte_count + page_offset) % (page_offset + PAGE_BYTE_COUNT);
         // A corrected tombstone may have any checksum, such as a part's, so it must end exactly at a cell's end.
@@ -218,7 +222,6 @@ fn find_embedded_frames(
         let end = start + (range.end - range.start) as usize - trimmed_byte_count;
         page_frames.entry(range.start - start as u64).or_default().push((frame.kind, start..end));
     })?;
-    let mut reader = create_reader(file_index)?;
     for (offset, frames) in page_frames {
         let mut page = Page([0; PAGE_BYTE_COUNT]);
         reader.offset = offset;
@@ -226,6 +229,7 @@ fn find_embedded_frames(
         starts.extend(page.list_embedded_frames(&frames).into_iter().map(|start| offset + start as u64));
         record_progress();
     }
+    report.add_unreadable_blocks(file_index, &reader);
     Ok(starts)
 }
 
@@ -247,7 +251,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
     let mut record_frames = BTreeMap::<RequestId, Vec<FoundFrame>>::new();
     for (file_index, file) in files.iter().enumerate() {
         let mut reader = DamagedFileReader::new(file, file.metadata()?.len());
-        let embedded_starts = find_embedded_frames(files, file_index, record_progress)?;
+        let embedded_starts = find_embedded_frames(files, file_index, &mut salvage.report, record_progress)?;
         scan_frames(&mut reader, record_progress, |frame @ Frame { kind, key, payload }, location| {
             if embedded_starts.contains(&location.range.start) {
                 return;

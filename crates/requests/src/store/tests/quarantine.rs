@@ -185,6 +185,28 @@ fn read_error_that_begins_during_the_salvage_loses_nothing() {
     }
 }
 
+/// The second read of block 0 gives the format version, which decides whether a frame can be client bytes.
+#[test]
+fn read_error_during_the_search_for_embedded_frames_is_reported() {
+    let [directory, target_directory] = [(); 2].map(|()| tempdir().unwrap());
+    let fault = quarantine_records(directory.path(), vec![create_canary_record(1, 3)], b"SQLite format");
+    let [path] = get_files(directory.path()).list_quarantined_databases().unwrap().try_into().unwrap();
+    fault.successful_read_count.store(1, Ordering::Relaxed);
+    let salvage_file = || {
+        let files = get_files(target_directory.path());
+        let database = sqlite::SqliteDatabase::open(&files.create_database_file()?, files, Arc::default())?;
+        crate::store::salvage::salvage_records(&path, &mut Store::open(database)?, &|| {})
+    };
+    std::thread::scope(|scope| {
+        let read_guard = fault.read_lock.lock().unwrap();
+        let report = scope.spawn(salvage_file);
+        wait_until("a read fails", || fault.successful_read_count.load(Ordering::Relaxed) < 0);
+        fault.successful_read_count.store(i64::MAX, Ordering::Relaxed);
+        drop(read_guard);
+        assert_eq!(report.join().unwrap().unwrap().unreadable_blocks, BTreeSet::from([(0, 0)]));
+    });
+}
+
 #[test]
 fn intermittent_read_error_repeats_a_slow_salvage_rarely_after_the_timeout() {
     const READ_DURATION: Duration = Duration::from_millis(400);
