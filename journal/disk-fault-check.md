@@ -57,9 +57,25 @@ The stall ends the epoch before the release limit is reached, and only a reduced
 ## Limits found by reading
 
 - A file whose `.partial` from 0.6.0 is destroyed is imported. That equals a torn first save, whose file must be imported.
-- An expiry's row has only the correction of one bit, since its run count is needed too. If its last copy is destroyed, the request
-  returns from an absent node until that copy expires.
-- The token log is read once. Runs in an unreadable sector, or of a request that the damaged store hides, are generated again.
+
+## A second review
+
+It confirmed the five fixes above by reading them and running their tests. It also confirmed that the test of a torn deletion became
+stricter when it required `is_deleted`, which implies `is_erased`. Four further faults have unit tests that failed before their fixes.
+
+| Fault | Fix |
+|---|---|
+| The token log was read once, so a transient read error lost its runs | A node with running requests retries the frame for 60 s before it starts |
+| A replay erased the runs of requests that a read error in the store hid | They stay for that file's 60 s, in which deletions get 503, and each salvage replays them |
+| Two flipped bits in an expiry's row let the request return | The row embeds a frame like a deletion's, which costs 36 bytes |
+| The search for embedded frames took an unreadable block for zeros, and no retry followed | It reports the block |
+
+- **The start waits**, since the first epoch after a model change fails the request. Quarantining the segment would avoid the wait,
+  but needs a second kind of quarantined file, and tokens that join a failed request. A permanently bad sector costs 60 s.
+- **The run count is stored twice.** A tombstone between intact headers needs no checksum, because a damaged ID selects nothing.
+  A damaged run count could erase a later run.
+- **A remaining window.** If both segments have runs, the first rotation overwrites one before its sync. A second power loss
+  then loses the runs of hidden requests, which only a changed model cannot generate again.
 
 ## Earlier reproductions
 

@@ -15,9 +15,10 @@ request continues as before. This check ran scripted replies and SmolLM2-135M on
 Two other fixes for the first bug were not built. Masking the marker's last token would turn a GLM call's end into text of its last string.
 Filtering in the server would repeat the validation in every replay, on threads with small stacks.
 
-A Llama 3 call and a call in a JSON array have no end marker of their own. They are validated after their closing brace, unless that is
-the last token before the limit. The same holds for any call that ends at the context's last position. The finish reason is then `length`.
-Making every brace tentative would interrupt the drafts of all JSON.
+That fix left invalid calls with the finish reason `length`: a test of every limit found 10. At a limit, a JSON call needs no end marker.
+Making every brace tentative would interrupt the drafts of all JSON, but such a call ends with two braces outside a string, so only the
+second is tentative. At the context's last position, a tentative token was discarded and then released as its own substitute. A substitute
+that ends a call now waits for the next mask too. Its row lies within the context, and no sampled token changes.
 
 ## Other cases
 
