@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn records_share_a_pass_as_far_as_their_residuals_fit() {
         let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name("full-width").unwrap()).unwrap();
-        let memory = ReferenceMemory::new(&checkpoint, Numerics::default(), 1).unwrap();
+        let memory = ReferenceMemory::new(&checkpoint, Numerics::default(), 1, 0).unwrap();
         let generation =
             Generation { prompt: vec![1; 60_000].into(), max_token_count: Some(1), ..Generation::default() };
         let plan_groups = |limit_gib| plan_reference(&memory, &[&generation; 3], Some(ByteSize::gib(limit_gib))).ok();

@@ -34,6 +34,7 @@ struct Job<'a> {
     output_options: OutputOptions,
     /// An estimate, which only divides the cores among the jobs.
     cost: f64,
+    constraint_byte_count: usize,
 }
 
 /// Prints each difference and a summary. Returns an error unless every record equals the reference.
@@ -64,7 +65,9 @@ pub fn verify_records(
     let core_count = thread_count.unwrap_or_else(get_core_count);
     let (numerics, kernels) = (kernels.resolve_numerics(checkpoint), kernels.select_kernels()?);
     let generations: Vec<_> = jobs.iter().map(|job| &job.generation).collect();
-    let plan = plan_reference(&ReferenceMemory::new(checkpoint, numerics, core_count)?, &generations, memory_limit)?;
+    let constraint_byte_count = jobs.iter().map(|job| job.constraint_byte_count).max().unwrap_or(0);
+    let memory = ReferenceMemory::new(checkpoint, numerics, core_count, constraint_byte_count)?;
+    let plan = plan_reference(&memory, &generations, memory_limit)?;
 
     let differences = Mutex::new(Vec::new());
     let compare_output = |job: &Job, output| {
@@ -78,6 +81,7 @@ pub fn verify_records(
             let progress = ProgressBar::new(jobs.len() as u64);
             run_jobs(&jobs, core_count, |job, thread_count| {
                 compare_output(job, reference.generate(&job.generation, thread_count));
+                job.generation.constraint.iter().for_each(|constraint| constraint.release_state());
                 progress.inc(1);
             });
             progress.finish_and_clear();
@@ -142,8 +146,9 @@ fn create_job<'a>(
     ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
     let has_one_choice = request.prompts.len() == 1 && request.choices_per_prompt == 1;
     ensure!(has_one_choice && !request.echoes_prompt, "a record must have one prompt and one choice, without `echo`");
+    let definition = OnceCell::new();
     let EncodedPrompt { token_ids: prompt, output_options, constraint_json } = request
-        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars, &OnceCell::new())
+        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars, &definition)
         .map_err(|error| anyhow!(error.message))?;
     // One token more than the record has is enough to show that the record ends too early. After an error, that
     // token may fail in the reference too.
@@ -157,10 +162,11 @@ fn create_job<'a>(
         sampling: request.sampling,
         max_token_count: Some(max_token_count),
         stop_token_ids: if request.ignores_eos { Vec::new() } else { text_model.get_stop_token_ids().to_vec() },
-        constraint: constraint_json.map(|json| grammars.start_constraint(&json)),
+        constraint: constraint_json.map(|json| grammars.start_releasable_constraint(json)),
         ..Generation::default()
     };
-    Ok(Job { record_index, record, generation, output_options, cost })
+    let constraint_byte_count = definition.into_inner().transpose()?.map_or(0, |defined| defined.parser_byte_count);
+    Ok(Job { record_index, record, generation, output_options, cost, constraint_byte_count })
 }
 
 /// Starts the jobs in order, each with threads in proportion to its cost, and never more than `core_count` in all.

@@ -82,6 +82,29 @@ fn the_memory_limit_that_an_error_names_suffices_and_gives_the_same_verdicts() {
 }
 
 #[test]
+fn the_parsers_of_many_constrained_records_stay_within_the_memory_limit() {
+    let directory = TempDir::new().unwrap();
+    let model_path = generate_model(directory.path(), "narrow-96");
+    let groups =
+        [(TestGroup::start(1, &[]), false), (TestGroup::start_with_model(directory, model_path, 1, &[]), true)];
+    let properties =
+        (0..300).map(|index| (format!("field_{index}"), json!({"type": "string", "maxLength": index + 1})));
+    let schema = json!({"type": "object", "properties": Value::from_iter(properties), "additionalProperties": false});
+    let response_format = json!({"type": "json_schema", "json_schema": {"name": "a", "schema": schema}});
+    for (mut group, is_streamed) in groups {
+        let fields = json!({"temperature": 0, "max_tokens": 2, "response_format": response_format});
+        let records = vec![record_request(&group, fields); 100];
+        group.stop();
+        let message = String::from_utf8(run_reference(&group.model_path, &records, 1).0.stderr).unwrap();
+        let limit_mib = parse_number_after(&message, "needs").unwrap() + if is_streamed { 0 } else { 16 };
+        let (output, peak_mib) = run_reference(&group.model_path, &records, limit_mib);
+        let progress = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && progress.contains("layer") == is_streamed, "{progress}");
+        assert!(peak_mib <= limit_mib, "the peak of {peak_mib} MiB exceeds {limit_mib} MiB");
+    }
+}
+
+#[test]
 fn a_model_may_have_more_parts_than_the_soft_descriptor_limit() {
     const PART_COUNT: u16 = 300;
     let group = TestGroup::start(1, &[]);

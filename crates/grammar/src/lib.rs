@@ -15,6 +15,7 @@ mod members;
 mod numbers;
 mod parser;
 mod recognizer;
+mod releasable;
 mod saved_schemas;
 mod schema;
 mod terminals;
@@ -115,6 +116,8 @@ pub struct DefinedConstraint {
     pub definition_json: Option<String>,
     /// The options with which the reply must be decoded.
     pub chat: Option<ChatOutputOptions>,
+    /// An estimate for one parser and its validators, with the largest caches. 0 without a grammar.
+    pub parser_byte_count: usize,
 }
 
 /// The messages hold no client text.
@@ -207,10 +210,11 @@ impl GrammarCompiler {
         if rules.tool_choice.requires_call() && !tools.iter().any(|tool| rules.tool_choice.allows_tool(tool)) {
             return Err(GrammarError::UnknownTool);
         }
-        let (mut grammar, mut validation) = (None, None);
+        let (mut grammar, mut validation, mut parser_byte_count) = (None, None, 0);
         if rules.needs_compilation(tools) {
-            let CompiledGrammar { source, argument_table, schemas, .. } =
+            let CompiledGrammar { source, argument_table, schemas, memory_byte_count } =
                 self.select_grammar(rules, tools, chat, choice_count)?;
+            parser_byte_count = memory_byte_count + memory_byte_count.max(parser::MAX_CACHE_BYTE_COUNT);
             if let Some(chat) = &mut output_options.chat {
                 rules.configure_decoder(chat, tools, argument_table);
             }
@@ -229,7 +233,7 @@ impl GrammarCompiler {
         let is_constrained = definition.grammar.is_some() || definition.reasoning_budget.is_some();
         let definition_json =
             is_constrained.then(|| serde_json::to_string(&definition).expect("a definition is valid JSON"));
-        Ok(DefinedConstraint { definition_json, chat: output_options.chat })
+        Ok(DefinedConstraint { definition_json, chat: output_options.chat, parser_byte_count })
     }
 
     /// Returns at once. Every mask fails if `definition_json` is not from this version's `define_constraint`.

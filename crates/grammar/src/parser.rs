@@ -24,7 +24,7 @@ use crate::vocabulary::MaskFactory;
 /// Bounds the Earley items of a reply. Unlike the lexer's work, their number depends only on the tokens.
 const MAX_ITEM_COUNT: usize = 8_000_000;
 /// A parser is replaced when its masks have added this much to the lexer's caches.
-const MAX_CACHE_BYTE_COUNT: usize = 32 << 20;
+pub const MAX_CACHE_BYTE_COUNT: usize = 32 << 20;
 
 pub fn create_factory(text_model: &TextModel, stop_token_ids: &[u32]) -> Result<MaskFactory, String> {
     let get_word = |token_id| {

@@ -37,6 +37,9 @@ pub trait TokenConstraint: Send {
     /// The mask must depend only on `generated`. That may end with drafts, which a later call replaces.
     /// Returns `None` to allow every token, and never an empty set.
     fn compute_mask(&mut self, generated: &[u32]) -> Result<Option<TokenMask>, MaskError>;
+
+    /// May free the state of earlier masks, which the next mask then rebuilds.
+    fn release_state(&mut self) {}
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -83,6 +86,8 @@ enum OwnThread {
     Waiting,
     /// It has been requested or woken, and will look for jobs.
     Woken,
+    /// It will exit unless it is woken first.
+    Released,
 }
 
 struct MaskQueue {
@@ -116,7 +121,7 @@ impl MaskQueue {
             let is_waiting = |state: &mut OwnThread| *state == OwnThread::Waiting;
             let wait = self.wakeup.wait_timeout_while(lock_mutex(&self.own_thread), idle_timeout, is_waiting);
             let mut state = wait.unwrap_or_else(PoisonError::into_inner).0;
-            if *state == OwnThread::Waiting {
+            if *state != OwnThread::Woken {
                 *state = OwnThread::Absent;
                 return;
             }
@@ -184,6 +189,16 @@ impl Constraint {
             wakeup: Condvar::new(),
         };
         Self { queue: Arc::new(queue) }
+    }
+
+    /// Calls `TokenConstraint::release_state`, and ends the request's own thread. Blocks while a mask is computed.
+    pub fn release_state(&self) {
+        lock_mutex(&self.queue.constraint).iter_mut().for_each(|constraint| constraint.release_state());
+        let mut state = lock_mutex(&self.queue.own_thread);
+        if *state != OwnThread::Absent {
+            *state = OwnThread::Released;
+            self.queue.wakeup.notify_one();
+        }
     }
 
     fn run_quick_job(self) {

@@ -45,15 +45,28 @@ pub struct ReferenceMemory<'a> {
     whole_model: ModelSize,
     parts: Vec<ModelSize>,
     thread_count: usize,
+    constraint_byte_count: usize,
 }
 
 impl<'a> ReferenceMemory<'a> {
-    pub fn new(checkpoint: &'a Checkpoint, numerics: Numerics, thread_count: usize) -> Result<Self, LoadError> {
+    /// `constraint_byte_count` bounds the state of one generation's constraint until its `release_state`.
+    pub fn new(
+        checkpoint: &'a Checkpoint,
+        numerics: Numerics,
+        thread_count: usize,
+        constraint_byte_count: usize,
+    ) -> Result<Self, LoadError> {
         let config = checkpoint.get_config();
         let parts = ModelPart::list_parts(config.layer_count)
             .map(|part| ModelSize::new(&checkpoint.select_part(part), numerics))
             .collect::<Result<_, _>>()?;
-        Ok(Self { config, whole_model: ModelSize::new(checkpoint, numerics)?, parts, thread_count })
+        Ok(Self {
+            config,
+            whole_model: ModelSize::new(checkpoint, numerics)?,
+            parts,
+            thread_count,
+            constraint_byte_count,
+        })
     }
 
     /// Returns the widths of the inputs of the matrices, with the channels of all active experts as one input.
@@ -81,6 +94,7 @@ impl<'a> ReferenceMemory<'a> {
             + size_of::<i64>() * config.hidden_size
             + predict_mixer_row_byte_count(config, config.head_count);
         SESSION_BYTE_COUNT
+            + self.constraint_byte_count
             + CHUNK_ROW_COUNT * row_byte_count
             + (logit_row_count + SAMPLER_ROW_COUNT) * model.vocabulary_size * size_of::<f32>()
             + token_count.div_ceil(PAGE_TOKEN_COUNT) * model.page_byte_count
@@ -100,8 +114,12 @@ impl<'a> ReferenceMemory<'a> {
     pub fn predict_part_byte_count(&self, generations: &[&Generation]) -> usize {
         let longest =
             generations.iter().max_by_key(|generation| generation.get_kv_length_limit(self.config.context_length));
+        let count_outputs = |generation: &&Generation| {
+            generation.get_length_limit(self.config.context_length).saturating_sub(generation.prompt.len())
+        };
+        let logit_row_count = generations.iter().map(count_outputs).max().unwrap_or(0).min(CHUNK_ROW_COUNT);
         let byte_counts = self.parts.iter().filter_map(|part| {
-            Some(part.weight_byte_count + self.predict_session_byte_count(part, longest?, CHUNK_ROW_COUNT))
+            Some(part.weight_byte_count + self.predict_session_byte_count(part, longest?, logit_row_count))
         });
         byte_counts.max().unwrap_or(0) + self.predict_thread_byte_count()
     }

@@ -21,8 +21,8 @@ use crate::shard::load_shard;
 
 const CHUNK_ROW_COUNT: usize = 256;
 
-fn create_pool(thread_count: usize) -> ThreadPool {
-    ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores: Vec::new() })
+fn create_pool(thread_count: usize, wait_policy: WaitPolicy) -> ThreadPool {
+    ThreadPool::new(&PoolOptions { thread_count, wait_policy, cores: Vec::new() })
 }
 
 fn validate_generation(config: &ModelConfig, generation: &Generation) -> Result<(), Refusal> {
@@ -58,7 +58,7 @@ impl<'a> ReferenceSession<'a> {
             .map_err(|_| Refusal::KvCapacityExceeded { token_count, kv_token_capacity: 0 })?;
         Ok(Self {
             shard,
-            pool: create_pool(thread_count),
+            pool: create_pool(thread_count, WaitPolicy::Spin),
             states,
             pages: (0..page_count as u32).collect(),
             batch: BatchState::default(),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use caldera_checkpoint::ModelConfig;
 use caldera_model::SegmentState;
-use caldera_sampling::{LogitsProcessor, Lookahead, SampledToken, Sampler, SamplingContext};
+use caldera_sampling::{Constraint, LogitsProcessor, Lookahead, SampledToken, Sampler, SamplingContext};
 
 use super::{CHUNK_ROW_COUNT, sample_row, validate_generation};
 use crate::api::{Generation, Refusal};
@@ -149,6 +149,7 @@ impl<'a> Replay<'a> {
         let (mut branches, prompt_length) = (BTreeSet::new(), self.generation.prompt.len());
         self.result = self.generate_tokens(&mut branches);
         self.processor = LogitsProcessor::default();
+        self.generation.constraint.iter().for_each(Constraint::release_state);
         let mut row_count = 0;
         branches.retain(|(_, token_ids)| {
             row_count += token_ids.len();

@@ -4,7 +4,7 @@ use caldera_checkpoint::{Checkpoint, ModelPart};
 use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{AttentionSplit, BatchState, Executor, LayerStates, ModelShard, Numerics, Segment, StepTimer};
 use caldera_sampling::Sampler;
-use caldera_system::{MAX_THREAD_COUNT, release_free_memory};
+use caldera_system::{MAX_THREAD_COUNT, WaitPolicy, release_free_memory};
 
 use super::replay::{Chunk, RecordedGeneration, Replay};
 use super::{Reference, create_pool};
@@ -66,8 +66,9 @@ impl StreamingReference<'_> {
         let byte_count = page_count * shard.get_kv_shape().get_page_byte_count();
         let mut states =
             LayerStates::new(&shard, page_count).map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
-        let (pages, pool) =
-            (Vec::from_iter(0..page_count as u32), create_pool(self.thread_count.min(MAX_THREAD_COUNT)));
+        let pages = Vec::from_iter(0..page_count as u32);
+        // The pool has all cores by default. If another process uses one, spinning threads delay the preempted thread.
+        let pool = create_pool(self.thread_count.min(MAX_THREAD_COUNT), WaitPolicy::Park);
         let (mut batch, mut sampler) = (BatchState::default(), Sampler::new(self.kernels));
         for replay in replays.iter_mut().filter(|replay| !replay.chunks.is_empty()) {
             let mut chunks = std::mem::take(&mut replay.chunks);

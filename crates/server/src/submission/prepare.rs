@@ -129,22 +129,20 @@ impl CompletionRequest {
         };
         let choice_count = self.prompts.len() * self.choices_per_prompt as usize;
         let define = || grammars.define_constraint(&self.rules, tools, output_options.chat.as_ref(), choice_count);
-        let DefinedConstraint { definition_json: constraint_json, chat } =
-            definition.get_or_init(define).clone().map_err(|error| {
-                let (code, parameter) = match error {
-                    GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
-                    GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
-                    GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
-                    GrammarError::CompilerUnavailable(_) => {
-                        return ApiError::new(
-                            StatusCode::SERVICE_UNAVAILABLE,
-                            "compiler_unavailable",
-                            error.to_string(),
-                        );
-                    }
-                };
-                ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
-            })?;
+        let DefinedConstraint { definition_json: constraint_json, chat, .. } = definition
+            .get_or_init(define)
+            .clone()
+            .map_err(|error| {
+            let (code, parameter) = match error {
+                GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
+                GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
+                GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
+                GrammarError::CompilerUnavailable(_) => {
+                    return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "compiler_unavailable", error.to_string());
+                }
+            };
+            ApiError::invalid_body(code, error.to_string()).with_parameter(parameter)
+        })?;
         output_options.chat = chat;
         output_options.stop_strings = self.stop_strings.clone();
         Ok(EncodedPrompt { token_ids, output_options, constraint_json })
