@@ -48,6 +48,10 @@ fn invalid_options_are_refused_with_their_cause() {
         ("--rank 8", "--rank is 8; use 0 to 7"),
         ("--ranks 0", "--ranks is 0"),
         ("--threads 1000", "--threads is 1000"),
+        ("--max-prefill-tokens 0", "--max-prefill-tokens is 0"),
+        ("--draft-model generated:tiny", "unexpected argument '--draft-model'"),
+        ("--kv-memory 1GiB", "unexpected argument '--kv-memory'"),
+        ("--variant --no-speculation", "unexpected argument '--no-speculation'"),
         ("--link-gbps 0", "a positive bandwidth"),
     ] {
         let output = run_benchmark(&Vec::from_iter(options.split(' ')));

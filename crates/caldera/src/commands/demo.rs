@@ -59,8 +59,8 @@ pub fn run(arguments: DemoArguments) -> Result<()> {
         println!("Generating a 96-layer model with random weights, so its text is meaningless");
     }
     let mut options = GroupArguments::default();
-    (options.model, options.ranks) = (arguments.model, RANK_COUNT);
-    (options.link_latency_us, options.link_gbps) = (Some(50.0), Some(80.0));
+    (options.compute.model, options.compute.ranks) = (arguments.model, RANK_COUNT);
+    (options.compute.link_latency_us, options.compute.link_gbps) = (Some(50.0), Some(80.0));
     // A small machine cannot reach the default rate floor, so protecting it would only delay prefill.
     options.min_tokens_per_s = is_small_machine.then_some(0.0);
     println!("Starting {RANK_COUNT} node processes, joined by encrypted links of 50 us and 80 Gbps");
@@ -71,7 +71,7 @@ pub fn run(arguments: DemoArguments) -> Result<()> {
         timeout(RUN_TIMEOUT, run).await.context("the sessions did not finish in time")?
     })?;
     println!("Recomputing each request alone, in one process and without the crash");
-    verify_records(&checkpoint, &options.kernels, None, &records, None, None)
+    verify_records(&checkpoint, &options.compute.kernels, None, &records, None, None)
 }
 
 async fn stream_through_crash(

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_checkpoint::is_generated_model;
+use caldera_checkpoint::{GeneratedModel, is_generated_model};
 use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
     Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, InstallationHistory,
@@ -164,6 +164,7 @@ fn list_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>> 
 
 fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
     let InitArguments { nodes, cluster_port, api_port, data_dir, model, draft_model, .. } = arguments;
+    model.iter().chain(draft_model).try_for_each(|model| GeneratedModel::parse_name(model).map(drop))?;
     let model_paths = model.iter().chain(draft_model).filter(|model| !is_generated_model(model));
     if let Some(path) = model_paths.chain([data_dir]).find(|path| path.is_relative()) {
         bail!("{} is a path on the machines, so it must be absolute", path.display());

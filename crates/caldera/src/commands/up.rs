@@ -36,7 +36,7 @@ pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
     let mut prepared =
         arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port).filter(|&port| port != 0))?;
     let repository =
-        arguments.group.model.as_deref().and_then(|model| model.strip_prefix("hf:")?.split([':', '@']).next());
+        arguments.group.compute.model.as_deref().and_then(|model| model.strip_prefix("hf:")?.split([':', '@']).next());
     let model_name =
         arguments.served_model_name.as_deref().or(repository).map(|name| ("model_name".into(), name.into()));
     let hosts = Some(arguments.allowed_hosts)

@@ -33,8 +33,9 @@ fn create_wait_parser() -> impl TypedValueParser<Value = WaitPolicy> {
         .map(|name| if name.eq_ignore_ascii_case("spin") { WaitPolicy::Spin } else { WaitPolicy::Park })
 }
 
+// The options that determine a forward pass.
 #[derive(Args, Clone, Default)]
-pub struct GroupArguments {
+pub struct ComputeArguments {
     /// A GGUF file, a safetensors directory, a Hugging Face repository, or generated:SHAPE[,layers=N][,seed=N] for
     /// random weights [default: a file with the shape narrow-96]
     #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE")]
@@ -60,17 +61,29 @@ pub struct GroupArguments {
     /// Do not pin spinning threads to cores
     #[arg(long)]
     pub no_pin: bool,
+    #[command(flatten)]
+    pub kernels: KernelArguments,
+    /// Quantize a safetensors model at load, for example to q8_0
+    #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
+    pub quantize: Option<WeightType>,
+    /// The largest prefill chunk
+    #[arg(long, value_name = "N")]
+    pub max_prefill_tokens: Option<usize>,
+    /// Hold no copies of other ranks' weights, which halves the memory. Every step then needs every rank
+    #[arg(long)]
+    pub no_standby_copies: bool,
+}
+
+#[derive(Args, Clone, Default)]
+pub struct GroupArguments {
+    #[command(flatten)]
+    pub compute: ComputeArguments,
     /// KV cache per rank, such as 2GiB [default: a share of the free memory]
     #[arg(long, value_name = "SIZE")]
     kv_memory: Option<ByteSize>,
     /// KV pages on disk per rank, such as 20GiB, or 0 for none [default: an equal share of a quarter of the disk]
     #[arg(long, value_name = "SIZE")]
     kv_disk: Option<ByteSize>,
-    #[command(flatten)]
-    pub kernels: KernelArguments,
-    /// Quantize a safetensors model at load, for example to q8_0
-    #[arg(long, value_name = "TYPE", value_parser = parse_weight_type)]
-    pub quantize: Option<WeightType>,
     /// A Jinja file that replaces the model's chat template
     #[arg(long, value_name = "FILE")]
     chat_template: Option<PathBuf>,
@@ -95,9 +108,6 @@ pub struct GroupArguments {
     /// A fixed date for chat templates, so that cached prompts outlive midnight
     #[arg(long, value_name = "YYYY-MM-DD")]
     template_date: Option<String>,
-    /// The largest prefill chunk
-    #[arg(long, value_name = "N")]
-    pub max_prefill_tokens: Option<usize>,
     /// Has no effect. Commands that were written for 0.4.0 may have it
     #[arg(long, hide = true)]
     lanes: Option<usize>,
@@ -110,9 +120,6 @@ pub struct GroupArguments {
     /// 1 lets the other nodes serve while one is down [default: 0]
     #[arg(long, value_name = "0|1")]
     max_missing_nodes: Option<usize>,
-    /// Hold no copies of other ranks' weights, which halves the memory. Every step then needs every rank
-    #[arg(long)]
-    pub no_standby_copies: bool,
     /// Wait for a paused rank instead of planning the step again without it
     #[arg(long)]
     no_step_retry: bool,
@@ -133,7 +140,7 @@ pub struct PreparedGroup {
     pub description: String,
 }
 
-impl GroupArguments {
+impl ComputeArguments {
     pub fn build_topology(&self) -> Result<Topology> {
         let rank_count = self.ranks;
         ensure!((1..=MAX_RANK_COUNT).contains(&rank_count), "--ranks is {rank_count}; use 1 to {MAX_RANK_COUNT}");
@@ -143,17 +150,19 @@ impl GroupArguments {
     pub fn get_link_emulation(&self) -> LinkEmulation {
         LinkEmulation { latency_us: self.link_latency_us.unwrap_or(0.0), gbps: self.link_gbps }
     }
+}
 
+impl GroupArguments {
     /// Validates the options and the model, and writes the cluster file. Without `first_port`, free ports are chosen.
     pub fn prepare_group(&self, directory: &Path, first_port: Option<u16>) -> Result<PreparedGroup> {
-        let (rank_count, topology) = (self.ranks, self.build_topology()?);
-        self.kernels.select_kernels()?;
+        let (rank_count, topology) = (self.compute.ranks, self.compute.build_topology()?);
+        self.compute.kernels.select_kernels()?;
         first_port.map(|port| check_ports(port, rank_count)).transpose()?;
-        let model_path = match &self.model {
+        let model_path = match &self.compute.model {
             Some(source) => resolve_model(source)?,
             None => generate_default_model(directory)?,
         };
-        let checkpoint = open_checkpoint(&model_path, self.quantize)?;
+        let checkpoint = open_checkpoint(&model_path, self.compute.quantize)?;
         Partition::new(checkpoint.get_config(), rank_count)?;
         let draft_model = self.draft_model.as_deref().map(resolve_model).transpose()?;
         draft_model.as_ref().map(|path| open_draft_model(path, &checkpoint)).transpose()?;
@@ -162,31 +171,31 @@ impl GroupArguments {
             TextOptions { chat_template_override: self.chat_template.clone(), ..TextOptions::default() },
         )?;
 
-        let placement = Placement::new(CpuTopology::detect(), rank_count, self.threads.map(usize::from));
-        let wait_policy = self.wait.unwrap_or(placement.wait_policy);
+        let placement = Placement::new(CpuTopology::detect(), rank_count, self.compute.threads.map(usize::from));
+        let wait_policy = self.compute.wait.unwrap_or(placement.wait_policy);
         let wait_name = if wait_policy == WaitPolicy::Spin { "spinning" } else { "parking" };
         let settings = Settings {
             model: Some(model_path),
-            quantize: self.quantize.map(|weight_type| weight_type.to_string()),
+            quantize: self.compute.quantize.map(|weight_type| weight_type.to_string()),
             chat_template: self.chat_template.clone(),
             time_zone: self.time_zone.clone(),
             template_date: self.template_date.clone(),
             wait: Some(wait_policy),
-            kernels: self.kernels.kernels.clone(),
-            precision: self.kernels.precision.map(|precision| precision.to_string()),
-            kv_type: self.kernels.kv_type.map(|kv_type| kv_type.to_string()),
+            kernels: self.compute.kernels.kernels.clone(),
+            precision: self.compute.kernels.precision.map(|precision| precision.to_string()),
+            kv_type: self.compute.kernels.kv_type.map(|kv_type| kv_type.to_string()),
             kv_memory: self.kv_memory,
             kv_disk: self.kv_disk,
-            link_latency_us: self.link_latency_us,
-            link_gbps: self.link_gbps,
+            link_latency_us: self.compute.link_latency_us,
+            link_gbps: self.compute.link_gbps,
             peak_sessions: self.peak_sessions,
             min_tokens_per_s: self.min_tokens_per_s,
             queue_limit: self.queue_limit,
-            max_prefill_tokens: self.max_prefill_tokens,
+            max_prefill_tokens: self.compute.max_prefill_tokens,
             draft_model,
             speculation: self.no_speculation.then_some(false),
             max_missing_nodes: self.max_missing_nodes,
-            standby_copies: self.no_standby_copies.then_some(false),
+            standby_copies: self.compute.no_standby_copies.then_some(false),
             step_retry: self.no_step_retry.then_some(false),
             request_retention_s: self.request_retention_s,
             outage_grace_s: self.outage_grace_s,
@@ -205,7 +214,7 @@ impl GroupArguments {
                 .collect(),
         };
         let mut cluster = write_local_cluster(options, import_keys)?;
-        let pins_threads = wait_policy == WaitPolicy::Spin && !placement.rank_cores.is_empty() && !self.no_pin;
+        let pins_threads = wait_policy == WaitPolicy::Spin && !placement.rank_cores.is_empty() && !self.compute.no_pin;
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
             node.settings.threads = Some(placement.thread_counts[rank]);

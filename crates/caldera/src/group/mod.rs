@@ -6,5 +6,5 @@ mod supervisor;
 mod temporary;
 mod thread_migration;
 
-pub use arguments::GroupArguments;
+pub use arguments::{ComputeArguments, GroupArguments};
 pub use supervisor::{LocalGroup, SupervisorOptions};

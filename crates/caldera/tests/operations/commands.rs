@@ -44,6 +44,8 @@ fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
         ("init --output none", "does not exist; give --model"),
         ("init --output real --remove ws9", "no node named \"ws9\""),
         ("init --output none --model model.gguf --node a=192.0.2.1", "must be absolute"),
+        ("init --output none --model generated:small --node a=192.0.2.1", "unknown model preset"),
+        ("init --output none --model /m --draft-model generated:tiny,layers=0 --node a=192.0.2.1", "layers is"),
         ("init --output none --model /m --node a=host", "expected NAME=IP"),
         (
             "init --output none --model /m --node a=192.0.2.1 --node b=192.0.2.2 --node c=192.0.2.3 --cable a=10.0.0.1,b=10.0.0.2",

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::case::Case;
 use super::process::{WorkerProcess, read_json_line, write_json_line};
 use super::report::{CaseReport, ReportFormat};
-use crate::group::GroupArguments;
 
 /// The threads of the previous variant spin for a few milliseconds before they park.
 const VARIANT_SWITCH_DELAY: Duration = Duration::from_millis(30);
@@ -43,8 +42,6 @@ pub struct ComparisonArguments {
     /// Run one variant, and answer the parent process's requests on stdin
     #[arg(long, hide = true)]
     pub worker: bool,
-    #[command(flatten, next_help_heading = "Group options")]
-    pub group: GroupArguments,
 }
 
 /// Another build may be the receiver.

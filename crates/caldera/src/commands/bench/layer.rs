@@ -12,7 +12,7 @@ use serde_json::Value;
 use super::comparison::{ComparisonArguments, Measurement, MeasurementRequest, answer_requests};
 use super::report::{ReportFormat, get_median};
 use crate::capacity::get_zen5_link_costs;
-use crate::group::GroupArguments;
+use crate::group::ComputeArguments;
 use crate::model_source::{open_checkpoint, resolve_model};
 
 const REPORT_FORMAT: ReportFormat =
@@ -40,6 +40,8 @@ pub struct LayerArguments {
     scattered_rows: Option<bool>,
     #[command(flatten)]
     comparison: ComparisonArguments,
+    #[command(flatten, next_help_heading = "Group options")]
+    group: ComputeArguments,
 }
 
 /// Clock ticks of all cores.
@@ -63,10 +65,11 @@ fn read_cpu_ticks() -> Option<CpuTicks> {
 
 impl LayerArguments {
     fn resolve_options(&self, checkpoint: &Checkpoint) -> Result<LayerBenchmarkOptions> {
-        let group @ &GroupArguments { ranks: rank_count, .. } = &self.comparison.group;
+        let group @ &ComputeArguments { ranks: rank_count, .. } = &self.group;
         let topology = group.build_topology()?;
         let rank = self.rank.unwrap_or(rank_count - 1);
         ensure!(rank < rank_count, "--rank is {rank}; use 0 to {}", rank_count - 1);
+        ensure!(group.max_prefill_tokens != Some(0), "--max-prefill-tokens is 0; set it to a positive value");
         let placement = Placement::new(CpuTopology::detect(), 1, group.threads.map(usize::from));
         let (thread_count, wait_policy) = (placement.thread_counts[0], group.wait.unwrap_or(placement.wait_policy));
         ensure!(thread_count <= MAX_THREAD_COUNT, "--threads is {thread_count}; use 1 to {MAX_THREAD_COUNT}");
@@ -147,7 +150,7 @@ fn measure_shape(
 }
 
 pub fn run(arguments: &LayerArguments) -> Result<()> {
-    let ComparisonArguments { cases, group, worker, .. } = &arguments.comparison;
+    let LayerArguments { comparison: ComparisonArguments { cases, worker, .. }, group, .. } = arguments;
     if !worker {
         return arguments.comparison.compare_variants(&REPORT_FORMAT);
     }

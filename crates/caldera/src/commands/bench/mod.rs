@@ -19,7 +19,7 @@ pub enum BenchCommand {
     /// Time a layer of one rank with all threads against recorded peers, by part, and compare variants in alternation
     Layer(Box<layer::LayerArguments>),
     /// Time steps of given shapes on random KV, by part, and compare variants in alternation
-    Step(Box<comparison::ComparisonArguments>),
+    Step(Box<step::StepArguments>),
     /// Run workloads against a server or a new local group, and print rates, gaps and step times
     Workload(Box<workload::WorkloadArguments>),
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use caldera_collective::{Communicator, LinkMonitor, Topology, connect_local_group};
 use caldera_engine::{Rank, RankMonitor, StepBenchmark, StepShape};
 use caldera_node::NodePlan;
+use clap::Args;
 use serde_json::{Map, Value};
 
 use super::comparison::{ComparisonArguments, Measurement, MeasurementRequest, answer_requests};
@@ -17,6 +18,14 @@ const REPORT_FORMAT: ReportFormat =
     ReportFormat { duration_name: "median", unit: "ms", unit_ns: 1e6, output_name: "tokens" };
 /// Unmeasured decode steps, which wake the threads and let the balance between ranks settle.
 const WARMUP_STEP_COUNT: usize = 2;
+
+#[derive(Args)]
+pub struct StepArguments {
+    #[command(flatten)]
+    comparison: ComparisonArguments,
+    #[command(flatten, next_help_heading = "Group options")]
+    group: GroupArguments,
+}
 
 struct RankMonitors {
     rank: Arc<RankMonitor>,
@@ -48,8 +57,8 @@ fn load_rank(plan: &NodePlan, communicator: &mut Communicator) -> Result<Rank> {
     Ok(rank)
 }
 
-pub fn run(arguments: &ComparisonArguments) -> Result<()> {
-    if arguments.worker { run_group(&arguments.group) } else { arguments.compare_variants(&REPORT_FORMAT) }
+pub fn run(StepArguments { comparison, group }: &StepArguments) -> Result<()> {
+    if comparison.worker { run_group(group) } else { comparison.compare_variants(&REPORT_FORMAT) }
 }
 
 /// Answers requests on stdin until it is closed.
@@ -57,14 +66,14 @@ fn run_group(arguments: &GroupArguments) -> Result<()> {
     let directory = tempfile::Builder::new().prefix("caldera-").tempdir().context("cannot create a directory")?;
     let prepared = arguments.prepare_group(directory.path(), None)?;
     let mut plans = Vec::new();
-    for rank in 0..arguments.ranks {
+    for rank in 0..arguments.compute.ranks {
         let mut plan = NodePlan::new(&prepared.cluster.config, rank)?;
         plan.rank_options.cache_directory.take_if(|path| path.starts_with(directory.path()));
         plans.push(plan);
     }
     directory.close()?;
-    let topology = Topology::from_links(arguments.ranks, &prepared.cluster.config.list_cable_ranks())?;
-    let emulation = arguments.get_link_emulation();
+    let topology = Topology::from_links(arguments.compute.ranks, &prepared.cluster.config.list_cable_ranks())?;
+    let emulation = arguments.compute.get_link_emulation();
     let mut communicators = connect_local_group(&topology, emulation, plans[0].rank_options.pool.wait_policy);
     let link_monitors: Vec<_> = communicators.iter().map(Communicator::get_monitor).collect();
     let (leader_communicator, follower_communicators) = communicators.split_first_mut().expect("a group has a rank");

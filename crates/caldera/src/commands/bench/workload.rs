@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::ClusterStatus;
 use caldera_server::KeyFile;
-use clap::Args;
+use clap::{Arg, Args};
 
 use crate::client::Client;
 use crate::group::{GroupArguments, LocalGroup};
@@ -20,15 +20,22 @@ use crate::workload::{DEFAULT_TOKEN_ID_LIMIT, OWNER_HEADER, Workload, WorkloadRu
 
 /// Other nodes' step times reach the queried node with their heartbeats.
 const STATISTICS_DELAY: Duration = Duration::from_millis(400);
+const GROUP_HEADING: &str = "Group options";
+
+/// Clap creates no argument group for a struct with flattened fields, so the heading identifies them.
+fn add_url_conflict(argument: Arg) -> Arg {
+    if argument.get_help_heading() == Some(GROUP_HEADING) { argument.conflicts_with("url") } else { argument }
+}
 
 #[derive(Args)]
+#[command(mut_args = add_url_conflict)]
 pub struct WorkloadArguments {
     /// Workload files, or the presets drafting, short-16, single, long-documents, cold-prompts, prefill, prefill-9000,
-    /// patents-1 to patents-16, new-document, patents-16-new-document and working-day
+    /// peak-16, tool-results, patents-1 to patents-16, new-document, patents-16-new-document and working-day
     #[arg(value_name = "WORKLOAD", default_value = "drafting")]
     workloads: Vec<String>,
     /// A running server [default: start a local group with the group options]
-    #[arg(long, conflicts_with = "GroupArguments")]
+    #[arg(long)]
     url: Option<String>,
     #[arg(long, env = "CALDERA_API_KEY", hide_env_values = true, value_name = "KEY")]
     api_key: Option<String>,
@@ -59,7 +66,7 @@ pub struct WorkloadArguments {
     /// The limit for each workload, including its warm-up
     #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     timeout_s: u64,
-    #[command(flatten, next_help_heading = "Group options")]
+    #[command(flatten, next_help_heading = GROUP_HEADING)]
     group: GroupArguments,
 }
 
@@ -79,7 +86,7 @@ pub fn run(arguments: WorkloadArguments) -> Result<()> {
         run_workloads(&arguments, &workloads, &Client::new(group.get_url(0), api_key, None)?, token_id_limit).await
     })?;
     if arguments.verify {
-        verify_records(&checkpoint, &arguments.group.kernels, None, &records, None, None)?;
+        verify_records(&checkpoint, &arguments.group.compute.kernels, None, &records, None, None)?;
     }
     Ok(())
 }
