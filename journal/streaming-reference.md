@@ -47,4 +47,5 @@ The records of the first and last rows came from a running node. All equalled th
 token. The other rows had arbitrary tokens, so they measure only memory. For 599 rows, `full-width,layers=96` asks for
 5,855 MiB; it was not run.
 
-The estimate omits the growth of a grammar's parser state, and the check comes after the tokenizer and the records are loaded.
+The check comes after the tokenizer and the records are loaded. [An independent check](reference-check.md) added the parsers of
+constrained records to the estimate.
