@@ -80,3 +80,14 @@ SIGKILL after 12 s, while all 16 streams were open, and `caldera up` restarted i
 | 0 | 0 | 1 | 1,461 ms | 169 ms | 0.60 s | 15.23 tokens/s | 0.01% |
 
 The longest of the 32 records and 8 random others, with 3,606 tokens in all, equal `caldera reference`.
+
+**All four layers** passed the same check, with seed 70413 and a development build of 0788908. The machine had AVX-512 and
+was overloaded by other programs, so the run measures no speed.
+
+```sh
+caldera up --model generated:full-width --draft-model generated:full-width-draft \
+  --link-latency-us 1200 --link-gbps 3.333 --wait park --threads 4 --kv-disk 0
+```
+
+All 16 streams were open at the kill, one epoch ended, and none of the 32 requests had an error or a refusal. The longest gap
+was 4.9 s, and the restarted node had no weight cache. The longest record and 8 random others, with 3,607 tokens, equal the reference.
