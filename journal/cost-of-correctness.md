@@ -70,6 +70,19 @@ with the [cost of the checksums alone](memory-errors.md#cost-of-a-step). Prefill
 versions, the fastest round took 320 to 365 ms and the slowest over 500 ms. In its two slower pairs, most of the difference
 is waiting time. So these runs neither prove nor refute a bound of 2% for the restructuring.
 
+### Paired steps
+
+Separate runs drift too much for a bound of 2%, so a later series on another idle AVX2 machine held both versions at once,
+with `bench step --variant`, `--rounds 15 --steps 4` and `--kv-memory 2GiB`. The new version was 32a10a9, with all checksums
+and the finished restructuring. Each figure is one run's median of the paired ratios, as added time. The versions took
+turns as the first variant. All tokens were equal, and steal time was at most 0.12%.
+
+| Case | Added time, % | Median, % |
+|---|---|---|
+| `patents-16` | 1.9, 2.2, 1.7, -0.1, 1.3, 0.7 | 1.5 |
+| `patents-16x2` | 1.6, 0.4, 0.4, 0.7, 1.2, 1.6 | 1.0 |
+| `prefill-1024` | 1.4, 0.3, 0.1, 2.1, 1.7, -0.1 | 0.9 |
+
 ## A node's death
 
 After its third run, the group of 7b65831 served `peak-16` with seed 45039. Rank 5, a follower without clients, got

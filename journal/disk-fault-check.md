@@ -57,6 +57,7 @@ The stall ends the epoch before the release limit is reached, and only a reduced
 ## Limits found by reading
 
 - A file whose `.partial` from 0.6.0 is destroyed is imported. That equals a torn first save, whose file must be imported.
+  By reading, a transient read error in that `.partial` has the same effect. No fix was tried for that case.
 
 ## A second review
 

@@ -33,6 +33,7 @@ compare only the nodes that they can reach.
 One old disk from before a raise has the same effect. Both reach only requests that stopped before the raise, and those
 get the retention under which they stopped. To protect them too, a raise could increment the run count of every saved
 request. That was not built: it rewrites every row, and after a restore it makes every request one that both histories
-have run.
+have run. A second untried fix is one saved counter that a raise increments, and that outranks earlier expiries. It changes
+the join, so it needs a model check first. Until then the case is a known issue, which local expiry has introduced.
 
 **Tests.** `crates/requests/src/tests/retention.rs`, and `status_and_doctor_name_differing_retentions`.

@@ -221,3 +221,18 @@ fn interrupted_merge_lets_no_node_expire_requests_by_the_retention_before_a_rais
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the raised retention did not keep the request")]
+fn known_issue_raised_retention_keeps_a_request_that_a_cut_off_node_expires() {
+    let mut group = Group::start(3);
+    group.submit_request(0, create_request(1, 1)).unwrap();
+    group.run_steps(3);
+    (0..2).for_each(|rank| restart_with_retention(&mut group, rank, 10 * RETENTION_S));
+    form_without(&mut group, 2);
+    // Node 2 runs from here on, but has been in no epoch since the raise.
+    group.readmit_node();
+    assert_eq!(count_requests_after(&mut group, 2 * RETENTION_S), 1);
+    group.form_epoch();
+    assert_eq!(count_requests_after(&mut group, 0), 1, "the raised retention did not keep the request");
+}
