@@ -107,6 +107,11 @@ pub(crate) struct State {
     pub run_count: u32,
     /// The content was erased after the run `run_count`. A later run replaces this tombstone.
     pub is_expired: bool,
+    /// The content was erased by a retention that may be outdated. A copy of the same run restores it, until a group sets
+    /// `is_expired` instead. See `crate::retention`.
+    pub is_locally_expired: bool,
+    /// The output that this write had at a local expiry. A copy with fewer tokens is too old to restore the request.
+    pub erased_token_count: u32,
     /// Every member has synced the completion. A join keeps it.
     pub is_completion_confirmed: bool,
     /// A retry has made this a background request. A join keeps it.
@@ -115,7 +120,7 @@ pub(crate) struct State {
     pub resuming_key: Option<ResumingKey>,
     /// The content is erased permanently. A join keeps it.
     pub is_deleted: bool,
-    /// `Some` with `is_expired` or `is_deleted`, unless damage has destroyed it.
+    /// `Some` with `is_expired`, `is_locally_expired` or `is_deleted`, unless damage has destroyed it.
     pub header: Option<Arc<RequestHeader>>,
 }
 
@@ -135,6 +140,8 @@ impl State {
             superseded_completion: None,
             run_count: 1,
             is_expired: false,
+            is_locally_expired: false,
+            erased_token_count: 0,
             is_completion_confirmed: false,
             is_background: false,
             resuming_key: None,
@@ -148,7 +155,7 @@ impl State {
     }
 
     pub fn is_tombstone(&self) -> bool {
-        self.is_deleted || self.is_expired || matches!(self.phase, Phase::Deleted)
+        self.is_deleted || self.has_expiry() || matches!(self.phase, Phase::Deleted)
     }
 
     /// Returns whether the record has no content.
@@ -158,7 +165,16 @@ impl State {
 
     /// Returns whether this is a tombstone that a later run would replace.
     pub fn is_revivable(&self) -> bool {
-        self.is_expired && !self.is_deleted
+        self.has_expiry() && !self.is_deleted
+    }
+
+    pub fn has_expiry(&self) -> bool {
+        self.is_expired || self.is_locally_expired
+    }
+
+    /// Returns whether this is a tombstone that a copy of the same run would replace.
+    pub fn is_restorable(&self) -> bool {
+        self.is_locally_expired && !self.is_deleted
     }
 
     pub fn get_run_count(&self) -> u32 {
@@ -207,6 +223,7 @@ impl State {
     pub fn increment_version(&mut self, epoch_counter: u64) {
         let Version { epoch_counter: previous_counter, sequence } = self.version;
         self.version = Version { epoch_counter: epoch_counter.max(previous_counter), sequence: sequence + 1 };
+        self.erased_token_count = 0;
     }
 
     /// The later run wins, and then the higher version, even over a final state: a node that was absent may hold a final
@@ -223,11 +240,15 @@ impl State {
         };
         let order = get_key(self).cmp(&get_key(other));
         let order = order.then_with(|| encode_tie_breaker(self).cmp(&encode_tie_breaker(other)));
+        let order = order.then(other.erased_token_count.cmp(&self.erased_token_count));
         let (mut joined, other) = if order.is_lt() { (other.clone(), self) } else { (self.clone(), other) };
         if matches!(joined.phase, Phase::Deleted | Phase::Marker(_)) {
             return joined;
         }
-        joined.is_expired |= other.is_expired && other.get_run_count() == joined.get_run_count();
+        if other.get_run_count() == joined.get_run_count() {
+            joined.is_expired |= other.is_expired;
+            joined.is_locally_expired &= other.is_locally_expired;
+        }
         joined.is_deleted |= other.is_deleted;
         joined.is_cancelling = joined.is_cancelled() || other.is_cancelled();
         joined.is_completion_confirmed |= other.is_completion_confirmed;
@@ -279,6 +300,8 @@ pub(crate) struct Update {
     pub age_ms: u64,
     /// The request has not run since the saved state, so each store keeps its age, and ignores `age_ms`.
     pub keeps_age: bool,
+    /// This is a new local expiry, which erases the content of its version. A join alone would keep that.
+    pub is_local_expiry: bool,
     pub body: Option<Arc<Body>>,
     /// The index of `tokens[0]`.
     pub first_index: u32,
@@ -287,7 +310,34 @@ pub(crate) struct Update {
 
 impl Update {
     pub fn from_state(id: RequestId, state: State) -> Self {
-        Self { id, state, age_ms: 0, keeps_age: false, body: None, first_index: 0, tokens: Vec::new() }
+        Self {
+            id,
+            state,
+            age_ms: 0,
+            keeps_age: false,
+            is_local_expiry: false,
+            body: None,
+            first_index: 0,
+            tokens: Vec::new(),
+        }
+    }
+
+    /// Takes the result of `State::convert_to_tombstone`.
+    pub fn from_erasure(id: RequestId, state: State) -> Self {
+        Self { is_local_expiry: state.is_locally_expired, ..Self::from_state(id, state) }
+    }
+
+    /// Returns the summary of a store that had `previous`, after this update.
+    pub fn apply_to_summary(&self, previous: Option<&Summary>) -> Summary {
+        let offered = Summary { id: self.id, state: self.state.clone(), token_count: self.get_end_index() };
+        let mut summary = previous.unwrap_or(&offered).clone().join_with(&offered);
+        let get_key = |state: &State| (state.get_run_count(), state.version);
+        if self.is_local_expiry && !summary.state.is_erased() && get_key(&summary.state) == get_key(&self.state) {
+            let State { erased_token_count, header, .. } = offered.state;
+            summary.state = State { is_locally_expired: true, erased_token_count, header, ..summary.state };
+            summary.token_count = 0;
+        }
+        summary
     }
 
     pub fn get_end_index(&self) -> u32 {

@@ -5,6 +5,11 @@
 //!
 //! Every copy between stores takes these markers first. A store whose copy is interrupted could otherwise expire the
 //! copied requests by an earlier, shorter retention.
+//!
+//! A node outside a group, or a group that may lack writes, can have missed a raise. Its **local expiry** erases only its
+//! own content: the tombstone keeps its age, and loses to a copy of the same run. Only a group that lacks no write confirms
+//! an expiry. Before its merge, it confirms those that are due by the longest retention that any member knows. After the
+//! merge it confirms those that no member could restore, so that a request that it does not serve never returns.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -24,10 +24,12 @@ pub(crate) struct RequestHeader {
     pub output_token_count: u32,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Erasure {
     Deletion,
     Expiry,
+    /// An expiry by a node outside a group, or by a group that may lack writes. Either may have missed a longer retention.
+    LocalExpiry,
 }
 
 impl State {
@@ -35,6 +37,9 @@ impl State {
     pub fn convert_to_tombstone(&mut self, erasure: Erasure, Body { request, order, .. }: &Body, token_count: u32) {
         self.is_deleted |= erasure == Erasure::Deletion;
         self.is_expired |= erasure == Erasure::Expiry;
+        self.is_locally_expired = erasure == Erasure::LocalExpiry;
+        let output_count = self.erased_token_count.max(self.limit_token_count(token_count));
+        self.erased_token_count = if self.is_locally_expired { output_count } else { 0 };
         self.header = Some(Arc::new(RequestHeader {
             account: UsageAccount::from_request(request),
             key_generation: request.metadata.key_generation,

@@ -34,7 +34,7 @@ impl Leader {
         self.stop_generation(id);
         self.end_quarantine(id);
         self.scheduler.purge_requests(vec![id.0]);
-        Update::from_state(id, state)
+        Update::from_erasure(id, state)
     }
 
     /// Every member has synced the tombstone of `id`.
@@ -53,7 +53,7 @@ impl Leader {
     pub(super) fn answer_from_tombstone(&mut self, id: RequestId, state: &State, call: RankCall) {
         let owner = call.call.owner;
         let is_owner = state.header.as_ref().is_some_and(|header| header.account.owner_hash == owner.0);
-        if state.is_expired && is_owner && matches!(call.call.operation, Operation::Delete) {
+        if state.has_expiry() && is_owner && matches!(call.call.operation, Operation::Delete) {
             let filter = RequestFilter { ids: vec![id], owner: Some(owner), ..RequestFilter::default() };
             return self.start_tombstone_deletion(Arc::new(filter), call);
         }

@@ -41,6 +41,7 @@ use crate::options::ServiceSettings;
 use crate::record::{Phase, Update};
 use crate::retention::{NodeRetentions, compute_expiry_interval};
 use crate::store::{StoreCommand, StoreReply};
+use crate::tombstone::Erasure;
 
 /// Tokens are copied to the memory of the other nodes at this interval, which bounds the loss if the leader dies.
 const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
@@ -86,6 +87,12 @@ pub(crate) struct EpochIdentity {
     /// No node is absent.
     pub is_full: bool,
     pub may_lack_writes: bool,
+}
+
+impl EpochIdentity {
+    pub fn get_expiry_kind(&self) -> Erasure {
+        if self.may_lack_writes { Erasure::LocalExpiry } else { Erasure::Expiry }
+    }
 }
 
 pub(crate) struct Leader {
@@ -146,7 +153,7 @@ impl Leader {
         scheduler: SchedulerHandle,
         now: Duration,
     ) -> Self {
-        let (merge, action) = Merge::start(node_names.len(), epoch.counter);
+        let (merge, action) = Merge::start(node_names.len(), epoch.counter, epoch.get_expiry_kind());
         let mut leader = Self {
             settings,
             epoch,

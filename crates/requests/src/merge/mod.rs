@@ -4,7 +4,10 @@
 //! node with the most tokens, and writes the join to the nodes that lack part of it. Memory is bounded by one round.
 //!
 //! If the first round shows that a store lacks much, it first gets a copy of another's file.
+//!
+//! If a store has local expiries, they are confirmed before and after all that. See `crate::retention`.
 
+mod expiries;
 mod image;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +18,7 @@ use crate::marker::Marker;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Phase, Summary, Update};
 use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
+use crate::tombstone::Erasure;
 
 const ROUND_BUCKET_COUNT: usize = 32;
 
@@ -41,6 +45,10 @@ impl Repair {
 #[cfg_attr(test, derive(serde::Serialize))]
 enum Step {
     Digests,
+    /// `retention_ms` is `Some` before the repairs, and `None` after them.
+    ConfirmExpiries {
+        retention_ms: Option<u64>,
+    },
     /// The first `List` after `Digests`, which may lead to an image copy.
     Sample {
         differing_bucket_count: usize,
@@ -63,6 +71,11 @@ pub(crate) enum MergeAction {
 pub(crate) struct Merge {
     rank_count: usize,
     counter: u64,
+    expiry_kind: Erasure,
+    /// The first `Digests` may lead to `Step::ConfirmExpiries`.
+    may_confirm_due_expiries: bool,
+    /// A store has reported one in its latest `Digests`, and no confirmation has followed.
+    has_unconfirmed_expiry: bool,
     /// While it is `Some`, it gets every reply.
     image_round: Option<ImageRound>,
     image_round_count: usize,
@@ -83,10 +96,13 @@ pub(crate) struct Merge {
 }
 
 impl Merge {
-    pub fn start(rank_count: usize, counter: u64) -> (Self, MergeAction) {
+    pub fn start(rank_count: usize, counter: u64, expiry_kind: Erasure) -> (Self, MergeAction) {
         let mut merge = Self {
             rank_count,
             counter,
+            expiry_kind,
+            may_confirm_due_expiries: expiry_kind == Erasure::Expiry,
+            has_unconfirmed_expiry: false,
             image_round: None,
             image_round_count: 0,
             file_byte_counts: Vec::new(),
@@ -123,7 +139,14 @@ impl Merge {
         }
         let mut replies = std::mem::take(&mut self.replies);
         match self.step {
-            Step::Digests => self.compare_digests(replies)?,
+            Step::Digests => {
+                let retention_ms = self.inspect_expiries(&replies)?;
+                if std::mem::take(&mut self.may_confirm_due_expiries) && self.has_unconfirmed_expiry {
+                    return Ok(self.start_confirmation(Some(retention_ms)));
+                }
+                self.compare_digests(replies)?;
+            }
+            Step::ConfirmExpiries { retention_ms } => return self.continue_confirmation(retention_ms, replies),
             Step::Sample { .. } | Step::List => self.compare_summaries(replies)?,
             Step::InstallImages => return Ok(self.request_digests()),
             Step::Read => return self.write_repairs(replies),
@@ -155,6 +178,9 @@ impl Merge {
             return self.start_step(Step::Read, [(source_rank, command)]);
         }
         if self.buckets.is_empty() {
+            if std::mem::take(&mut self.has_unconfirmed_expiry) {
+                return self.start_confirmation(None);
+            }
             // A group lacks at most one node, so one of two running nodes was in the latest. A single one may have missed it.
             let ranks = std::mem::take(&mut self.damaged_ranks).into_iter().filter(|_| self.current_count < 2);
             let mut commands = Vec::from_iter(ranks.map(|rank| (rank, StoreCommand::RequireReadableFiles)));

@@ -11,6 +11,7 @@ use crate::listing::RequestFilter;
 use crate::marker::EpochId;
 use crate::record::{Summary, Update};
 use crate::retention::NodeRetentions;
+use crate::tombstone::Erasure;
 use crate::usage::{Usage, UsageFilter};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +68,13 @@ pub(crate) enum StoreCommand {
     /// Returns `Records` with the tombstones for one batch of expired requests. `retention_ms` is the node's own setting.
     PrepareLocalExpiry {
         retention_ms: u64,
+    },
+    /// Applies `erasure` to one batch of the rows with `Row::has_unconfirmed_expiry`, except those that `retention_ms`
+    /// retains. Returns `NextId`.
+    ConfirmExpiries {
+        retention_ms: Option<u64>,
+        erasure: Erasure,
+        first_id: RequestId,
     },
     /// Returns `Tombstones` for the expired requests that `filter` selects in some buckets from `first_bucket` on.
     PrepareTombstoneDeletion {
@@ -130,6 +138,9 @@ pub(crate) enum StoreReply {
         is_current: bool,
         /// `RequestOptions::retention`. The node sets this too.
         retention_ms: u64,
+        /// The longest retention in the store's markers.
+        saved_retention_ms: u64,
+        has_unconfirmed_expiry: bool,
     },
     /// If `is_erased` is false, `RequireReadableFiles` would fail, and the command had no effect.
     QuarantinedFiles {
@@ -145,6 +156,8 @@ pub(crate) enum StoreReply {
         marker_ids: Vec<RequestId>,
     },
     Ids(Vec<RequestId>),
+    /// The start of the next batch, or `None` after the last one.
+    NextId(Option<RequestId>),
     Usage(Vec<Usage>),
     Markers {
         /// The running requests that were never acknowledged, and that a later epoch lacked.

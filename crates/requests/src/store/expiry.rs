@@ -1,14 +1,18 @@
-//! Finds the requests whose retention has ended, and the expired ones that a deletion selects.
+//! Finds the requests whose retention has ended, confirms local expiries, and finds the expired ones that a deletion selects.
 
 use super::lookup::LookupKey;
 use super::row::ExpiryTimes;
 use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, Row, Store, StoreReply, StoreResult};
+use crate::api::RequestId;
 use crate::listing::RequestFilter;
 use crate::record::{State, Summary, Update};
 use crate::tombstone::Erasure;
 
 /// A scan for tombstones stops after the bucket in which it reaches this many rows, so that no write waits long.
 const SCANNED_ROW_LIMIT: usize = 2048;
+
+/// Each row may be in another page, so this bounds the write-ahead log.
+const CONFIRMATION_BATCH_SIZE: usize = 2048;
 
 impl<D: Database> Store<D> {
     /// Returns up to `EXPIRY_BATCH_SIZE` requests whose age has reached `retention_ms` or their own retention.
@@ -38,11 +42,41 @@ impl<D: Database> Store<D> {
             return Ok(Vec::new());
         }
         let summaries = self.list_expired(own_retention_ms.max(self.index.markers.retentions.get_longest_ms()))?;
-        let create_tombstone = |Summary { id, mut state, token_count }| {
-            state.convert_to_tombstone(Erasure::Expiry, &*self.database.read_body(id)?, token_count);
-            Ok(Update::from_state(id, state))
-        };
-        summaries.into_iter().map(create_tombstone).collect()
+        summaries.into_iter().map(|summary| self.create_tombstone(summary, Erasure::LocalExpiry)).collect()
+    }
+
+    fn create_tombstone(&mut self, summary: Summary, erasure: Erasure) -> StoreResult<Update> {
+        let Summary { id, mut state, token_count } = summary;
+        state.convert_to_tombstone(erasure, &*self.database.read_body(id)?, token_count);
+        Ok(Update::from_erasure(id, state))
+    }
+
+    /// Executes `StoreCommand::ConfirmExpiries`, and returns the `first_id` of the next batch.
+    pub(super) fn confirm_expiries(
+        &mut self,
+        retention_ms: Option<u64>,
+        erasure: Erasure,
+        first_id: RequestId,
+    ) -> StoreResult<Option<RequestId>> {
+        let mut ids = self.index.unconfirmed_expiry_ids.range(first_id..).copied();
+        let (batch_ids, next_id) = (Vec::from_iter(ids.by_ref().take(CONFIRMATION_BATCH_SIZE)), ids.next());
+        for id in batch_ids {
+            let row = self.read_row(id)?.expect("a bucket that matches its digest has each indexed expiry");
+            if retention_ms.is_some_and(|retention_ms| row.is_retained(self.metadata.clock_ms, retention_ms)) {
+                continue;
+            }
+            let update = if !row.summary.state.is_erased() {
+                self.create_tombstone(row.summary, erasure)?
+            } else if erasure == Erasure::Expiry {
+                let state =
+                    State { is_expired: true, is_locally_expired: false, erased_token_count: 0, ..row.summary.state };
+                Update::from_state(id, state)
+            } else {
+                continue;
+            };
+            self.apply_update(&update)?;
+        }
+        Ok(next_id)
     }
 
     pub(super) fn prepare_tombstone_deletion(

@@ -23,6 +23,8 @@ pub(super) struct RowIndex {
     pub(super) running_ids: BTreeSet<RequestId>,
     /// See `Row::is_unfinished`.
     pub(super) unfinished_ids: BTreeSet<RequestId>,
+    /// See `Row::has_unconfirmed_expiry`.
+    pub(super) unconfirmed_expiry_ids: BTreeSet<RequestId>,
     /// The XOR of `hash_id` of all tombstones.
     pub(super) tombstone_checksum: u64,
     pub(super) markers: MarkerIndex,
@@ -50,6 +52,9 @@ impl RowIndex {
         if row.is_unfinished() {
             self.unfinished_ids.insert(id);
         }
+        if row.has_unconfirmed_expiry() {
+            self.unconfirmed_expiry_ids.insert(id);
+        }
         if let Phase::Marker(marker) = &row.summary.state.phase {
             self.markers.add_marker(id, row.summary.state.version, marker);
         }
@@ -65,6 +70,7 @@ impl RowIndex {
         self.toggle_tombstone(row);
         self.running_ids.remove(&row.summary.id);
         self.unfinished_ids.remove(&row.summary.id);
+        self.unconfirmed_expiry_ids.remove(&row.summary.id);
         self.markers.deletion_ids.remove(&row.summary.id);
         row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_sub));
     }

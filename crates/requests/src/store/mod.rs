@@ -170,6 +170,7 @@ impl<D: Database> Store<D> {
             lookup_digests: LookupDigests::default(),
             running_ids: BTreeSet::new(),
             unfinished_ids: BTreeSet::new(),
+            unconfirmed_expiry_ids: BTreeSet::new(),
             tombstone_checksum: 0,
             markers: MarkerIndex::default(),
             usage_totals: UsageTotals::default(),
@@ -255,6 +256,8 @@ impl<D: Database> Store<D> {
                 let file_byte_count = self.database.get_file_byte_count()?;
                 return Ok(StoreReply::Digests {
                     retention_ms: 0,
+                    saved_retention_ms: self.index.markers.retentions.get_longest_ms(),
+                    has_unconfirmed_expiry: !self.index.unconfirmed_expiry_ids.is_empty(),
                     digests: self.index.digests.clone(),
                     file_byte_count,
                     has_quarantined_file: false,
@@ -290,6 +293,9 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::PrepareLocalExpiry { retention_ms } => {
                 return self.prepare_local_expiry(*retention_ms).map(StoreReply::Records);
+            }
+            &StoreCommand::ConfirmExpiries { retention_ms, erasure, first_id } => {
+                return self.confirm_expiries(retention_ms, erasure, first_id).map(StoreReply::NextId);
             }
             StoreCommand::PrepareTombstoneDeletion { filter, first_bucket } => {
                 return self.prepare_tombstone_deletion(filter, *first_bucket);
@@ -352,8 +358,7 @@ impl<D: Database> Store<D> {
         let previous = if update.body.is_some() { self.database.read_row(id)? } else { self.read_row(id)? };
         let previous_summary = previous.as_ref().map(|row| &row.summary);
         let stored_count = previous_summary.map_or(0, |summary| summary.token_count);
-        let offered = Summary { id, state: update.state.clone(), token_count: update.get_end_index() };
-        let summary = previous_summary.unwrap_or(&offered).clone().join_with(&offered);
+        let summary = update.apply_to_summary(previous_summary);
         if previous_summary == Some(&summary) {
             return Ok(());
         }
@@ -364,6 +369,9 @@ impl<D: Database> Store<D> {
             let unerased_row = previous.as_ref().filter(is_erasure);
             unerased_row.into_iter().try_for_each(|row| self.database.erase_content(row))?;
             row.lookup_keys = list_state_keys(&row.summary.state);
+            if row.summary.state.is_restorable() {
+                row.max_retention_s = previous.as_ref().and_then(|previous| previous.max_retention_s);
+            }
         } else {
             // The earlier part is missing only after a salvage or a local expiry, and a merge follows both.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
@@ -389,7 +397,7 @@ impl<D: Database> Store<D> {
     fn replace_row(&mut self, previous: Option<&Row>, mut row: Row, age_ms: u64) -> StoreResult<()> {
         let state = &row.summary.state;
         row.ended_at_ms = match previous {
-            _ if state.is_running() || state.is_erased() => None,
+            _ if state.is_running() || state.is_erased() && !state.is_restorable() => None,
             Some(previous) if previous.summary.state.is_same_write(state) => previous.ended_at_ms,
             _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(age_ms)),
         };
@@ -410,9 +418,8 @@ impl<D: Database> Store<D> {
 fn read_record(database: &mut impl Database, row: Row, includes_body: bool, clock_ms: i64) -> StoreResult<Update> {
     let age_ms = row.get_age_ms(clock_ms);
     let Summary { id, state, token_count } = row.summary;
-    let mut record = Update::from_state(id, state);
+    let mut record = Update { age_ms, ..Update::from_state(id, state) };
     if !record.state.is_erased() {
-        record.age_ms = age_ms;
         record.body = includes_body.then(|| database.read_body(id)).transpose()?;
         record.tokens = database.read_tokens(id)?;
     }

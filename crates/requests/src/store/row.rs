@@ -11,7 +11,7 @@ use crate::usage::{Usage, UsageAccount, UsageCounts};
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub summary: Summary,
-    /// On this store's clock. `None` for a running or deleted request.
+    /// On this store's clock. `None` for a running request, and for a tombstone without `State::is_restorable`.
     pub ended_at_ms: Option<i64>,
     /// The number of frames that hold the body and the tokens in this store.
     pub(super) part_count: u32,
@@ -41,7 +41,22 @@ impl Row {
         self.max_retention_s = request.max_retention_s;
     }
 
+    /// Returns `None` unless the row has content that can expire.
     pub(super) fn get_expiry_times(&self) -> Option<ExpiryTimes> {
+        self.compute_times().filter(|_| !self.summary.state.is_erased())
+    }
+
+    pub(super) fn is_retained(&self, clock_ms: i64, retention_ms: u64) -> bool {
+        self.compute_times().is_some_and(|times| !times.is_due(clock_ms, retention_ms))
+    }
+
+    /// Returns whether this is a local expiry, or its join with a copy that lacks a part of the output.
+    pub(super) fn has_unconfirmed_expiry(&self) -> bool {
+        let Summary { state, token_count, .. } = &self.summary;
+        state.is_restorable() || !state.is_erased() && *token_count < state.erased_token_count
+    }
+
+    fn compute_times(&self) -> Option<ExpiryTimes> {
         let ended_at_ms = self.ended_at_ms?;
         let deadline_ms = match self.summary.state.phase {
             // Store format 4 erased a request in two writes, and this is the first.

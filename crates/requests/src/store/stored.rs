@@ -389,6 +389,10 @@ struct StoredState {
     run_count: u32,
     #[serde(rename = "x", default, skip_serializing_if = "is_default")]
     is_expired: bool,
+    #[serde(rename = "l", default, skip_serializing_if = "is_default")]
+    is_locally_expired: bool,
+    #[serde(rename = "e", default, skip_serializing_if = "is_default")]
+    erased_token_count: u32,
     #[serde(rename = "f", default, skip_serializing_if = "is_default")]
     is_completion_confirmed: bool,
     #[serde(default, skip_serializing_if = "is_default")]

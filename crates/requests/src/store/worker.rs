@@ -139,7 +139,9 @@ impl StoreWorker {
     }
 
     fn has_ended_requests(&self) -> bool {
-        self.store.as_ref().is_some_and(|store| !store.index.earliest_times.is_empty())
+        self.store.as_ref().is_some_and(|Store { index, .. }| {
+            !index.earliest_times.is_empty() || !index.unconfirmed_expiry_ids.is_empty()
+        })
     }
 
     /// Waits for a job, which is `SaveClock` if no commit has saved the clock for `CLOCK_SAVE_INTERVAL`.
@@ -268,7 +270,13 @@ impl StoreWorker {
         self.commit_store(&mut store)?;
         // A full disk must not prevent a start or a read.
         if commands.iter().any(|command| {
-            matches!(command, StoreCommand::Write(_) | StoreCommand::BeginEpoch { .. } | StoreCommand::CompleteUpgrade)
+            matches!(
+                command,
+                StoreCommand::Write(_)
+                    | StoreCommand::BeginEpoch { .. }
+                    | StoreCommand::CompleteUpgrade
+                    | StoreCommand::ConfirmExpiries { .. }
+            )
         }) {
             store.database.verify_file_ids()?;
             store.database.finish_erasure()?;

@@ -7,18 +7,18 @@ use super::scenarios::COMPLETED;
 use crate::api::{RequestError, RequestStatus};
 use crate::record::{Phase, State};
 
-const A: usize = 0;
-const B: usize = 1;
-const C: usize = 2;
+pub(super) const A: usize = 0;
+pub(super) const B: usize = 1;
+pub(super) const C: usize = 2;
 const D: usize = 3;
 const E: usize = 4;
 
-const TOKEN_COUNT: u32 = 4;
-const COMPLETE: Action = Action::Stream(TOKEN_COUNT);
+pub(super) const TOKEN_COUNT: u32 = 4;
+pub(super) const COMPLETE: Action = Action::Stream(TOKEN_COUNT);
 const INTERRUPT: Action = Action::Stream(0);
 const MODEL_CHANGED: RequestStatus = RequestStatus::Failed(RequestError::ModelChanged);
 
-fn create_running_request() -> System {
+pub(super) fn create_running_request() -> System {
     System::create(3, TOKEN_COUNT).run_epoch(&[A, B, C], Action::Submit)
 }
 
@@ -40,7 +40,7 @@ fn is_failed(state: &State) -> bool {
 
 impl System {
     /// Only the first member syncs the first write of the epoch that has the request.
-    fn sync_first_write(&self, members: &[usize], action: Action) -> Self {
+    pub(super) fn sync_first_write(&self, members: &[usize], action: Action) -> Self {
         let counter = members.iter().map(|&node| self.disks[node].metadata.epoch_counter).max().unwrap();
         self.sync_on_first_member(members, action, |state| state.version.epoch_counter > counter)
     }
@@ -53,7 +53,7 @@ impl System {
 
     /// Asserts that a group of `members`, and then the full group, answer a read with `expected`.
     #[track_caller]
-    fn assert_answer(mut self, members: &[usize], expected: Result<(RequestStatus, u32), RequestError>) {
+    pub(super) fn assert_answer(mut self, members: &[usize], expected: Result<(RequestStatus, u32), RequestError>) {
         assert_eq!(self.read_request(members), expected);
         assert_eq!(self.read_request(&Vec::from_iter(0..self.disks.len())), expected);
         self.check_full_merge();

@@ -1,12 +1,12 @@
 //! Enumerates the short fault sequences of one request on three nodes, and checks the promises of `history` after each.
 //!
 //! A fault is a power loss after any sync of an epoch, a restore of two disks to any earlier state of an epoch, a local
-//! expiry, or a partial copy between two stores.
+//! expiry, or a partial copy between two stores. An epoch may also raise or lower the retention.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Mutex;
 
-use super::history::{Action, System, get_request_id, get_summary};
+use super::history::{Action, System, get_request_id, get_summary, list_raised_markers};
 use crate::marker::Marker;
 use crate::options::RequestOptions;
 use crate::record::{Phase, State, Version, encode_value};
@@ -41,7 +41,10 @@ fn compute_fingerprint(system: &System) -> blake3::Hash {
             .any(|row| matches!(row.summary.state.phase, Phase::Marker(Marker::Epoch { id, .. }) if id > epoch_id));
         // The next version of restored disks may precede one that they lack.
         let later_count = versions.iter().filter(|version| version.epoch_counter > disk.metadata.epoch_counter).count();
-        encode_value(&(record, is_due, has_later_marker, system.are_restored[node].then_some(later_count)))
+        let raised_markers = list_raised_markers(disk);
+        let has_own_marker = raised_markers.contains(&format!("node-{node}").as_str());
+        let retention = (system.are_raised[node], raised_markers.len(), has_own_marker);
+        encode_value(&(record, is_due, has_later_marker, retention, system.are_restored[node].then_some(later_count)))
     });
     nodes.sort();
     blake3::hash(&encode_value(&(nodes, &system.history)))
@@ -58,12 +61,14 @@ fn list_successors(system: &System) -> Vec<System> {
             Action::Delete,
             Action::Expire,
             Action::ChangeModel,
+            Action::RaiseRetention,
+            Action::LowerRetention,
         ],
         false => &[Action::Submit],
     };
     let mut successors = Vec::new();
     for members @ [first, second] in PAIRS {
-        for &action in actions {
+        for &action in actions.iter().filter(|&&action| action != Action::LowerRetention || system.are_raised[first]) {
             let states = system.list_epoch_states(&members, action);
             let last_state = states.last().unwrap();
             let backups = [system].into_iter().chain(&states).filter(|_| !system.history.has_restore);

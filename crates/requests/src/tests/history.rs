@@ -12,6 +12,7 @@ use super::final_counts::create_counted_request;
 use super::group::{CallHandle, Group};
 use super::scenarios::COMPLETED;
 use crate::api::{RequestError, RequestId, RequestStatus, StreamEvent};
+use crate::marker::Marker;
 use crate::message::{Operation, Reply};
 use crate::options::RequestOptions;
 use crate::record::{Phase, State, Summary, Update};
@@ -20,6 +21,19 @@ use crate::store::{ReadRange, Store, StoreCommand, StoreReply};
 use crate::usage::{UsageCounts, UsageFilter};
 
 pub const CANCELLED: RequestStatus = RequestStatus::Failed(RequestError::Cancelled);
+
+/// No history lasts this long.
+const LONG_RETENTION: Duration = Duration::from_secs(1000 * 24 * 3600);
+
+/// Returns the names of the nodes whose marker on `disk` has `LONG_RETENTION`.
+pub fn list_raised_markers(disk: &Disk) -> Vec<&str> {
+    Vec::from_iter(disk.rows.values().filter_map(|row| match &row.summary.state.phase {
+        Phase::Marker(Marker::Retention { node_name, retention_ms }) => {
+            (*retention_ms == Some(LONG_RETENTION.as_millis() as u64)).then_some(node_name.as_str())
+        }
+        _ => None,
+    }))
+}
 
 pub fn get_request_id() -> RequestId {
     create_id(1)
@@ -51,6 +65,10 @@ pub enum Action {
     Expire,
     /// Opens a stream on a group with another model, which fails an unfinished request.
     ChangeModel,
+    /// The first member restarts with `LONG_RETENTION`, and the group answers a read.
+    RaiseRetention,
+    /// The members restart with the default retention, and answer a read.
+    LowerRetention,
 }
 
 /// What clients know.
@@ -62,6 +80,10 @@ pub struct History {
     has_stopped: bool,
     /// The retention has elapsed since such a stop.
     is_retention_over: bool,
+    /// A group without a raised retention has begun to form since then.
+    may_have_group_expiry: bool,
+    /// A group with a raised retention has served the request, and no lowering or run on restored disks has followed.
+    is_retained: bool,
     is_erasure_visible: bool,
     is_deletion_sent: bool,
     is_deletion_confirmed: bool,
@@ -77,11 +99,19 @@ pub struct History {
     has_run_after_backup: bool,
 }
 
+impl History {
+    fn permits_expiry(&self) -> bool {
+        self.is_retention_over && !self.is_retained
+    }
+}
+
 #[derive(Clone)]
 pub struct System {
     pub disks: Vec<Disk>,
     /// By node, whether it has a backup that no newer disk has joined.
     pub are_restored: Vec<bool>,
+    /// By node, whether its setting is `LONG_RETENTION`.
+    pub are_raised: Vec<bool>,
     pub history: History,
     max_token_count: u32,
     epoch_count: u64,
@@ -99,6 +129,7 @@ impl System {
         let system = Self {
             disks: vec![Disk::default(); node_count],
             are_restored: vec![false; node_count],
+            are_raised: vec![false; node_count],
             history: History::default(),
             max_token_count,
             epoch_count: 0,
@@ -113,16 +144,27 @@ impl System {
         get_summary(&self.disks[node]).map(|summary| &summary.state)
     }
 
+    fn get_options(&self, node: usize) -> RequestOptions {
+        let options = RequestOptions::default();
+        if self.are_raised[node] { RequestOptions { retention: LONG_RETENTION, ..options } } else { options }
+    }
+
     /// Returns the state after each sync or reply that changes the request, the markers or the history.
     pub fn list_epoch_states(&self, members: &[usize], action: Action) -> Vec<Self> {
         let mut group = Group::create(0, RequestOptions::default());
         group.fingerprint.engine[0] = u8::from(action == Action::ChangeModel);
-        group.machines = members.iter().map(|&node| group.create_machine(self.disks[node].clone())).collect();
+        let mut system = Self { epoch_count: self.epoch_count + 1, ..self.clone() };
+        system.are_raised[members[0]] |= action == Action::RaiseRetention;
+        system.history.is_retained &= action != Action::LowerRetention;
+        for &node in members {
+            system.are_raised[node] &= action != Action::LowerRetention;
+            group.options = system.get_options(node);
+            group.machines.push(group.create_machine(self.disks[node].clone()));
+        }
         let names = members.iter().map(|node| format!("node-{node}")).collect();
         group.fixed_members = Some((names, members.len() == self.disks.len()));
         group.may_lack_writes = members.iter().all(|&node| self.are_restored[node]);
         group.epoch_count = self.epoch_count;
-        let mut system = Self { epoch_count: self.epoch_count + 1, ..self.clone() };
         system.history.has_model_change |= action == Action::ChangeModel;
         system.trace.push(format!("{action:?} on {members:?}"));
         let mut epoch =
@@ -156,9 +198,9 @@ impl System {
     pub fn expire_locally(mut self, node: usize) -> Self {
         self.trace.push(format!("local expiry on {node}"));
         self.record_elapsed_retention(node);
-        let mut group = Group::create(1, RequestOptions::default());
+        let mut group = Group::create(1, self.get_options(node));
         group.restart_node(0, Some(self.disks[node].clone()));
-        group.advance_clock(group.options.retention);
+        group.advance_clock(RequestOptions::default().retention);
         group.deliver_all();
         self.disks[node] = group.get_disk(0).clone();
         self
@@ -169,10 +211,13 @@ impl System {
         self.history.is_retention_over |= if self.are_restored[node] { !has_run_after_backup } else { has_stopped };
     }
 
-    /// Copies either the request or all markers, as a catch-up or an interrupted merge does.
+    /// Copies either the request or all markers, as a catch-up or an interrupted merge does. Retentions precede both.
     pub fn copy_records(mut self, source: usize, target: usize, is_request: bool) -> Self {
         self.trace.push(format!("copy from {source} to {target}, is_request={is_request}"));
-        let ids = self.disks[source].rows.keys().filter(|&&id| (id == get_request_id()) == is_request);
+        let is_copied = |Summary { id, state, .. }: &&Summary| {
+            (*id == get_request_id()) == is_request || matches!(state.phase, Phase::Marker(Marker::Retention { .. }))
+        };
+        let ids = self.disks[source].rows.values().map(|row| &row.summary).filter(is_copied).map(|summary| &summary.id);
         let command =
             StoreCommand::Read(ids.map(|&id| ReadRange { id, includes_body: true, first_index: 0 }).collect());
         let StoreReply::Records(records) = execute_on_disk(&mut self.disks[source], command) else { unreachable!() };
@@ -222,14 +267,13 @@ impl System {
     fn check_durable_promises(&self) {
         let history = &self.history;
         let Ok((status, token_count)) = &self.last_answer else {
-            let must_exist = history.is_acknowledged && !history.is_retention_over && !history.is_deletion_sent;
+            let must_exist = history.is_acknowledged && !history.permits_expiry() && !history.is_deletion_sent;
             return self.check_promise(!must_exist, "a request is lost before its retention has ended");
         };
         self.check_promise(!history.is_deletion_confirmed, "a confirmed deletion is undone");
         let can_run = matches!(status, RequestStatus::Running | RequestStatus::Interrupted { .. });
         self.check_promise(!(history.is_cancellation_confirmed && can_run), "a cancelled request can run again");
-        if let Some((final_status, final_count)) = history.final_output.as_ref().filter(|_| !history.is_retention_over)
-        {
+        if let Some((final_status, final_count)) = history.final_output.as_ref().filter(|_| !history.permits_expiry()) {
             self.check_promise(*final_status != COMPLETED || *status == COMPLETED, "a confirmed completion is lost");
             self.check_promise(token_count >= final_count, "a final state has lost a token");
         }
@@ -254,7 +298,7 @@ impl System {
         let history = &mut self.history;
         history.is_acknowledged = true;
         if status.is_generating() {
-            (history.has_stopped, history.is_retention_over) = (false, false);
+            (history.has_stopped, history.is_retention_over, history.may_have_group_expiry) = (false, false, false);
         } else if !matches!(status, RequestStatus::Interrupted { .. }) {
             history.final_output.get_or_insert((status, token_count));
         }
@@ -306,13 +350,22 @@ struct Epoch<'a> {
 }
 
 impl Epoch<'_> {
+    fn has_raised_member(&self) -> bool {
+        self.members.iter().any(|&node| self.system.are_raised[node])
+    }
+
+    fn record_possible_expiry(&mut self) {
+        self.system.history.may_have_group_expiry |= self.system.history.permits_expiry() && !self.has_raised_member();
+    }
+
     fn run_action(&mut self) {
+        self.record_possible_expiry();
         self.group.start_epoch();
         self.deliver_all();
         let request = create_counted_request(self.system.max_token_count);
         let (operation, step_count) = match self.action {
             Action::Submit => (Operation::Submit(Arc::new(request), Vec::new()), 0),
-            Action::Read | Action::Expire => (Operation::Get, 0),
+            Action::Read | Action::Expire | Action::RaiseRetention | Action::LowerRetention => (Operation::Get, 0),
             Action::Stream(step_count) => (Operation::Open, step_count),
             Action::Cancel => (Operation::Cancel, self.system.max_token_count),
             Action::Delete => (Operation::Delete, 0),
@@ -320,7 +373,8 @@ impl Epoch<'_> {
         };
         if self.action == Action::Expire {
             self.system.record_elapsed_retention(self.members[0]);
-            self.group.advance_clock(self.group.options.retention);
+            self.record_possible_expiry();
+            self.group.advance_clock(RequestOptions::default().retention);
             self.deliver_all();
         }
         self.system.history.is_submitted |= self.action == Action::Submit;
@@ -386,6 +440,7 @@ impl Epoch<'_> {
             for (rank, &node) in self.members.iter().enumerate() {
                 let (disk, previous_disk) = (self.group.get_disk(rank), &self.system.disks[node]);
                 let is_new_state = get_summary(disk) != get_summary(previous_disk);
+                has_changed |= list_raised_markers(disk) != list_raised_markers(previous_disk);
                 if is_new_state
                     || (disk.rows.len(), disk.metadata.is_merged)
                         != (previous_disk.rows.len(), previous_disk.metadata.is_merged)
@@ -398,6 +453,7 @@ impl Epoch<'_> {
                     let is_concurrent_run =
                         self.group.may_lack_writes && get_run_count(disk) > get_run_count(previous_disk);
                     self.system.history.has_run_after_backup &= !is_concurrent_run;
+                    self.system.history.is_retained &= !is_concurrent_run;
                     self.system.are_restored[node] &= self.group.may_lack_writes;
                     has_changed = true;
                 }
@@ -418,7 +474,7 @@ impl Epoch<'_> {
     }
 
     fn record_reply(&mut self, reply: Reply) {
-        let system = &mut self.system;
+        let (has_raised_member, system) = (self.has_raised_member(), &mut self.system);
         if let Ok(Some(snapshot)) = &reply {
             let reference = compute_reference(&create_counted_request(system.max_token_count));
             system.check_promise(reference.starts_with(&snapshot.tokens), "a token differs from the reference");
@@ -444,6 +500,8 @@ impl Epoch<'_> {
             system.check_promise(is_proven, "restored disks answer 404 for a request that the absent node may have");
         } else if !system.history.has_restore {
             system.record_answer();
+            system.history.is_retained |=
+                has_raised_member && system.last_answer.is_ok() && !system.history.may_have_group_expiry;
         }
     }
 }

@@ -13,6 +13,7 @@ mod history;
 mod load;
 mod model;
 mod old_disks;
+mod raised_retention;
 mod random_schedules;
 mod release;
 mod retention;
@@ -43,7 +44,7 @@ pub(crate) fn create_record(id: RequestId, request: NewRequest, phase: Phase, to
 pub(crate) fn create_tombstone(record: &Update, erasure: Erasure) -> Update {
     let mut state = record.state.clone();
     state.convert_to_tombstone(erasure, record.body.as_ref().unwrap(), record.get_end_index());
-    Update::from_state(record.id, state)
+    Update::from_erasure(record.id, state)
 }
 
 /// Returns IDs that spread over the buckets.

@@ -223,8 +223,7 @@ fn interrupted_merge_lets_no_node_expire_requests_by_the_retention_before_a_rais
 }
 
 #[test]
-#[should_panic(expected = "the raised retention did not keep the request")]
-fn known_issue_raised_retention_keeps_a_request_that_a_cut_off_node_expires() {
+fn raised_retention_keeps_a_request_that_a_cut_off_node_expires() {
     let mut group = Group::start(3);
     group.submit_request(0, create_request(1, 1)).unwrap();
     group.run_steps(3);

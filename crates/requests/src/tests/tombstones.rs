@@ -231,10 +231,14 @@ fn join_of_states_is_commutative_and_associative() {
                 phases[get_value(8) as usize].clone(),
             )
         };
-        match bytes[9] % 8 {
+        match bytes[9] % 10 {
             0 => State::TOMBSTONE,
             1 => create_tombstone(&Update { state, ..record.clone() }, Erasure::Deletion).state,
             2 | 3 => create_tombstone(&Update { state, ..record.clone() }, Erasure::Expiry).state,
+            4 | 5 => {
+                let state = create_tombstone(&Update { state, ..record.clone() }, Erasure::LocalExpiry).state;
+                State { erased_token_count: get_value(12), is_deleted: has_flag(13), ..state }
+            }
             _ => state,
         }
     };
