@@ -154,7 +154,7 @@ impl StoreFiles {
         self.remove_obsolete_epoch_file();
         let path = self.get_database_path();
         open_private_file(&path)?;
-        if get_wal_path(&path).exists() {
+        if get_wal_path(&path).try_exists()? {
             open_private_file(&get_wal_path(&path))?;
         }
         self.sync_directory()?;
@@ -223,7 +223,7 @@ impl StoreFiles {
         let source = self.get_database_path();
         let prefix = if is_corrupt { CORRUPT_PREFIX } else { REPLACED_PREFIX };
         let target = self.directory.join(format!("{prefix}{:016x}", rand::random::<u64>()));
-        if get_wal_path(&source).exists() {
+        if get_wal_path(&source).try_exists()? {
             fs::rename(get_wal_path(&source), get_wal_path(&target))?;
             self.sync_directory()?;
         }
@@ -235,8 +235,11 @@ impl StoreFiles {
         let source = self.get_database_path();
         for path in self.list_files(&[CORRUPT_PREFIX, REPLACED_PREFIX])? {
             let target = path.to_str().and_then(|path| path.strip_suffix(WAL_SUFFIX)).map(Path::new);
-            match target.filter(|target| !target.exists()) {
-                Some(target) if source.exists() && !get_wal_path(&source).exists() => fs::rename(&source, target)?,
+            match target {
+                Some(target) if target.try_exists()? => {}
+                Some(target) if source.try_exists()? && !get_wal_path(&source).try_exists()? => {
+                    fs::rename(&source, target)?
+                }
                 // An operator has removed only the database. The WAL is salvaged and erased beside an empty one.
                 Some(target) => drop(open_private_file(target)?),
                 None => {}
@@ -254,7 +257,7 @@ impl StoreFiles {
     }
 
     pub fn has_loss_marker(&self) -> bool {
-        self.directory.join(LOSS_MARKER_NAME).exists()
+        self.directory.join(LOSS_MARKER_NAME).try_exists().unwrap_or(true)
     }
 
     pub fn create_loss_marker(&self) -> io::Result<()> {
@@ -307,7 +310,7 @@ impl StoreFiles {
         let target = self.directory.join(format!("{IMAGE_NAME}-{:016x}", rand::random::<u64>()));
         let list_paths = |path: &Path| [get_wal_path(path), path.to_owned(), get_partial_state_path(path)];
         for (source, target) in list_paths(path).into_iter().zip(list_paths(&target)) {
-            if source.exists() {
+            if source.try_exists()? {
                 fs::rename(source, target)?;
                 self.sync_directory()?;
             }

@@ -10,18 +10,19 @@ mod retry;
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use caldera_system::overwrite_blocks;
+use caldera_system::{is_unreadable_block, overwrite_blocks};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::retry::RETRY_INTERVAL;
 use self::retry::{RetryResult, start_retries};
-use super::files::{DamagedFileReader, StoreFiles, get_partial_state_path, open_private_file};
-use super::salvage::{SalvageReport, erase_deleted_frames, salvage_records};
-use super::sqlite::SqliteDatabase;
+use super::files::{BLOCK_BYTE_COUNT, StoreFiles, get_partial_state_path, open_private_file};
+use super::salvage::{SalvageReport, SourceFile, erase_deleted_frames, is_any_block_readable, salvage_records};
+use super::sqlite::{SqliteDatabase, read_format_versions};
 use super::{Store, StoreError, StoreResult};
 
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -32,6 +33,9 @@ const SALVAGE_BACKOFF_FACTOR: u32 = 20;
 
 /// A crash sets the age of a file back by at most this time.
 const AGE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The store format of version 0.6.0, the last one that set `PartialState::skips_salvage`.
+const MAX_SKIPPED_FORMAT_VERSION: u32 = 4;
 
 /// Saved beside a file that may hold records which the store lacks.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -48,15 +52,19 @@ struct PartialState {
 }
 
 impl PartialState {
-    fn load_file(database_path: &Path) -> io::Result<Self> {
-        let file = match File::open(get_partial_state_path(database_path)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+    /// Returns `None` if the state is in an unreadable block.
+    fn load_file(database_path: &Path) -> io::Result<Option<Self>> {
+        let bytes = match read_first_block(&get_partial_state_path(database_path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(Self::default())),
+            Err(error) if is_unreadable_block(&error) => return Ok(None),
             result => result?,
         };
-        let mut bytes = Vec::new();
-        io::copy(&mut DamagedFileReader::new(&file, file.metadata()?.len()), &mut bytes)?;
         // This ignores the padding.
-        Ok(Self::deserialize(&mut serde_json::Deserializer::from_slice(&bytes)).unwrap_or_default())
+        let state = Self::deserialize(&mut serde_json::Deserializer::from_slice(&bytes)).unwrap_or_else(|_| Self {
+            skips_salvage: String::from_utf8_lossy(&bytes).contains(r#""skips_salvage":true"#),
+            ..Self::default()
+        });
+        Ok(Some(state))
     }
 
     /// The padding lets each save overwrite the last in place, which needs no free space.
@@ -67,13 +75,27 @@ impl PartialState {
     }
 }
 
+fn read_first_block(path: &Path) -> io::Result<Vec<u8>> {
+    let file = SourceFile::from(File::open(path)?);
+    let mut bytes = vec![0; file.metadata()?.len().min(BLOCK_BYTE_COUNT) as usize];
+    file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+}
+
+/// Returns false if the database's header proves that its state cannot have `skips_salvage`.
+fn may_skip_salvage(database_path: &Path) -> bool {
+    let versions = read_first_block(database_path).and_then(|bytes| read_format_versions(&bytes[..]));
+    !versions.is_ok_and(|[version, other]| version == other && version > MAX_SKIPPED_FORMAT_VERSION)
+}
+
 struct QuarantinedFile {
     path: PathBuf,
     report: SalvageReport,
     /// With the age at `state_updated_at`.
     state: PartialState,
     state_updated_at: Instant,
-    /// `Some` while the file has unreadable blocks.
+    /// While this is false, `state` has only the changes of this process, and must not overwrite the saved state.
+    is_state_loaded: bool,
+    /// `Some` while the file or its state has unreadable blocks.
     retry_results: Option<mpsc::Receiver<RetryResult>>,
     /// A read that started after `READ_TIMEOUT` has failed.
     has_timed_out: bool,
@@ -84,7 +106,8 @@ struct QuarantinedFile {
 impl QuarantinedFile {
     fn open(path: PathBuf, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<Self> {
         let mut file = Self {
-            state: PartialState::load_file(&path)?,
+            state: PartialState::default(),
+            is_state_loaded: false,
             path,
             report: SalvageReport::default(),
             state_updated_at: Instant::now(),
@@ -92,17 +115,35 @@ impl QuarantinedFile {
             has_timed_out: false,
             needs_salvage: false,
         };
-        if !file.state.skips_salvage {
-            file.salvage_records(store, record_progress)?;
-        }
+        file.salvage_records(store, record_progress)?;
         // A read error may have begun at the end of the salvage.
         Ok(Self { state_updated_at: Instant::now(), ..file })
     }
 
+    fn load_state(&mut self) -> io::Result<()> {
+        if !self.is_state_loaded
+            && let Some(saved_state) = PartialState::load_file(&self.path)?
+        {
+            self.state.age = self.state.age.saturating_add(saved_state.age);
+            self.state.skips_salvage = saved_state.skips_salvage;
+            self.state.is_merged |= saved_state.is_merged;
+            self.state.is_erasure_due |= saved_state.is_erasure_due;
+            self.is_state_loaded = true;
+        }
+        Ok(())
+    }
+
     fn salvage_records(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
         let started_at = Instant::now();
+        self.load_state()?;
         self.has_timed_out = self.compute_age(started_at) >= READ_TIMEOUT;
-        self.report = salvage_records(&self.path, store, record_progress).inspect_err(|error| {
+        let skips_salvage = if self.is_state_loaded { self.state.skips_salvage } else { may_skip_salvage(&self.path) };
+        let result = if skips_salvage {
+            Ok(SalvageReport::default())
+        } else {
+            salvage_records(&self.path, store, record_progress)
+        };
+        self.report = result.inspect_err(|error| {
             tracing::error!(
                 %error,
                 file = %self.path.display(),
@@ -113,8 +154,14 @@ impl QuarantinedFile {
         let blocks = Vec::from_iter(self.report.unreadable_blocks.iter().copied());
         let needs_backoff = self.needs_salvage && self.has_timed_out;
         let delay = if needs_backoff { SALVAGE_BACKOFF_FACTOR * started_at.elapsed() } else { Duration::ZERO };
-        self.retry_results =
-            (!blocks.is_empty()).then(|| start_retries(self.path.clone(), blocks, delay)).transpose()?;
+        let (path, is_state_loaded) = (self.path.clone(), self.is_state_loaded);
+        let needs_retries = !blocks.is_empty() || !is_state_loaded;
+        let retry_reads = move || {
+            let is_state_readable = || matches!(PartialState::load_file(&path), Ok(Some(_)));
+            is_any_block_readable(&path, &blocks)
+                || !is_state_loaded && (is_state_readable() || skips_salvage && !may_skip_salvage(&path))
+        };
+        self.retry_results = needs_retries.then(|| start_retries(retry_reads, delay)).transpose()?;
         self.needs_salvage = false;
         Ok(())
     }
@@ -126,7 +173,11 @@ impl QuarantinedFile {
     fn save_state(&mut self) -> io::Result<()> {
         let now = Instant::now();
         (self.state.age, self.state_updated_at) = (self.compute_age(now), now);
-        self.state.save_file(&self.path)
+        self.write_state(self.state)
+    }
+
+    fn write_state(&self, state: PartialState) -> io::Result<()> {
+        if self.is_state_loaded { state.save_file(&self.path) } else { Ok(()) }
     }
 
     fn receive_retry_results(&mut self) {
@@ -241,7 +292,7 @@ impl Quarantine {
         for file in &mut self.files {
             if !file.state.is_erasure_due && file.compute_age(Instant::now()) >= retention {
                 if file.is_within_read_timeout() {
-                    PartialState { is_erasure_due: true, ..file.state }.save_file(&file.path)?;
+                    file.write_state(PartialState { is_erasure_due: true, ..file.state })?;
                 }
                 file.state.is_erasure_due = true;
             }

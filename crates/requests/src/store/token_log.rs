@@ -91,13 +91,8 @@ impl TokenLog {
     pub(super) fn open(files: StoreFiles) -> io::Result<Self> {
         let [first_path, second_path] = files.get_token_log_paths();
         let (mut active, mut spare) = (Segment::open(first_path)?, Segment::open(second_path)?);
-        let needs_replay = active.get_file().or(spare.get_file()).is_some();
-        let (first_runs, second_runs) = (active.read_runs()?, spare.read_runs()?);
-        // The first rotation overwrites `spare` before it has synced the runs that it keeps.
-        if first_runs.is_empty() && !second_runs.is_empty() {
-            std::mem::swap(&mut active, &mut spare);
-        }
-        let runs = first_runs.into_iter().chain(second_runs).map(|run| (0, run)).collect();
+        let needs_replay = active.has_unread_frames || spare.has_unread_frames;
+        let runs = active.read_runs()?.into_iter().chain(spare.read_runs()?).map(|run| (0, run)).collect();
         Ok(Self {
             files,
             segments: Mutex::new(Segments { active, spare, has_unsynced_erasure: false, is_failing: false }),
@@ -186,9 +181,16 @@ impl TokenLog {
         let result = segments.write_frame(&frame, is_rotation, &self.files);
         match result {
             Ok(()) => self.lock_unsaved().synced_batch_count = last_number,
-            Err(_) => self.lock_unsaved().needs_rotation |= is_rotation,
+            Err(_) => self.schedule_rewrite(segments),
         }
         result
+    }
+
+    /// After a failed sync, the kernel may drop the written pages and report success for the next sync.
+    fn schedule_rewrite(&self, segments: &mut Segments) {
+        segments.active.invalidate_erasures();
+        segments.spare.invalidate_erasures();
+        self.lock_unsaved().needs_rotation = true;
     }
 
     /// If this is true, `move_runs_to_store` must precede every other change.
@@ -242,14 +244,15 @@ impl TokenLog {
         drop(unsaved);
         let mut segments = self.lock_segments();
         self.write_runs(&mut segments, false)?;
-        if !needs_sync || !std::mem::take(&mut segments.has_unsynced_erasure) {
+        if !needs_sync || !segments.has_unsynced_erasure {
             return Ok(());
         }
-        let files = [segments.active.get_file(), segments.spare.get_file()];
+        let files = [segments.active.reopen_file()?, segments.spare.reopen_file()?];
+        segments.has_unsynced_erasure = false;
         // No token waits for these syncs.
         drop(segments);
-        let result = files.iter().flatten().try_for_each(|file| sync_file(file));
-        result.inspect_err(|_| self.lock_segments().has_unsynced_erasure = true)
+        let result = files.iter().flatten().try_for_each(sync_file);
+        result.inspect_err(|_| self.schedule_rewrite(&mut self.lock_segments()))
     }
 }
 
@@ -259,6 +262,19 @@ impl Segments {
         [&mut self.active, &mut self.spare].into_iter().try_for_each(|segment| segment.reserve_space(byte_count, files))
     }
 
+    /// Syncs `frame` in `active` if `spare` may hold the only copy of a run of an earlier process.
+    fn back_up_spare(&mut self, frame: &[u8], files: &StoreFiles) -> io::Result<()> {
+        // An append fails in an unreadable block.
+        if self.spare.has_inherited_frames() && (self.active.has_unread_frames || !self.active.has_inherited_frames()) {
+            std::mem::swap(&mut self.active, &mut self.spare);
+        }
+        if self.spare.has_inherited_frames() && !frame.is_empty() {
+            self.write_frame(frame, false, files)
+        } else {
+            Ok(())
+        }
+    }
+
     /// If `is_rotation` is true, `frame` replaces all earlier frames.
     fn write_frame(&mut self, frame: &[u8], is_rotation: bool, files: &StoreFiles) -> io::Result<()> {
         let end_offset = frame.len() as u64 + if is_rotation { 0 } else { self.active.end_offset };
@@ -266,6 +282,7 @@ impl Segments {
         if !is_rotation {
             return self.active.append_frame(frame);
         }
+        self.back_up_spare(frame, files)?;
         self.has_unsynced_erasure = true;
         // An earlier process or a failed rotation may have left frames in it.
         self.spare.erase_frames()?;

@@ -1,13 +1,10 @@
 //! Reads the unreadable blocks of a quarantined file again, on a thread of its own: a failing read can take seconds.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use caldera_system::panic_guard::PanicGuard;
-
-use crate::store::salvage::{BlockLocation, is_any_block_readable};
 
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -18,10 +15,9 @@ pub(super) enum RetryResult {
     Readable,
 }
 
-/// The thread ends when the receiver is dropped.
+/// `retry_reads` returns whether a block has become readable. The thread ends when the receiver is dropped.
 pub(super) fn start_retries(
-    path: PathBuf,
-    blocks: Vec<BlockLocation>,
+    retry_reads: impl Fn() -> bool + Send + 'static,
     initial_delay: Duration,
 ) -> io::Result<mpsc::Receiver<RetryResult>> {
     let (sender, receiver) = mpsc::channel();
@@ -31,7 +27,7 @@ pub(super) fn start_retries(
         loop {
             std::thread::sleep(RETRY_INTERVAL);
             let started_at = Instant::now();
-            if is_any_block_readable(&path, &blocks) {
+            if retry_reads() {
                 return sender.send(RetryResult::Readable);
             }
             sender.send(RetryResult::Failed(started_at))?;

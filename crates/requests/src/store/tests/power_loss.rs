@@ -16,6 +16,8 @@ struct SimulatedDisk {
     paths: [PathBuf; 2],
     synced_contents: [Vec<u8>; 2],
     random: ChaCha8Rng,
+    /// One sync fails after this many further ones, and drops the unsynced writes of its file.
+    successful_sync_count: Option<u32>,
     /// By request, the tokens that are confirmed and not saved, or `None` after its confirmed deletion.
     required_ranges: [Option<std::ops::Range<u32>>; REQUEST_COUNT],
 }
@@ -55,12 +57,18 @@ impl SimulatedDisk {
     }
 }
 
-pub(crate) fn record_sync(file: &fs::File) {
-    let Some(mut disk) = DISK.take() else { return };
+pub(crate) fn record_sync(file: &fs::File) -> std::io::Result<()> {
+    let Some(mut disk) = DISK.take() else { return Ok(()) };
     disk.check_power_loss();
     let index = usize::from(disk.paths[0].metadata().unwrap().ino() != file.metadata().unwrap().ino());
+    let is_failure = disk.successful_sync_count == Some(0);
+    disk.successful_sync_count = disk.successful_sync_count.and_then(|count| count.checked_sub(1));
+    if is_failure {
+        fs::write(&disk.paths[index], &disk.synced_contents[index]).unwrap();
+    }
     disk.synced_contents[index] = fs::read(&disk.paths[index]).unwrap();
     DISK.set(Some(disk));
+    if is_failure { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
 }
 
 fn require_range(request_index: usize, range: Option<std::ops::Range<u32>>) {
@@ -78,6 +86,7 @@ fn power_loss_keeps_each_confirmed_run_and_no_deleted_one() {
         paths: get_files(directory.path()).get_token_log_paths(),
         synced_contents: Default::default(),
         random: ChaCha8Rng::seed_from_u64(2),
+        successful_sync_count: None,
         required_ranges: [const { Some(0..0) }; REQUEST_COUNT],
     }));
     let mut ranges = [const { 0..0 }; REQUEST_COUNT];
@@ -105,5 +114,50 @@ fn power_loss_keeps_each_confirmed_run_and_no_deleted_one() {
         require_range(deleted_index, Some(0..0));
         log.erase_saved_runs(&[Update::from_state(create_id(deleted_index as u32), State::TOMBSTONE)]).unwrap();
         require_range(deleted_index, None);
+    }
+}
+
+/// Writes a log in which segment 0 has the only run of request 0, and segment 1 that of request 1.
+fn simulate_two_used_segments(directory: &Path, seed: u64, successful_sync_count: Option<u32>) {
+    let paths = get_files(directory).get_token_log_paths();
+    let synced_contents = [0, 1].map(|index| {
+        let source_directory = tempdir().unwrap();
+        let files = get_files(source_directory.path());
+        let (log, tokens) =
+            (TokenLog::open(files.clone()).unwrap(), vec![compute_token(&[1], 0); RUN_TOKEN_COUNT as usize]);
+        log.queue_runs(&[TokenRun { id: create_id(index), first_index: 0, tokens }], None);
+        log.sync_queued_runs();
+        let bytes = fs::read(&files.get_token_log_paths()[0]).unwrap();
+        fs::write(&paths[index as usize], &bytes).unwrap();
+        bytes
+    });
+    let required_ranges = std::array::from_fn(|index| Some(0..if index < 2 { RUN_TOKEN_COUNT } else { 0 }));
+    let random = ChaCha8Rng::seed_from_u64(seed);
+    DISK.set(Some(SimulatedDisk { paths, synced_contents, random, successful_sync_count, required_ranges }));
+}
+
+#[test]
+fn power_loss_in_the_first_rotation_keeps_the_runs_of_both_segments() {
+    for seed in 0..12 {
+        let directory = tempdir().unwrap();
+        simulate_two_used_segments(directory.path(), seed, (seed >= 6).then(|| seed as u32 - 6));
+        let log = TokenLog::open(get_files(directory.path())).unwrap();
+        let keep_runs = || log.move_runs_to_store(true, |_| Ok(()));
+        keep_runs().or_else(|_| keep_runs()).unwrap();
+        DISK.take().unwrap().check_power_loss();
+    }
+}
+
+#[test]
+fn deletion_repeats_the_erasure_that_a_failed_sync_dropped() {
+    for successful_sync_count in 0..6 {
+        let directory = tempdir().unwrap();
+        simulate_two_used_segments(directory.path(), 1, Some(successful_sync_count));
+        let log = TokenLog::open(get_files(directory.path())).unwrap();
+        require_range(0, Some(0..0));
+        let delete_request = || log.erase_saved_runs(&[Update::from_state(create_id(0), State::TOMBSTONE)]);
+        delete_request().or_else(|_| delete_request()).unwrap();
+        require_range(0, None);
+        DISK.take();
     }
 }

@@ -302,3 +302,58 @@ fn age_of_a_kept_file_survives_a_restart() {
         assert_eq!(has_quarantined_file(directory.path()), is_kept);
     }
 }
+
+/// Returns the path of the state of a file with request 1, which version 0.6.0 has marked with `skips_salvage`.
+fn write_skipped_file(directory: &Path) -> std::path::PathBuf {
+    execute_command(&mut open_worker(directory), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    let path = get_files(directory).quarantine_database(true).unwrap();
+    let statements = format!("PRAGMA user_version = 4; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 4);
+    rusqlite::Connection::open(&path).unwrap().execute_batch(&statements).unwrap();
+    let state = r#"{"age":{"secs":61,"nanos":5},"skips_salvage":true,"is_merged":true,"is_superseded":false}"#;
+    fs::write(files::get_partial_state_path(&path), format!("{state:128}")).unwrap();
+    files::get_partial_state_path(&path)
+}
+
+#[test]
+fn transient_read_error_in_the_state_keeps_skips_salvage() {
+    let directory = tempdir().unwrap();
+    let fault = ReadFault::inject(&write_skipped_file(directory.path()), 0..1);
+    let mut worker = open_merged_worker(directory.path());
+    assert!(read_one_record(&mut worker, 1).unwrap().is_none());
+    drop(fault);
+    wait_until("the state is read", || worker.execute_batch(&[StoreCommand::RequireReadableFiles]).is_ok());
+    drop(worker);
+    assert!(read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_none());
+}
+
+#[test]
+fn damage_to_another_field_of_the_state_keeps_skips_salvage() {
+    let directory = tempdir().unwrap();
+    let path = write_skipped_file(directory.path());
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("61", "6q")).unwrap();
+    assert!(read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_none());
+}
+
+#[test]
+fn deletion_erases_a_file_with_an_unreadable_state_after_the_timeout() {
+    let directory = tempdir().unwrap();
+    let _fault = ReadFault::inject(&write_skipped_file(directory.path()), 0..1);
+    let mut worker = open_merged_worker(directory.path());
+    assert!(!erase_files(&mut worker));
+    pass_read_timeout(&mut worker);
+    assert!(erase_files(&mut worker));
+    assert_eq!(find_canaries(directory.path()), BTreeSet::new());
+}
+
+#[test]
+fn unreadable_state_hides_no_record_of_the_current_format() {
+    let directory = tempdir().unwrap();
+    let fault = hide_one_record(directory.path());
+    drop(open_merged_worker(directory.path()));
+    let [path] = get_files(directory.path()).list_quarantined_databases().unwrap().try_into().unwrap();
+    let _state_fault = ReadFault::inject(&files::get_partial_state_path(&path), 0..1);
+    let mut worker = open_merged_worker(directory.path());
+    drop(fault);
+    wait_for_recovery(&mut worker);
+    assert!(read_one_record(&mut worker, HIDDEN_INDEX).unwrap().is_some());
+}

@@ -6,7 +6,6 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use caldera_system::overwrite_blocks;
 
@@ -45,7 +44,7 @@ fn decode_frame(bytes: &[u8]) -> Option<(Vec<TokenRun>, &[u8])> {
 
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
     #[cfg(test)]
-    crate::store::tests::power_loss::record_sync(file);
+    crate::store::tests::power_loss::record_sync(file)?;
     file.sync_data()
 }
 
@@ -53,23 +52,25 @@ pub(super) fn sync_file(file: &File) -> io::Result<()> {
 pub(super) struct Segment {
     path: PathBuf,
     /// `None` until the first token.
-    file: Option<Arc<File>>,
+    file: Option<File>,
     /// The size up to which `reserve_space` has synced the file and its name.
     reserved_byte_count: u64,
     /// The end of the synced frames.
     pub end_offset: u64,
     /// The end of the bytes that may not be zero.
     dirty_byte_count: u64,
-    /// The end of the frames that `read_runs` has returned.
+    /// The maximum of `dirty_byte_count` before an erasure.
+    erased_byte_count: u64,
+    /// The end of the frames that `read_runs` has returned, or 0 after an erasure.
     read_offset: u64,
     /// A frame may start at `read_offset`. After `read_runs`, only a read error leaves this true.
     pub has_unread_frames: bool,
 }
 
 impl Segment {
-    /// `erase_frames` must precede `append_frame`.
+    /// `read_runs` must precede `append_frame`.
     pub fn open(path: PathBuf) -> io::Result<Self> {
-        let file = path.try_exists()?.then(|| open_private_file(&path).map(Arc::new)).transpose()?;
+        let file = path.try_exists()?.then(|| open_private_file(&path)).transpose()?;
         let dirty_byte_count = file.as_ref().map_or(Ok(0), |file| file.metadata().map(|metadata| metadata.len()))?;
         Ok(Self { path, has_unread_frames: file.is_some(), file, dirty_byte_count, ..Self::default() })
     }
@@ -91,6 +92,7 @@ impl Segment {
             remainder = next_bytes;
         }
         self.read_offset += (bytes.len() - remainder.len()) as u64;
+        self.end_offset = self.read_offset;
         let payload_byte_count = remainder.first_chunk().map_or(0, |length| u32::from_le_bytes(*length));
         let checksum_byte_count = if payload_byte_count == 0 { 0 } else { CHECKSUM_BYTE_COUNT };
         let frame_end =
@@ -99,8 +101,19 @@ impl Segment {
         Ok(runs)
     }
 
-    pub fn get_file(&self) -> Option<Arc<File>> {
-        self.file.clone()
+    /// Returns whether the file has frames of an earlier process.
+    pub fn has_inherited_frames(&self) -> bool {
+        self.read_offset > 0
+    }
+
+    /// Linux reports a write error once for each open file description, so concurrent syncs must not share one.
+    pub fn reopen_file(&self) -> io::Result<Option<File>> {
+        self.file.as_ref().map(|_| open_private_file(&self.path)).transpose()
+    }
+
+    /// Makes the next `erase_frames` repeat all earlier ones.
+    pub fn invalidate_erasures(&mut self) {
+        self.dirty_byte_count = self.dirty_byte_count.max(self.erased_byte_count);
     }
 
     /// Makes the file at least `byte_count` bytes long.
@@ -110,7 +123,7 @@ impl Segment {
         }
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(Arc::new(open_private_file(&self.path)?)),
+            None => self.file.insert(open_private_file(&self.path)?),
         };
         let offset = file.metadata()?.len();
         let byte_count = byte_count.next_power_of_two().max(MIN_SEGMENT_BYTE_COUNT).max(offset);
@@ -139,7 +152,8 @@ impl Segment {
 
     /// Overwrites all frames with zeros, without a sync.
     pub fn erase_frames(&mut self) -> io::Result<()> {
-        if let Some(file) = self.file.as_deref().filter(|_| self.dirty_byte_count > 0) {
+        (self.read_offset, self.erased_byte_count) = (0, self.erased_byte_count.max(self.dirty_byte_count));
+        if let Some(file) = self.file.as_ref().filter(|_| self.dirty_byte_count > 0) {
             overwrite_blocks(file, vec![0; self.dirty_byte_count as usize], 0)?;
         }
         (self.end_offset, self.dirty_byte_count) = (0, 0);
