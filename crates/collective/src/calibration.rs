@@ -26,20 +26,12 @@ const MAX_PROBE_BYTE_COUNT: usize = 256 << 10;
 const PROBE_DURATION_NS: f64 = 2e6;
 /// Round trips per link and size. The first ones include the arrival of the peer, page faults and TCP slow start.
 const ROUND_TRIP_COUNT: usize = 4;
-/// From this latency, a full calibration of seven links takes over 60 ms, in which the streams of an earlier epoch wait.
-const MIN_REUSED_LATENCY_US: f64 = 300.0;
 
 /// One rank's measurements.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     /// One model per link.
     links: Vec<LinkModel>,
-}
-
-impl Measurements {
-    pub(crate) fn get_thread_count(&self) -> Option<usize> {
-        self.links.first().map(|link| link.thread_count)
-    }
 }
 
 /// The shortest durations for one frame size, in nanoseconds.
@@ -125,27 +117,28 @@ fn time_packing() -> f64 {
     durations_ns.min().unwrap_or(0) as f64 / (2 * VALUE_COUNT) as f64
 }
 
-/// Returns the model of an earlier epoch that replaces a full calibration. `models` has that of each rank.
-pub(crate) fn select_reused_model(models: impl IntoIterator<Item = Option<LinkModel>>) -> Option<LinkModel> {
-    models.into_iter().flatten().next().filter(|model| model.latency_us >= MIN_REUSED_LATENCY_US)
-}
-
-/// A brief measurement is precise enough to find a slow link, but not to choose a schedule.
+/// Measures the links that have an end in `new_ranks`. Unless those are all members, the measurement is brief: precise
+/// enough to find a slow link, but not to choose a schedule.
 pub(crate) fn measure_links(
     topology: &Topology,
     rank: usize,
     thread_count: usize,
-    is_brief: bool,
+    new_ranks: NodeSet,
     connections: &mut [CachePadded<Connection>],
     context: WaitContext<'_>,
     id: FrameId,
 ) -> Result<Measurements, CollectiveError> {
-    let value_cpu_ns = time_packing();
+    let mut peers = order_peers(topology, rank);
+    peers.retain(|&peer_rank| new_ranks.contains(rank) || new_ranks.contains(peer_rank));
+    if peers.is_empty() {
+        return Ok(Measurements::default());
+    }
+    let (value_cpu_ns, is_brief) = (time_packing(), new_ranks != topology.get_members());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let shared_core_count = (context.policy == WaitPolicy::Park).then_some(core_count);
     let payload = vec![1; MAX_PROBE_BYTE_COUNT];
     let (mut links, round_trip_count) = (Vec::new(), if is_brief { 1 } else { ROUND_TRIP_COUNT });
-    for peer_rank in order_peers(topology, rank) {
+    for peer_rank in peers {
         let connection = connections.iter_mut().find(|connection| connection.peer_rank == peer_rank);
         let connection = connection.expect("every neighbor has a connection");
         let small = time_swaps(connection, context, id, &[], round_trip_count.max(2))?;

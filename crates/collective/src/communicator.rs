@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 
-use caldera_system::{ThreadPool, WaitPolicy, get_monotonic_ns};
+use caldera_system::{NodeSet, ThreadPool, WaitPolicy, get_monotonic_ns};
 
 use crate::broadcast::Broadcaster;
-use crate::calibration::{Measurements, combine_measurements, measure_links, select_reused_model};
+use crate::calibration::{combine_measurements, measure_links};
 use crate::channel::{Channel, OperationShape, PendingOperation, Wait, poll_channels};
 use crate::error::{CollectiveError, LinkError};
 use crate::reduction::packing::BLOCK_VALUE_COUNT;
@@ -113,23 +113,27 @@ impl Communicator {
         self.recalibrate(pool, None)
     }
 
-    /// Like `calibrate`, but links of a high latency keep the `previous_model` of the first rank that has one.
+    /// Like `calibrate`, but keeps the `previous_model` of the first rank that has one. Only the links of the ranks
+    /// without one are then measured, briefly and for their `LinkStatistics`.
     pub fn recalibrate(&mut self, pool: &ThreadPool, previous_model: Option<LinkModel>) -> Result<(), CollectiveError> {
-        let reused_model = select_reused_model(self.exchange_reports(pool, &previous_model)?);
+        let thread_count = pool.get_thread_count();
+        let (models, thread_counts): (Vec<_>, Vec<_>) =
+            self.exchange_reports(pool, &(previous_model, thread_count))?.into_iter().unzip();
+        let members = self.options.topology.get_members();
+        let new_ranks: NodeSet = members.iter().filter(|&rank| models[rank].is_none()).collect();
         let id = self.begin_operation(BLOCKING_CHANNEL, Operation::Calibration)?;
         let (context, connections) = self.transport.borrow_links();
-        let CommunicatorOptions { rank, ref topology, .. } = self.options;
-        let (thread_count, is_brief) = (pool.get_thread_count(), reused_model.is_some());
-        let measurements = measure_links(topology, rank, thread_count, is_brief, connections, context, id)
-            .map_err(|error| self.transport.monitor.record_error(error))?;
-        let measurements = self.exchange_reports(pool, &measurements)?;
-        let max_thread_count = measurements.iter().filter_map(Measurements::get_thread_count).max();
-        for connection in self.transport.borrow_links().1 {
-            connection.is_peer_slow = measurements[connection.peer_rank].get_thread_count() < max_thread_count;
+        for connection in connections.iter_mut() {
+            connection.is_peer_slow = thread_counts.iter().any(|&count| thread_counts[connection.peer_rank] < count);
         }
-        let measured_model = combine_measurements(&measurements);
-        let LinkModel { thread_count, shared_core_count, .. } = measured_model;
-        let model = LinkModel { thread_count, shared_core_count, ..reused_model.unwrap_or(measured_model) };
+        let CommunicatorOptions { rank, ref topology, .. } = self.options;
+        let measurements = measure_links(topology, rank, thread_count, new_ranks, connections, context, id)
+            .map_err(|error| self.transport.monitor.record_error(error))?;
+        let thread_count = members.iter().map(|rank| thread_counts[rank]).fold(thread_count, usize::min);
+        let model = match models.into_iter().flatten().next() {
+            Some(model) => LinkModel { thread_count, ..model },
+            None => combine_measurements(&self.exchange_reports(pool, &measurements)?),
+        };
         self.set_link_model(model);
         Ok(())
     }

@@ -88,6 +88,7 @@ fn check_rank_count(rank_count: usize) -> Result<(), TopologyError> {
 pub struct Topology {
     neighbor_sets: Vec<NodeSet>,
     members: NodeSet,
+    leader: usize,
 }
 
 impl Topology {
@@ -111,9 +112,27 @@ impl Topology {
     }
 
     pub fn from_links(rank_count: usize, links: &[(usize, usize)]) -> Result<Self, TopologyError> {
+        Self::build_graph(rank_count, links)?.check_connected()
+    }
+
+    /// Returns the graph of an epoch. `links` need to connect only `members`, of which `leader` is one.
+    pub fn from_members(
+        rank_count: usize,
+        links: &[(usize, usize)],
+        members: NodeSet,
+        leader: usize,
+    ) -> Result<Self, TopologyError> {
+        Self { leader, ..Self::build_graph(rank_count, links)? }.select_members(members)
+    }
+
+    /// The result may be disconnected.
+    fn build_graph(rank_count: usize, links: &[(usize, usize)]) -> Result<Self, TopologyError> {
         check_rank_count(rank_count)?;
-        let mut topology =
-            Self { neighbor_sets: vec![NodeSet::EMPTY; rank_count], members: NodeSet::from_count(rank_count) };
+        let mut topology = Self {
+            neighbor_sets: vec![NodeSet::EMPTY; rank_count],
+            members: NodeSet::from_count(rank_count),
+            leader: 0,
+        };
         for &(first, second) in links {
             if first == second || first.max(second) >= rank_count {
                 return Err(TopologyError::InvalidLink(first, second, rank_count));
@@ -124,17 +143,18 @@ impl Topology {
             topology.neighbor_sets[first].insert(second);
             topology.neighbor_sets[second].insert(first);
         }
-        topology.check_connected()
+        Ok(topology)
     }
 
-    /// Returns the graph of `members` alone, if their own links connect them.
+    /// Returns the graph of `members` alone, if their own links connect them. The first replaces a removed leader.
     pub fn select_members(&self, members: NodeSet) -> Result<Self, TopologyError> {
         if members.is_empty() || !members.is_subset(self.get_members()) {
             return Err(TopologyError::InvalidMembers(members, self.get_rank_count()));
         }
         let select_neighbors =
             |(rank, &set): (usize, &NodeSet)| if members.contains(rank) { set & members } else { NodeSet::EMPTY };
-        Self { neighbor_sets: self.neighbor_sets.iter().enumerate().map(select_neighbors).collect(), members }
+        let leader = members.first().filter(|_| !members.contains(self.leader)).unwrap_or(self.leader);
+        Self { neighbor_sets: self.neighbor_sets.iter().enumerate().map(select_neighbors).collect(), members, leader }
             .check_connected()
     }
 
@@ -156,9 +176,9 @@ impl Topology {
         self.members
     }
 
-    /// Returns the first member, which is the root of broadcasts and gathers.
+    /// Returns the member that is the root of broadcasts and gathers.
     pub fn get_leader(&self) -> usize {
-        self.members.first().expect("a topology has a member")
+        self.leader
     }
 
     pub(crate) fn iterate_members(&self) -> impl Iterator<Item = usize> + use<> {

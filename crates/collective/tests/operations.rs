@@ -278,15 +278,15 @@ fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
 }
 
 #[test]
-fn recalibration_keeps_one_ranks_model_only_if_its_latency_is_high() {
+fn recalibration_keeps_the_model_and_measures_only_the_links_of_new_ranks() {
     let group = connect_local_group(&Topology::mesh(3).unwrap(), LinkEmulation::default(), WaitPolicy::Park);
     run_ranks(group, |communicator, pool| {
-        for (latency_us, is_kept) in [(1200.0, true), (50.0, false)] {
-            let model = LinkModel { latency_us, gbps: 3.25, thread_count: 9, ..LinkModel::default() };
-            communicator.recalibrate(pool, Some(model).filter(|_| communicator.get_rank() == 1)).unwrap();
-            let LinkModel { gbps, thread_count, .. } = communicator.get_link_model();
-            assert_eq!((gbps == model.gbps, thread_count), (is_kept, 1));
-            assert!(communicator.get_monitor().get_links().iter().all(|link| link.gbps > 0.0));
+        let (rank, model) =
+            (communicator.get_rank(), LinkModel { gbps: 3.25, thread_count: 9, ..LinkModel::default() });
+        communicator.recalibrate(pool, Some(model).filter(|_| rank != 0)).unwrap();
+        assert_eq!(communicator.get_link_model(), LinkModel { thread_count: 1, ..model });
+        for link in communicator.get_monitor().get_links() {
+            assert_eq!(link.gbps > 0.0, rank == 0 || link.peer_rank == 0);
         }
     });
 }

@@ -21,6 +21,7 @@ pub struct EpochGroup {
     /// It and its share of `partition` are the same in every epoch.
     pub rank: NodeId,
     pub members: NodeSet,
+    pub leader: NodeId,
     pub partition: Partition,
     pub state: StateLayout,
     /// The least among the members.
@@ -28,10 +29,11 @@ pub struct EpochGroup {
 }
 
 impl EpochGroup {
-    /// `shard` is that of this rank.
+    /// `shard` is that of this rank. The first member leads.
     pub fn new(shard: &ModelShard, members: NodeSet, partition: Partition, max_step_row_count: usize) -> Self {
         let state = StateLayout::new(&shard.config, shard.numerics.kv_type, &partition, members);
-        Self { rank: shard.share.rank, members, partition, state, max_step_row_count }
+        let leader = members.first().expect("an epoch has a member");
+        Self { rank: shard.share.rank, members, leader, partition, state, max_step_row_count }
     }
 
     pub fn get_rank_count(&self) -> usize {
@@ -39,7 +41,7 @@ impl EpochGroup {
     }
 
     pub fn get_leader(&self) -> NodeId {
-        self.members.first().expect("an epoch has a member")
+        self.leader
     }
 
     pub fn is_leader(&self) -> bool {

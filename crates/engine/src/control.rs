@@ -54,6 +54,7 @@ struct ControlState {
 pub struct EpochControl {
     node: NodeId,
     members: NodeSet,
+    leader: NodeId,
     links: Arc<LinkMonitor>,
     send_message: Box<dyn Fn(NodeId, ControlMessage) + Send + Sync>,
     state: Mutex<ControlState>,
@@ -68,6 +69,7 @@ impl EpochControl {
         Self {
             node: communicator.get_rank(),
             members: communicator.get_topology().get_members(),
+            leader: communicator.get_topology().get_leader(),
             links: communicator.get_monitor(),
             send_message: Box::new(send_message),
             state: Mutex::default(),
@@ -129,9 +131,9 @@ impl EpochControl {
 
     pub(crate) fn report_status(&self, status: ExcludedStatus) {
         let message = ControlMessage::Status(status);
-        match self.members.first().filter(|&leader| leader != self.node) {
-            Some(leader) => (self.send_message)(leader, message),
-            None => self.handle_message(self.node, message),
+        match self.leader == self.node {
+            false => (self.send_message)(self.leader, message),
+            true => self.handle_message(self.node, message),
         }
     }
 

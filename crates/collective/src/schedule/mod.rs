@@ -166,6 +166,12 @@ pub(crate) fn generate_schedules(topology: &Topology) -> Vec<Schedule> {
         }
         groups = merged;
     }
+    // On a mesh that lacks some links, the ranks that still have all of theirs scatter in two rounds.
+    let hubs = topology.iterate_members().filter(|&rank| topology.compute_eccentricity(rank) == 1);
+    let hubs: Vec<_> = hubs.map(NodeSet::from_node).collect();
+    if (2..topology.get_members().len()).contains(&hubs.len()) {
+        schedules.push(Schedule::new(format!("scatter-{}-hubs", hubs.len()), topology, &hubs));
+    }
     // Schedules with fewer frames win when CPU time matters more than latency.
     let center = topology.iterate_members().min_by_key(|&rank| topology.compute_eccentricity(rank));
     schedules.push(Schedule::new(

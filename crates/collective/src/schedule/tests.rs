@@ -90,6 +90,14 @@ fn every_schedule_counts_each_rank_once_on_random_graphs() {
 }
 
 #[test]
+fn mesh_without_two_links_still_scatters_in_two_rounds() {
+    let mut links = Topology::mesh(8).unwrap().get_links();
+    links.retain(|link| ![(2, 5), (3, 6)].contains(link));
+    let schedules = generate_schedules(&Topology::from_links(8, &links).unwrap());
+    assert!(schedules.iter().any(|schedule| (schedule.bucket_count, schedule.rounds.len()) == (4, 2)));
+}
+
+#[test]
 fn schedules_of_eight_ranks_match_the_known_algorithms() {
     use TopologyKind::*;
     // The last column sums the largest frame of each round, in eighths of the message.

@@ -50,6 +50,9 @@ use crate::protocol::{
 use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
 use crate::shard::load_shard;
 
+/// An epoch that starts this soon after the last one keeps its link model. A calibration adds little to a longer outage.
+const CALIBRATION_LIFETIME_NS: u64 = 2_000_000_000;
+
 #[derive(Clone, Debug)]
 pub struct RankOptions {
     pub rank: usize,
@@ -73,8 +76,8 @@ pub struct Rank {
     executor: StepExecutor,
     leader_loop: LeaderLoop,
     work_shares: Vec<usize>,
-    /// The members of the last calibration, and its result.
-    calibration: Option<(NodeSet, LinkModel)>,
+    /// The link model of the last epoch, and the time of that epoch's end.
+    calibration: Option<(LinkModel, u64)>,
     /// What `join_epoch` hands to `run_epoch` on the leader.
     group_shape: Option<GroupShape>,
     error_history: ErrorHistory,
@@ -210,16 +213,12 @@ impl Rank {
     }
 
     /// Measures the links and tells the leader which KV pages survive. All members of the communicator's topology call
-    /// it at the start of an epoch. They are all ranks or all but one, and the first of them leads.
+    /// it at the start of an epoch. They are all ranks or all but one.
     pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
         self.fault.clone().map_or(Ok(()), Err)?;
         let (members, leader) = (communicator.get_topology().get_members(), communicator.get_topology().get_leader());
-        // If the same members meet again, a link may have ended the last epoch, and may now have another speed.
-        let link_model = self.calibration.as_mut().and_then(|(previous_members, link_model)| {
-            (std::mem::replace(previous_members, members) != members).then_some(*link_model)
-        });
-        communicator.recalibrate(&self.executor.get_context().pool, link_model)?;
-        self.calibration = Some((members, communicator.get_link_model()));
+        let calibration = self.calibration.filter(|(_, end_ns)| get_monotonic_ns() - end_ns < CALIBRATION_LIFETIME_NS);
+        communicator.recalibrate(&self.executor.get_context().pool, calibration.map(|(link_model, _)| link_model))?;
 
         let report = encode_message(&self.take_report());
         let (context, shard) = (self.executor.get_context(), self.executor.get_runner().get_shard());
@@ -243,7 +242,8 @@ impl Rank {
         let start: EpochStart = decode_message(&message, leader)?;
         let limits = compute_limits(shard, start.page_count, start.queue_limit);
         let partition = self.create_partition(start.standby_nodes);
-        self.executor.begin_epoch(EpochGroup::new(shard, members, partition, start.max_step_row_count));
+        self.executor
+            .begin_epoch(EpochGroup { leader, ..EpochGroup::new(shard, members, partition, start.max_step_row_count) });
         self.executor.get_kv_store_mut().begin_epoch(&start);
         if start.has_sum_mismatch {
             self.executor.record_sum_mismatch();
@@ -293,6 +293,7 @@ impl Rank {
             None => follow_leader(&mut self.executor, communicator),
         };
         self.executor.end_epoch();
+        self.calibration = Some((communicator.get_link_model(), get_monotonic_ns()));
         self.has_sum_mismatch = matches!(error, EpochError::Collective(CollectiveError::ChecksumMismatch));
         if matches!(error, EpochError::DamagedMemory) {
             self.error_history.record_failed_step(self.get_monitor().lock_statistics().step_count);
