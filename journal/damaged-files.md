@@ -43,6 +43,16 @@ backup without them, and that only the newer database returns.
 | Restored, the whole file for 8 s | 0.3 s | No request, and 20 after 8.3 s |
 | Restored and all restarted, one sector for 8 s | 8.6 s | 20 requests |
 
+## An unreadable state
+
+An unreadable `.partial` counted as empty, so the file was imported, and the next save overwrote `skips_salvage`. It now counts as
+an unreadable block of its file: it is retried, nothing overwrites it, and the 60 s rule applies. Meanwhile the file is imported
+only if its header has format 5 or later, which 0.6.0 cannot have marked. Waiting at the start would have needed a guess after
+60 s. The cost is that a restart forgets the age and a due erasure while the state is unreadable, so the file can stay until the
+next deletion or expiry.
+
+Of the same kind, `files.rs` took a failed `stat` for an absent file, which could separate a database from its write-ahead log.
+
 ## Two limits of damage to the only store
 
 **The clock.** A store that was idle for a second and one that was idle for a day differ only in the clock. Without it, the

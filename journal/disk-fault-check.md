@@ -57,7 +57,7 @@ The stall ends the epoch before the release limit is reached, and only a reduced
 ## Limits found by reading
 
 - A file whose `.partial` from 0.6.0 is destroyed is imported. That equals a torn first save, whose file must be imported.
-  By reading, a transient read error in that `.partial` has the same effect. No fix was tried for that case.
+  So is one with damage inside `"skips_salvage":true`. A [read error](damaged-files.md#an-unreadable-state) has no such effect.
 
 ## A second review
 
@@ -75,8 +75,18 @@ stricter when it required `is_deleted`, which implies `is_erased`. Four further 
   but needs a second kind of quarantined file, and tokens that join a failed request. A permanently bad sector costs 60 s.
 - **The run count is stored twice.** A tombstone between intact headers needs no checksum, because a damaged ID selects nothing.
   A damaged run count could erase a later run.
-- **A remaining window.** If both segments have runs, the first rotation overwrites one before its sync. A second power loss
-  then loses the runs of hidden requests, which only a changed model cannot generate again.
+
+## A third review, of the token log
+
+The first three faults have unit tests that fail without their fixes. The last two were found by reading, and have no test.
+
+| Fault | Fix |
+|---|---|
+| If both segments had runs, the first rotation overwrote one before its sync, so a second power loss lost the runs of hidden requests | It first appends all kept runs to the other segment and syncs it |
+| A deletion repeated only the failed sync, although the kernel may have dropped the zeros | Any error schedules a rotation that writes both segments again |
+| A rebuilt store salvaged the hidden requests, and their kept runs were erased without a replay | They stay until the next epoch replays them |
+| A failed commit after a repeated salvage had the same effect | The next batch repeats the replay |
+| A deletion's sync shared its file description with appends, and could consume the error of a run that was then confirmed | It opens the segments again |
 
 ## Earlier reproductions
 

@@ -220,6 +220,11 @@ impl TokenLog {
         Ok(())
     }
 
+    /// Makes the kept runs stay until the next `move_runs_to_store`, since a rebuilt store may lack them.
+    pub(super) fn cancel_kept_run_erasure(&self) {
+        self.lock_unsaved().kept_batch_number = None;
+    }
+
     /// Returns the runs of an earlier process, and those that `move_runs_to_store` has kept.
     pub(super) fn list_kept_runs(&self) -> Vec<TokenRun> {
         let unsaved = self.lock_unsaved();

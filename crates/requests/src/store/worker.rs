@@ -205,6 +205,7 @@ impl StoreWorker {
                 tracing::error!(%error, "rebuilding the request store; this node then catches up from the others");
                 self.expected_digests.clear();
                 self.quarantine = Quarantine::new(self.files.clone());
+                self.token_log.cancel_kept_run_erasure();
                 if let Err(error) = self.files.quarantine_database(true) {
                     tracing::error!(%error, "cannot quarantine the request store");
                 }
@@ -298,7 +299,8 @@ impl StoreWorker {
 
     /// Salvages the quarantined files in which a block has become readable.
     fn recover_records(&mut self, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<()> {
-        if !self.quarantine.poll_retries() {
+        // An earlier call may have failed between its salvage and the commit of the replay.
+        if !self.quarantine.poll_retries() && !self.has_recovered_records {
             return Ok(());
         }
         let previous_digest = store.compute_digest();

@@ -167,3 +167,18 @@ fn run_that_the_log_cannot_sync_is_confirmed_only_by_a_later_sync_or_a_save() {
         assert!(worker.token_log.take_confirmation().is_some_and(|confirmation| confirmation.0 == address));
     }
 }
+
+#[test]
+fn kept_runs_survive_a_rebuild_of_the_store() {
+    let directory = tempdir().unwrap();
+    let fault = hide_logged_requests(directory.path());
+    let mut worker = open_worker(directory.path());
+    assert_eq!(count_tokens(&mut worker, [0, 1]), [0, 0]);
+    let path = get_files(directory.path()).get_database_path();
+    [files::get_wal_path(&path), path].iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert!(worker.execute_batch(&[StoreCommand::Write(vec![create_running_record(9, 1)])]).is_err());
+    assert!(matches!(worker.execute_batch(&[]), Err(StoreError::Corrupt(_))));
+    drop(fault);
+    execute_command(&mut worker, StoreCommand::RequireReadableFiles);
+    assert_eq!(count_tokens(&mut worker, [0, 1]), [5, 9]);
+}
