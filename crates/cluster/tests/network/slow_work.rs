@@ -100,3 +100,14 @@ async fn others_serve_without_the_only_node_whose_store_keeps_stalling() {
 async fn known_issue_no_node_leaves_if_all_stores_stall_at_different_times() {
     assert_eq!(run_store_stalls(1, [0, 2, 1, 1].chunks(1)).await, None, "a node left although all stores stall");
 }
+
+/// Streams stop with their epoch. See journal/token-sync.md.
+#[tokio::test]
+#[should_panic(expected = "a store stall of 3 s ended the epoch")]
+async fn known_issue_store_stall_ends_no_epoch_if_no_group_can_form_without_the_node() {
+    let (mut config, _directory) = create_config(3);
+    config.settings.max_missing_nodes = Some(0);
+    let nodes = start_group(&config).await;
+    advance_rank(&nodes[2], |rank| rank.progress.store.is_busy = true).await;
+    assert_eq!(nodes[2].get_status().last_epoch_end, None, "a store stall of 3 s ended the epoch");
+}
