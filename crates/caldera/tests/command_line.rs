@@ -57,7 +57,7 @@ fn up_refuses_bad_input_with_one_line() {
     assert_refused("--model truncated.gguf", "truncated.gguf");
     assert_refused("--model notes.gguf", "notes.gguf");
     assert_refused("--model tiny.gguf --ranks 0", "--ranks");
-    assert_refused("--model tiny.gguf --ranks 17", "--ranks");
+    assert_refused("--model tiny.gguf --ranks 33", "--ranks");
     assert_refused("--model tiny.gguf --kernels sse", "sse");
     assert_refused("--model tiny.gguf --allowed-host https://llm.example", "without a scheme");
     assert_refused("--model tiny.gguf --link-gbps 0", "link_gbps");

@@ -35,7 +35,7 @@ fn bad_input_is_refused_without_quoting_it() {
     for (tokens, rank_count, expected) in [
         ("[[31337]]", "1", "vocabulary size 2048"),
         ("[31337]", "1", "not an array of arrays"),
-        ("[[1]]", "17", "1 to 16"),
+        ("[[1]]", "33", "1 to 32"),
     ] {
         let output = run_logits(directory.path(), tokens, &["--ranks", rank_count]);
         let message = String::from_utf8_lossy(&output.stderr);

@@ -83,7 +83,7 @@ fn check_rank_count(rank_count: usize) -> Result<(), TopologyError> {
     if (1..=MAX_RANK_COUNT).contains(&rank_count) { Ok(()) } else { Err(TopologyError::RankCount(rank_count)) }
 }
 
-/// A connected, undirected graph of 1 to 16 ranks. Ranks that are no members keep their number, and have no links.
+/// A connected, undirected graph of 1 to 32 ranks. Ranks that are no members keep their number, and have no links.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
     neighbor_sets: Vec<NodeSet>,
@@ -269,7 +269,7 @@ mod tests {
     #[test]
     fn invalid_graphs_are_rejected() {
         assert_eq!(Topology::mesh(0), Err(TopologyError::RankCount(0)));
-        assert_eq!(Topology::ring(17), Err(TopologyError::RankCount(17)));
+        assert_eq!(Topology::ring(33), Err(TopologyError::RankCount(33)));
         assert_eq!(Topology::from_links(2, &[(0, 2)]), Err(TopologyError::InvalidLink(0, 2, 2)));
         assert_eq!(Topology::from_links(2, &[(1, 1)]), Err(TopologyError::InvalidLink(1, 1, 2)));
         assert_eq!(Topology::from_links(2, &[(0, 1), (1, 0)]), Err(TopologyError::DuplicateLink(1, 0)));

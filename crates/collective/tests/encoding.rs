@@ -51,7 +51,7 @@ fn every_kernel_set_writes_the_defined_bytes() {
 fn every_kernel_set_sums_like_wrapping_addition_from_any_block() {
     for seed in 0..300 {
         let mut rng = create_rng(seed);
-        let (rank_count, value_count) = (rng.random_range(1..=16), rng.random_range(0..1_500));
+        let (rank_count, value_count) = (rng.random_range(1..=32), rng.random_range(0..1_500));
         let first_block = rng.random_range(0..=value_count / BLOCK_VALUE_COUNT);
         let mut packed: Vec<_> =
             (0..rank_count).map(|rank| pack_by_definition(&generate_values(seed, rank, value_count))).collect();
@@ -85,7 +85,7 @@ fn a_damaged_packed_sum_is_rejected_or_readable_within_bounds() {
         let index = rng.random_range(0..24);
         bytes[index] ^= 1 << rng.random_range(0..8);
         if header.validate_sum(&bytes[..byte_count]).is_ok() {
-            assert!(index >= 14, "a changed header was accepted");
+            assert!(index >= 16, "a changed header was accepted");
             packer.sum_values(
                 &mut [0; 320],
                 false,

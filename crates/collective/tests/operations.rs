@@ -35,7 +35,7 @@ fn check_every_schedule(topology: &Topology, seed: u64) {
 #[test]
 fn every_schedule_sums_exactly_on_named_topologies() {
     for kind in TopologyKind::ALL {
-        for rank_count in 1..=16 {
+        for rank_count in (1..=16).chain([24, 32]) {
             check_every_schedule(&kind.build_topology(rank_count).unwrap(), rank_count as u64);
         }
     }

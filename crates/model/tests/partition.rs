@@ -125,7 +125,7 @@ fn impossible_rank_count_names_the_usable_ones() {
     let describe_error = |vocabulary_size, rank_count| {
         Partition::new(&create_config(8, 4, vocabulary_size), rank_count).unwrap_err().to_string()
     };
-    assert!(describe_error(1003, 0).ends_with("(usable rank counts: 1 to 16)"));
-    assert!(describe_error(1003, 17).ends_with("(usable rank counts: 1 to 16)"));
+    assert!(describe_error(1003, 0).ends_with("(usable rank counts: 1 to 32)"));
+    assert!(describe_error(1003, 33).ends_with("(usable rank counts: 1 to 32)"));
     assert!(describe_error(6, 8).ends_with("its vocabulary size is 6 (usable rank counts: 1 to 6)"));
 }

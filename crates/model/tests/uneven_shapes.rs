@@ -30,7 +30,7 @@ fn heads_need_not_divide() {
     for (head_count, kv_head_count, head_size) in [(32, 4, 32), (12, 4, 80), (9, 3, 64), (4, 4, 16), (3, 1, 128)] {
         assert_equal_logits(
             &GeneratedShape { head_count, kv_head_count, head_size, ..get_base_shape() },
-            2..=MAX_RANK_COUNT,
+            (2..=16).chain([24, MAX_RANK_COUNT]),
         );
     }
 }
@@ -63,7 +63,7 @@ fn every_architecture_splits_with_tied_embeddings() {
     for architecture in Architecture::ALL {
         assert_equal_logits(
             &GeneratedShape { architecture, has_tied_embeddings: true, ..get_base_shape() },
-            [2, 5, 8, 16],
+            [2, 5, 8, 16, MAX_RANK_COUNT],
         );
     }
 }

@@ -49,7 +49,7 @@ pub use topology::CpuTopology;
 pub use wait::{Backoff, WaitPolicy};
 
 /// The largest group.
-pub const MAX_RANK_COUNT: usize = 16;
+pub const MAX_RANK_COUNT: usize = 32;
 
 /// Returns part `part_index` of `0..count`, split into `part_count` contiguous parts whose lengths differ by at most 1.
 #[inline]

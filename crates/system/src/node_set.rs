@@ -12,9 +12,9 @@ pub type NodeId = usize;
 
 /// A set of node IDs below `MAX_RANK_COUNT`. It iterates in ascending order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeSet(u16);
+pub struct NodeSet(u32);
 
-const _: () = assert!(MAX_RANK_COUNT <= u16::BITS as usize);
+const _: () = assert!(MAX_RANK_COUNT <= u32::BITS as usize);
 
 impl NodeSet {
     pub const EMPTY: Self = Self(0);
@@ -30,11 +30,11 @@ impl NodeSet {
     }
 
     /// Bit `n` of `bits` is node `n`.
-    pub const fn from_bits(bits: u16) -> Self {
+    pub const fn from_bits(bits: u32) -> Self {
         Self(bits)
     }
 
-    pub fn to_bits(self) -> u16 {
+    pub fn to_bits(self) -> u32 {
         self.0
     }
 
@@ -155,12 +155,12 @@ mod tests {
 
     #[test]
     fn positions_and_set_operations_follow_the_ascending_order() {
-        let nodes = NodeSet::from_iter([15, 3, 7]);
-        assert_eq!(nodes.iter().collect::<Vec<_>>(), [3, 7, 15]);
-        assert_eq!([3, 4, 15, 99].map(|node| nodes.find_position(node)), [Some(0), None, Some(2), None]);
+        let nodes = NodeSet::from_iter([31, 3, 7]);
+        assert_eq!(nodes.iter().collect::<Vec<_>>(), [3, 7, 31]);
+        assert_eq!([3, 4, 31, 99].map(|node| nodes.find_position(node)), [Some(0), None, Some(2), None]);
         assert_eq!((nodes.first(), nodes.without(3).first(), NodeSet::EMPTY.first()), (Some(3), Some(7), None));
-        assert_eq!((NodeSet::from_count(16) - nodes).len(), 13);
+        assert_eq!((NodeSet::from_count(32) - nodes).len(), 29);
         assert_eq!(nodes & NodeSet::from_count(8), NodeSet::from_iter([3, 7]));
-        assert!(nodes.is_subset(NodeSet::from_count(16)) && !nodes.is_subset(NodeSet::from_count(15)));
+        assert!(nodes.is_subset(NodeSet::from_count(32)) && !nodes.is_subset(NodeSet::from_count(31)));
     }
 }

@@ -34,11 +34,11 @@ fn init_prints_the_cables_and_gives_each_machine_only_its_own_keys() {
     let certificate = CertificateDer::from_pem_slice(&certificate).unwrap();
     assert!(certificate.windows(11).any(|bytes| bytes == b"llm.example"), "--api-name is kept");
 
-    let more_nodes: String = (9..=17).map(|number| format!(" --node ws{number}=192.0.2.{number}")).collect();
+    let more_nodes: String = (9..=33).map(|number| format!(" --node ws{number}=192.0.2.{number}")).collect();
     let oversized_command =
         format!("init --output none --model /m{nodes}{more_nodes} --cable ws1=10.0.0.1,ws2=10.0.0.2");
     let failures = [
-        (oversized_command.as_str(), "from 1 to 16 nodes"),
+        (oversized_command.as_str(), "from 1 to 32 nodes"),
         ("init --output real --api-name https://llm.example:8443", "without a scheme or port"),
         (command.as_str(), "exists; edit it"),
         ("init --output none", "does not exist; give --model"),

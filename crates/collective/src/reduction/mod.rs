@@ -34,13 +34,19 @@ use crate::transport::frame::{Frame, FrameId};
 use crate::transport::wait::{WaitContext, Waiter};
 
 /// In a set of sources of the result, bit `link` is that link's frame of the last round, and this bit is all others.
-const EARLIER_ROUNDS_SOURCE: u32 = 1 << MAX_RANK_COUNT;
+/// A rank has at most `MAX_RANK_COUNT - 1` links.
+const EARLIER_ROUNDS_SOURCE: u32 = 1 << (MAX_RANK_COUNT - 1);
 
 /// A received and validated frame.
-#[derive(Default)]
 struct Inbox {
     frame: Frame,
     sum_offsets: SumOffsets,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self { frame: Frame::default(), sum_offsets: [0; _] }
+    }
 }
 
 /// `ChannelBuffers` during a call.

@@ -5,8 +5,8 @@
 //! | 0..4 | value count of the whole all-reduce |
 //! | 4..8 | index of the first block |
 //! | 8..12 | block count |
-//! | 12..14 | coverage: bit `r` is set if the sum includes rank `r` |
-//! | 14.. | one width per block, then the blocks |
+//! | 12..16 | coverage: bit `r` is set if the sum includes rank `r` |
+//! | 16.. | one width per block, then the blocks |
 
 use std::ops::Range;
 
@@ -16,7 +16,7 @@ use crate::bytes::read_array;
 use crate::error::LinkError;
 use crate::reduction::packing::{MAX_BLOCK_BYTE_COUNT, PackedReader, are_widths_valid, get_packed_byte_count};
 
-pub const SUM_HEADER_BYTE_COUNT: usize = 14;
+pub const SUM_HEADER_BYTE_COUNT: usize = 16;
 const MAX_PREFETCH_WIDTH_COUNT: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +52,7 @@ impl PackedSumHeader {
         LinkError::check_field("value count", read_field(0), self.value_count as u64)?;
         LinkError::check_field("first block", read_field(4), self.blocks.start as u64)?;
         LinkError::check_field("block count", read_field(8), self.blocks.len() as u64)?;
-        let coverage = NodeSet::from_bits(u16::from_le_bytes(read_array(header, 12)));
+        let coverage = NodeSet::from_bits(u32::from_le_bytes(read_array(header, 12)));
         if coverage != self.coverage {
             return Err(LinkError::Coverage { actual: coverage, expected: self.coverage });
         }
