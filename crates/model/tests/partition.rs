@@ -25,7 +25,7 @@ fn shares_cover_the_model_once() {
     {
         let (config, group_size) =
             (create_config(head_count, kv_head_count, vocabulary_size), head_count / kv_head_count);
-        for rank_count in 1..=MAX_RANK_COUNT {
+        for rank_count in 1..=MAX_RANK_COUNT.min(vocabulary_size) {
             let partition = Partition::new(&config, rank_count).unwrap();
             let shares: Vec<&RankShare> = (0..rank_count).map(|rank| partition.get_share(rank)).collect();
             assert_covered_once(head_count, shares.iter().map(|share| share.owned_heads.clone()));
@@ -59,9 +59,9 @@ fn standby_copies_cover_any_absent_rank_once() {
     {
         let config = create_config(head_count, kv_head_count, vocabulary_size);
         for (rank_count, absent_rank) in
-            (2..=MAX_RANK_COUNT).flat_map(|count| (0..count).map(move |rank| (count, rank)))
+            (2..=MAX_RANK_COUNT.min(vocabulary_size)).flat_map(|count| (0..count).map(move |rank| (count, rank)))
         {
-            let (members, work_shares) = (NodeSet::from_count(rank_count).without(absent_rank), [4, 3, 3].repeat(6));
+            let (members, work_shares) = (NodeSet::from_count(rank_count).without(absent_rank), [4, 3, 3].repeat(11));
             let partition = Partition::with_work_shares(&config, &work_shares[..rank_count], members).unwrap();
             let assert_covered = |count: usize, list_ranges: &dyn Fn(&RankShare) -> Vec<Range<usize>>| {
                 let mut ranges: Vec<_> =
