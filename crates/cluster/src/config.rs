@@ -266,7 +266,7 @@ impl ClusterConfig {
         self.nodes.iter().enumerate().map(describe_node).chain(cables).chain([max_missing_entry]).collect()
     }
 
-    pub(crate) fn join_names(&self, ranks: impl IntoIterator<Item = usize>) -> String {
+    pub fn join_names(&self, ranks: impl IntoIterator<Item = usize>) -> String {
         ranks.into_iter().map(|rank| self.nodes[rank].name.as_str()).collect::<Vec<_>>().join(", ")
     }
 
@@ -277,8 +277,13 @@ impl ClusterConfig {
             return Err((FileSection::File, message));
         }
         self.settings.validate_ranges().map_err(|message| (FileSection::Settings, message))?;
-        if self.get_max_missing_count() > 0 && node_count < MIN_FAILOVER_NODE_COUNT {
-            let message = format!("max_missing_nodes = 1 needs at least {MIN_FAILOVER_NODE_COUNT} nodes; set it to 0");
+        let max_missing_count = self.get_max_missing_count();
+        if node_count <= 2 * max_missing_count {
+            let message = format!(
+                "max_missing_nodes = {max_missing_count} needs at least {} nodes; set it to {}",
+                2 * max_missing_count + 1,
+                (node_count - 1) / 2
+            );
             return Err((FileSection::Settings, message));
         }
         for rank in 0..node_count {

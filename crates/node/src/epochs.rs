@@ -25,7 +25,7 @@ use crate::rank_thread::RankThread;
 
 /// A compute or store thread that has not returned this long after its epoch ended is hung, and only a restart frees it.
 const STOP_TIMEOUT: Duration = Duration::from_secs(120);
-/// On a slower disk, the node serves while that write continues.
+/// On a slower disk, the node serves while that write continues, unless it is the store's first.
 const MERGED_EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -231,7 +231,8 @@ impl EpochRunner {
             while !self.requests.is_serving() {
                 sleep(POLL_INTERVAL).await;
             }
-            let _ = timeout(MERGED_EPOCH_TIMEOUT, self.get_merged_epoch_file().save_counter(counter)).await;
+            let save_timeout = if self.membership.has_merged_store() { MERGED_EPOCH_TIMEOUT } else { STOP_TIMEOUT };
+            let _ = timeout(save_timeout, self.get_merged_epoch_file().save_counter(counter)).await;
             self.membership.report_joined(id);
             std::future::pending().await
         };

@@ -1,10 +1,11 @@
-//! `caldera failover`: lets the running nodes form a group without one node.
+//! `caldera failover`: lets the running nodes form a group without the nodes that are down.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_cluster::formation::Waiver;
-use caldera_cluster::{GroupState, MIN_FAILOVER_NODE_COUNT};
+use caldera_cluster::GroupState;
+use caldera_cluster::formation::{Obstacle, Waiver};
+use caldera_system::NodeSet;
 use clap::Args;
 use futures_util::future::try_join_all;
 
@@ -16,9 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct FailoverArguments {
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// The node that is down. All others must be running
-    #[arg(long, value_name = "NAME")]
-    without: String,
+    /// A node that is down. Repeat it for up to `max_missing_nodes` nodes. All others must be running
+    #[arg(long, value_name = "NAME", required = true)]
+    without: Vec<String>,
     /// Form the group even if too few of its request stores are current. Until the absent node returns, acknowledged
     /// requests may then be missing, and deleted requests and revoked keys may be back
     #[arg(long)]
@@ -32,26 +33,31 @@ pub async fn run(
     FailoverArguments { cluster, without, accept_stale_stores, timeout_s }: FailoverArguments,
 ) -> Result<()> {
     let client = cluster.create_client()?;
-    let (nodes, absent_node) = (&client.get_config().nodes, client.get_config().get_rank(&without)?);
-    let absent_name = &nodes[absent_node].name;
-    ensure!(
-        nodes.len() >= MIN_FAILOVER_NODE_COUNT,
-        "a group without {absent_name} would be no majority of {} nodes; use `caldera init --remove {absent_name}`",
-        nodes.len()
-    );
-    let members: Vec<_> = (0..nodes.len()).filter(|&node| node != absent_node).collect();
+    let config = client.get_config();
+    let (nodes, quorum) = (&config.nodes, config.create_group_rules().store_quorum);
+    let absent_nodes = without.iter().map(|name| config.get_rank(name)).collect::<Result<NodeSet>>()?;
+    let (absent_name, max_absent_count) = (config.join_names(absent_nodes), quorum.get_max_absent_count());
+    match quorum.check_member_count(quorum.nodes - absent_nodes) {
+        Ok(()) => {}
+        Err(Obstacle::NoMajority) => bail!(
+            "a group without {absent_name} would be no majority of {} nodes; use `caldera init --remove {absent_name}`",
+            nodes.len()
+        ),
+        Err(_) => bail!("a group can lack only {max_absent_count} of its nodes; use `caldera init --remove`"),
+    }
+    let members = Vec::from_iter(quorum.nodes - absent_nodes);
     let get_status = async |&node: &usize| {
-        let context = || format!("{} does not answer, and a group can lack only one node", nodes[node].name);
+        let context = || format!("{} does not answer, and all nodes but {absent_name} must run", nodes[node].name);
         client.get_status(node).await.with_context(context)
     };
     // No node gets the waiver unless all of them can.
     for status in try_join_all(members.iter().map(get_status)).await? {
         ensure!(
-            status.state == GroupState::Forming || status.excluded_rank == Some(absent_node),
+            status.state == GroupState::Forming || status.excluded_rank.is_some_and(|rank| absent_nodes.contains(rank)),
             "{absent_name} is a member of a serving group; stop it first"
         );
     }
-    let waiver = Waiver { absent_node, id: rand::random(), accepts_stale_stores: accept_stale_stores };
+    let waiver = Waiver { absent_nodes, id: rand::random(), accepts_stale_stores: accept_stale_stores };
     try_join_all(members.iter().map(|&node| client.grant_waiver(node, waiver))).await?;
     let start = Instant::now();
     loop {

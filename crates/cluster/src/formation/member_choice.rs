@@ -4,21 +4,19 @@
 //! best valid list prefer it, whatever else they can reach.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use caldera_system::{NodeId, NodeSet};
 
 use super::messages::Announcement;
-
-/// Each epoch lacks at most one node, so one of this many nodes was in the latest.
-const MIN_WITNESS_COUNT: usize = 2;
+use super::store_quorum::StoreQuorum;
 
 /// What the cluster file says about groups. Equal on all nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct GroupRules {
     /// By node, the nodes to which it has a cable.
     neighbors: Vec<NodeSet>,
-    /// 0 or 1.
-    max_missing_count: usize,
+    pub store_quorum: StoreQuorum,
 }
 
 /// Why a member list cannot form an epoch.
@@ -29,14 +27,18 @@ pub enum Obstacle {
     /// The control connection or the cable between the two does not work, or their identities differ.
     Disconnected(NodeId, NodeId),
     NoMajority,
+    /// More than `StoreQuorum::get_max_absent_count` nodes are absent.
+    TooManyAbsent,
     /// The members' cables do not form a connected graph.
     NoCablePath,
     /// The node has not loaded the standby copies of the absent node's weights.
     NotCovering(NodeId),
     /// `max_missing_nodes` is 0, and the members do not hold one waiver.
     NotPermitted,
-    /// Too few members are caught up, and the members do not hold one waiver.
+    /// Too few members are caught up or have merged stores, and the members do not hold one waiver.
     NotCaughtUp,
+    /// The group forms after `START_DELAY_NS`.
+    StartDelay,
     /// The members' stores are evidently not those with which they last served, and no waiver accepts that.
     StaleStores,
 }
@@ -48,7 +50,7 @@ impl GroupRules {
             neighbors[a].insert(b);
             neighbors[b].insert(a);
         }
-        Self { neighbors, max_missing_count }
+        Self { neighbors, store_quorum: StoreQuorum { nodes: NodeSet::from_count(node_count), max_missing_count } }
     }
 
     pub fn get_all_nodes(&self) -> NodeSet {
@@ -68,7 +70,7 @@ impl GroupRules {
         reached
     }
 
-    /// `members` lacks at most one node. `announcements` is by node.
+    /// `announcements` is by node.
     pub fn check_members(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
         let get_available = |node: NodeId| {
             let announcement = announcements[node].filter(|announcement| announcement.is_available);
@@ -80,33 +82,18 @@ impl GroupRules {
                 return Err(Obstacle::Disconnected(node, peer));
             }
         }
-        let Some(absent_node) = (self.get_all_nodes() - members).first() else { return Ok(()) };
-        // Two lists share a member, which is in one epoch at a time.
-        if 2 * members.len() <= self.neighbors.len() {
-            return Err(Obstacle::NoMajority);
+        let absent_nodes = self.get_all_nodes() - members;
+        if absent_nodes.is_empty() {
+            return Ok(());
         }
+        self.store_quorum.check_member_count(members)?;
         if self.find_reachable_nodes(members) != members {
             return Err(Obstacle::NoCablePath);
         }
-        if let Some(&(node, _)) = nodes.iter().find(|(_, node)| !node.covered_absences.contains(absent_node)) {
+        if let Some(&(node, _)) = nodes.iter().find(|(_, node)| !absent_nodes.is_subset(node.covered_absences)) {
             return Err(Obstacle::NotCovering(node));
         }
-        let waiver = nodes[0].1.waiver.filter(|waiver| waiver.absent_node == absent_node);
-        match waiver.filter(|_| nodes.iter().all(|(_, node)| node.waiver == waiver)) {
-            Some(waiver) if waiver.accepts_stale_stores => Ok(()),
-            _ if has_stale_stores(&nodes) => Err(Obstacle::StaleStores),
-            Some(_) => Ok(()),
-            None if self.max_missing_count == 0 => Err(Obstacle::NotPermitted),
-            None if count_caught_up(members, announcements) >= MIN_WITNESS_COUNT => Ok(()),
-            None => Err(Obstacle::NotCaughtUp),
-        }
-    }
-
-    /// Returns `Epoch::may_lack_writes` for `members`. No store proves that it is current, since it may be a restored copy.
-    pub fn may_lack_writes(&self, members: NodeSet, announcements: &[&Announcement]) -> bool {
-        let absent_node = (self.get_all_nodes() - members).first();
-        let witnesses = announcements.iter().filter(|node| node.is_caught_up && node.unmerged_node != absent_node);
-        absent_node.is_some() && witnesses.count() < MIN_WITNESS_COUNT
+        self.store_quorum.check_members(members, announcements)
     }
 
     /// Returns the largest valid list that contains `node`. Among equal sizes, it avoids the links that failed most
@@ -116,26 +103,24 @@ impl GroupRules {
         if self.check_members(all_nodes, announcements).is_ok() {
             return Some(all_nodes);
         }
-        let may_omit = |absent_node: &NodeId| {
-            let waiver = announcements[node].and_then(|own| own.waiver);
-            self.max_missing_count > 0 || waiver.is_some_and(|waiver| waiver.absent_node == *absent_node)
-        };
-        let lists = all_nodes.without(node).iter().filter(may_omit).map(|absent_node| all_nodes.without(absent_node));
-        let valid_lists = lists.filter(|&members| self.check_members(members, announcements).is_ok());
-        valid_lists.max_by_key(|&members| {
-            (Reverse(list_link_failures(members, announcements)), count_caught_up(members, announcements))
-        })
+        let own = announcements[node]?;
+        let waived_count = own.waiver.map_or(0, |waiver| waiver.absent_nodes.len());
+        let min_member_count = all_nodes.len().saturating_sub(self.store_quorum.max_missing_count.max(waived_count));
+        let candidates = own.connected_peers.with(node);
+        let mut lists = BTreeSet::from([candidates]);
+        for _ in min_member_count..=candidates.len() {
+            let valid_lists = lists.iter().rev().filter(|&&members| self.check_members(members, announcements).is_ok());
+            let best_list = valid_lists.max_by_key(|&&members| {
+                (Reverse(list_link_failures(members, announcements)), count_caught_up(members, announcements))
+            });
+            if best_list.is_some() || lists.first()?.len() == min_member_count {
+                return best_list.copied();
+            }
+            let omit_one_peer = |members: NodeSet| members.without(node).iter().map(move |peer| members.without(peer));
+            lists = lists.into_iter().flat_map(omit_one_peer).collect();
+        }
+        None
     }
-}
-
-/// All of `nodes` but one were in the latest epoch. A power failure can complete one more merge on only some of them.
-fn has_stale_stores(nodes: &[(NodeId, &Announcement)]) -> bool {
-    let intact_nodes = nodes.iter().filter(|(_, node)| node.is_caught_up || node.merged_epoch_counter > 0);
-    let counters: Vec<_> = intact_nodes.map(|(_, node)| (node.merged_epoch_counter, node.is_caught_up)).collect();
-    let max_counter = counters.iter().map(|&(counter, _)| counter).max().unwrap_or(0);
-    let recent_count =
-        counters.iter().filter(|&&(counter, is_caught_up)| is_caught_up || counter + 1 >= max_counter).count();
-    counters.len() < MIN_WITNESS_COUNT || recent_count < MIN_WITNESS_COUNT.min(nodes.len() - 1)
 }
 
 /// Returns the counter of the epoch that each suspected link between `members` ended last, in descending order.

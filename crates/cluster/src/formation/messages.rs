@@ -47,7 +47,7 @@ pub struct Epoch {
     pub members: NodeSet,
     /// In the order of `members`.
     pub nonces: Vec<Nonce>,
-    /// Only a waiver permits this group, and the absent node may hold confirmed writes that no member has.
+    /// Too few processes have run since the last group, so an absent node may hold confirmed writes that no member has.
     pub may_lack_writes: bool,
 }
 
@@ -65,11 +65,11 @@ pub fn hash_bytes(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(prefix)
 }
 
-/// The operator's permission for a group without `absent_node`. It is valid while all other nodes hold it, and a node
+/// The operator's permission for a group without `absent_nodes`. It is valid while all members hold it, and a node
 /// drops it when it restarts, loses its store or serves in a full group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Waiver {
-    pub absent_node: NodeId,
+    pub absent_nodes: NodeSet,
     /// Drawn at random for each command.
     pub id: u64,
     /// Also permits a group with `Obstacle::StaleStores`.
@@ -182,8 +182,10 @@ pub struct Announcement {
     pub is_caught_up: bool,
     /// Of the latest epoch whose merge the store has completed. 0 if there is none, or if the store has lost data since.
     pub merged_epoch_counter: u64,
-    /// The node that was absent from an epoch with `may_lack_writes`, until this process serves in one without it.
-    pub unmerged_node: Option<NodeId>,
+    /// This process has joined an epoch with `may_lack_writes`, and has since served in none without it.
+    pub has_unproven_merge: bool,
+    /// See `START_DELAY_NS`.
+    pub has_start_delay_ended: bool,
     /// The peers for which `KnownProcesses::is_superseded` holds. Each must withdraw its claim to be caught up.
     pub superseded_peers: NodeSet,
     pub waiver: Option<Waiver>,

@@ -10,6 +10,7 @@ mod member_choice;
 mod messages;
 mod readmission;
 mod stall;
+mod store_quorum;
 mod supersession;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use caldera_system::{NodeId, NodeSet};
 pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
 pub use stall::{Activity, StallDetector};
+pub use store_quorum::{START_DELAY_NS, StoreQuorum};
 
 use self::channel::PeerChannel;
 use self::readmission::Readmission;
@@ -75,6 +77,8 @@ pub struct Formation {
     last_announced: Option<Announcement>,
     actions: Vec<Action>,
     store_loss_count: u64,
+    /// When the rank had loaded.
+    loaded_ns: Option<u64>,
     readmission: Readmission,
     /// By peer, when its cable last lost data.
     cable_failures_ns: BTreeMap<NodeId, u64>,
@@ -106,6 +110,7 @@ impl Formation {
             last_announced: None,
             actions: Vec::new(),
             store_loss_count: 0,
+            loaded_ns: None,
             readmission: Readmission::new(rules.get_all_nodes().len()),
             cable_failures_ns: BTreeMap::new(),
             link_failures: BTreeMap::new(),
@@ -174,7 +179,15 @@ impl Formation {
 
     /// Returns why all nodes but `absent_node` cannot form an epoch.
     pub fn check_group_without(&self, absent_node: NodeId) -> Result<(), Obstacle> {
-        self.rules.check_members(self.rules.get_all_nodes().without(absent_node), &self.list_announcements())
+        self.check_group_without_nodes(NodeSet::from_node(absent_node))
+    }
+
+    pub fn check_group_without_nodes(&self, absent_nodes: NodeSet) -> Result<(), Obstacle> {
+        self.rules.check_members(self.rules.get_all_nodes() - absent_nodes, &self.list_announcements())
+    }
+
+    pub fn get_store_quorum(&self) -> StoreQuorum {
+        self.rules.store_quorum
     }
 
     /// Returns how much longer the excluded node must stay ready until it returns, or `None` if it is not ready.
@@ -249,7 +262,14 @@ impl Formation {
     pub fn handle_tick(&mut self, now_ns: u64) {
         self.close_expired_channels(now_ns);
         self.last_run_ns = Some(now_ns);
+        self.own.has_start_delay_ended |= self.loaded_ns.is_some_and(|loaded_ns| now_ns >= loaded_ns + START_DELAY_NS);
         self.update_and_announce(now_ns, |_| true);
+    }
+
+    /// Ends `START_DELAY_NS` early, for a caller whose clock stands still.
+    pub fn handle_start_delay_end(&mut self, now_ns: u64) {
+        self.own.has_start_delay_ended = true;
+        self.update_and_announce(now_ns, |_| false);
     }
 
     pub fn handle_identity(&mut self, identity: u64, now_ns: u64) {
@@ -272,6 +292,7 @@ impl Formation {
     pub fn handle_prepared(&mut self, store: StoreState, now_ns: u64) {
         if matches!(self.own.stage, Stage::Loading | Stage::Stopping) {
             self.own.stage = Stage::Waiting;
+            self.loaded_ns.get_or_insert(now_ns);
             self.own.last_epoch_counter = self.own.last_epoch_counter.max(store.epoch_counter);
             self.own.is_caught_up = store.is_caught_up && !self.is_superseded;
             if std::mem::replace(&mut self.store_loss_count, store.loss_count) != store.loss_count {
@@ -292,14 +313,14 @@ impl Formation {
         if self.own.stage == Stage::Joining {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
             (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
-            self.own.unmerged_node = self.get_excluded_node().filter(|_| self.may_lack_writes());
+            self.own.has_unproven_merge = self.may_lack_writes();
             self.readmission.record_serving_epoch(self.get_members(), now_ns);
             self.own.waiver = self.own.waiver.filter(|_| self.get_excluded_node().is_some());
         }
         self.update_and_announce(now_ns, |_| false);
     }
 
-    /// Takes the operator's permission for a group without one node. Returns false, with no effect, in a full group.
+    /// Takes the operator's permission for a reduced group. Returns false, with no effect, in a full group.
     pub fn handle_waiver(&mut self, waiver: Waiver, now_ns: u64) -> bool {
         let is_accepted = self.get_members() != self.rules.get_all_nodes();
         if is_accepted {
@@ -470,9 +491,7 @@ impl Formation {
     fn join_epoch(&mut self, epoch: Epoch, now_ns: u64) {
         self.readmission.record_admission(epoch.members, now_ns);
         self.known_processes.record_joined_epoch(&epoch);
-        if epoch.may_lack_writes {
-            self.own.unmerged_node = (self.rules.get_all_nodes() - epoch.members).first();
-        }
+        self.own.has_unproven_merge |= epoch.may_lack_writes;
         self.own.stage = Stage::Joining;
         self.own.last_epoch_counter = epoch.counter;
         self.own.epoch = Some(epoch.clone());
@@ -487,7 +506,7 @@ impl Formation {
         let nodes: Vec<_> =
             members.iter().map(|node| self.get_announcement(node).filter(is_ready)).collect::<Option<_>>()?;
         let counter = nodes.iter().map(|node| node.last_epoch_counter).max()? + 1;
-        let may_lack_writes = self.rules.may_lack_writes(members, &nodes);
+        let may_lack_writes = self.rules.store_quorum.may_lack_writes(members, &self.list_announcements());
         Some(Epoch { counter, members, nonces: nodes.iter().map(|node| node.nonce).collect(), may_lack_writes })
     }
 

@@ -106,11 +106,12 @@ impl Membership {
         self.received_api_keys.send_if_modified(|keys| !std::mem::replace(&mut keys.has_agreed, true));
     }
 
-    /// Returns whether a group can serve without this node, and without sending it its keys. A group lacks at most one
-    /// node and is a majority, so every peer is in a group that lacks this one.
+    /// Returns whether a group can serve without this node, and without sending it its keys. A group lacks at most f
+    /// nodes and is a majority, so one of any f peers is in a group that lacks this node.
     pub fn may_miss_api_keys(&self) -> bool {
         let (state, peers) = (self.lock_state(), NodeSet::from_count(self.config.nodes.len()).without(self.rank));
-        peers.len() >= 2 && peers.iter().all(|peer| state.formation.get_announcement(peer).is_none())
+        let connected_peers = peers.iter().filter(|&peer| state.formation.get_announcement(peer).is_some());
+        peers.len() >= 2 && connected_peers.count() < state.formation.get_store_quorum().get_max_absent_count()
     }
 
     /// Waits until every change that a group confirmed before this call is in effect on this node. Returns false if
@@ -130,10 +131,12 @@ impl Membership {
     fn has_api_keys_confirmed_before(&self, time_ns: u64) -> bool {
         let (state, nodes) = (self.lock_state(), NodeSet::from_count(self.config.nodes.len()));
         let get_echoed_ns = |peer| state.formation.get_echoed_ns(ChannelId::for_control(peer));
+        let quorum = state.formation.get_store_quorum();
         if state.formation.get_own_announcement().stage == Stage::Serving {
-            // A later epoch starts after such an echo. See `State::get_confirmation_delay`.
-            let mut echoes_ns = state.formation.get_members().without(self.rank).iter().filter_map(get_echoed_ns);
-            return echoes_ns.any(|echoed_ns| time_ns < echoed_ns + SILENCE_TIMEOUT_NS);
+            // A later epoch has one of any f peers, and starts after its echo. See `State::get_confirmation_delay`.
+            let echoes_ns = state.formation.get_members().without(self.rank).iter().filter_map(get_echoed_ns);
+            let recent_count = echoes_ns.filter(|echoed_ns| time_ns < echoed_ns + SILENCE_TIMEOUT_NS).count();
+            return recent_count >= quorum.get_max_absent_count();
         }
         let get_digest = |node: NodeId| state.reports[node].as_ref()?.api_key_digest;
         // A peer's digest arrives with its echo.
@@ -142,10 +145,10 @@ impl Membership {
             is_recent && get_digest(node).is_some() && get_digest(node) == get_digest(self.rank)
         };
         let agreeing_nodes: NodeSet = nodes.iter().filter(has_same_list).collect();
-        // One of any two nodes has saved each confirmed change, but a restarted one may have an empty or old disk.
+        // One of any f + 1 nodes has saved each confirmed change, but a restarted one may have an empty or old disk.
         let announcements = agreeing_nodes.iter().filter_map(|node| state.formation.get_announcement(node));
         let witnesses = announcements.filter(|announcement| announcement.is_caught_up);
-        agreeing_nodes == nodes || witnesses.count() >= 2
+        agreeing_nodes == nodes || witnesses.count() >= quorum.get_witness_count()
     }
 
     /// Outside an epoch, as while the model loads, all nodes must have the list.

@@ -238,6 +238,11 @@ impl Membership {
         self.apply_event(&mut state, |formation, now_ns| formation.handle_merged_epoch(counter, now_ns));
     }
 
+    /// Returns whether the request store has completed a merge, and has lost no data since.
+    pub fn has_merged_store(&self) -> bool {
+        self.lock_state().formation.get_own_announcement().merged_epoch_counter > 0
+    }
+
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn report_prepared(&self, store: StoreState) {
         let mut state = self.lock_state();
@@ -275,16 +280,17 @@ impl Membership {
     /// Returns why `waiver` permits no group.
     pub(super) fn grant_waiver(&self, waiver: Waiver) -> Result<(), String> {
         let name = &self.credentials.name;
-        let node =
-            self.config.nodes.get(waiver.absent_node).ok_or_else(|| format!("{name} has another cluster file"))?;
-        tracing::warn!("the operator permits a group without {}", node.name);
+        if !waiver.absent_nodes.is_subset(NodeSet::from_count(self.config.nodes.len())) {
+            return Err(format!("{name} has another cluster file"));
+        }
+        tracing::warn!("the operator permits a group without {}", self.config.join_names(waiver.absent_nodes));
         let mut state = self.lock_state();
         if !self.apply_event(&mut state, |formation, now_ns| formation.handle_waiver(waiver, now_ns)) {
             return Err(format!("{name} is in a full group"));
         }
-        match state.formation.check_group_without(waiver.absent_node) {
+        match state.formation.check_group_without_nodes(waiver.absent_nodes) {
             Err(Obstacle::StaleStores) if !waiver.accepts_stale_stores => {
-                Err(self.describe_stale_stores(&state, waiver.absent_node))
+                Err(self.describe_stale_stores(&state, waiver.absent_nodes))
             }
             _ => Ok(()),
         }

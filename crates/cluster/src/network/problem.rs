@@ -1,10 +1,10 @@
 //! Sentences for the operator: what prevents a group, why it is reduced, and why an epoch ended.
 
-use caldera_system::{NodeId, get_monotonic_ns};
+use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 
 use super::membership::{Membership, State};
 use crate::config::ClusterConfig;
-use crate::formation::{ChannelId, ChannelKind, EndCause, EndReason, Obstacle};
+use crate::formation::{ChannelId, ChannelKind, EndCause, EndReason, Obstacle, START_DELAY_NS};
 use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
 
 const MAX_NAMED_CABLE_COUNT: usize = 4;
@@ -89,34 +89,50 @@ impl Membership {
             .or_else(describe_disconnected_pairs)
     }
 
-    /// Returns why no reduced group forms, if one node is down and the settings or the operator permit such a group.
+    /// Returns why no reduced group forms, if the settings or the operator permit one without the nodes that are down.
     fn describe_failover_obstacle(&self, state: &State, nodes: &[NodeStatus]) -> Option<String> {
         let is_down =
             |node: &&NodeStatus| matches!(node.state, NodeState::Missing | NodeState::Refused | NodeState::Loading);
-        let [absent] = nodes.iter().filter(is_down).collect::<Vec<_>>()[..] else { return None };
+        let absent_nodes: NodeSet = nodes.iter().filter(is_down).map(|node| node.rank).collect();
+        let quorum = state.formation.get_store_quorum();
+        if !(1..=quorum.get_max_absent_count()).contains(&absent_nodes.len()) {
+            return None;
+        }
         if self.config.get_max_missing_count() == 0 && state.formation.get_own_announcement().waiver.is_none() {
             return None;
         }
-        let (name, get_name) = (&absent.name, |node: NodeId| &nodes[node].name);
-        let command = format!("run `caldera failover --without {name}`");
-        let cause = match state.formation.check_group_without(absent.rank).err()? {
+        let (name, get_name) = (self.config.join_names(absent_nodes), |node: NodeId| &nodes[node].name);
+        let command = format!("run `{}`", self.describe_failover_command(absent_nodes));
+        let cause = match state.formation.check_group_without_nodes(absent_nodes).err()? {
             Obstacle::Unavailable(node) => format!("{} is not ready", get_name(node)),
             Obstacle::Disconnected(node, peer) => format!("{} is not connected to {}", get_name(node), get_name(peer)),
             Obstacle::NoMajority => "the other nodes are no majority".to_owned(),
+            Obstacle::TooManyAbsent => "they exceed max_missing_nodes".to_owned(),
             Obstacle::NoCablePath => "no path of cables joins the other nodes".to_owned(),
             Obstacle::NotCovering(node) => {
                 format!("{} has not loaded its standby copies, or has too little memory for them", get_name(node))
             }
             Obstacle::NotPermitted => format!("a node has restarted since the failover; {command} again"),
             Obstacle::NotCaughtUp => format!(
-                "fewer than 2 nodes have run since the last group, so {name} may hold newer requests; {command}"
+                "fewer than {} nodes have run since the last group, and fewer than {} have merged stores, so {name} may \
+                 hold newer requests; {command}",
+                quorum.get_witness_count(),
+                quorum.get_witness_count() + 1
             ),
-            Obstacle::StaleStores => self.describe_stale_stores(state, absent.rank),
+            Obstacle::StartDelay => {
+                format!("restarted nodes wait {} s for a full group first", START_DELAY_NS / 1_000_000_000)
+            }
+            Obstacle::StaleStores => self.describe_stale_stores(state, absent_nodes),
         };
         Some(format!("no group forms without {name}, because {cause}"))
     }
 
-    pub(super) fn describe_stale_stores(&self, state: &State, absent_node: NodeId) -> String {
+    fn describe_failover_command(&self, absent_nodes: NodeSet) -> String {
+        let options = absent_nodes.iter().map(|node| format!(" --without {}", self.config.nodes[node].name));
+        format!("caldera failover{}", options.collect::<String>())
+    }
+
+    pub(super) fn describe_stale_stores(&self, state: &State, absent_nodes: NodeSet) -> String {
         let describe_store = |node: NodeId| {
             let (name, announcement) = (&self.config.nodes[node].name, state.formation.get_announcement(node)?);
             Some(match announcement.merged_epoch_counter {
@@ -124,12 +140,13 @@ impl Membership {
                 counter => format!("{name}: epoch {counter}"),
             })
         };
-        let members = (0..self.config.nodes.len()).filter(|&node| node != absent_node);
+        let members = (0..self.config.nodes.len()).filter(|&node| !absent_nodes.contains(node));
         let (stores, name) =
-            (members.filter_map(describe_store).collect::<Vec<_>>().join(", "), &self.config.nodes[absent_node].name);
+            (members.filter_map(describe_store).collect::<Vec<_>>().join(", "), self.config.join_names(absent_nodes));
         format!(
             "too few request stores are current ({stores}), so acknowledged requests may be missing and deleted ones may \
-             return; start {name}, or run `caldera failover --without {name} --accept-stale-stores`"
+             return; start {name}, or run `{} --accept-stale-stores`",
+            self.describe_failover_command(absent_nodes)
         )
     }
 }

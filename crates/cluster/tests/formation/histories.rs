@@ -39,11 +39,7 @@ impl History {
         self.step_count += 1;
         match step {
             Step::Cut { node, peers, .. } => {
-                let is_cut = |[a, b]: [usize; 2]| (a == node && peers.contains(b)) || (b == node && peers.contains(a));
-                self.is_cut = self.world.connections.iter().map(|connection| is_cut(connection.ranks)).collect();
-                for connection in (0..self.is_cut.len()).filter(|&connection| self.is_cut[connection]) {
-                    (0..2).for_each(|side| _ = self.world.apply_if_enabled(Event::Reset { connection, side }));
-                }
+                self.cut_connections(|[a, b]| (a == node && peers.contains(b)) || (b == node && peers.contains(a)))
             }
             Step::Inject(event) => _ = self.world.apply_if_enabled(event),
         }
@@ -76,6 +72,20 @@ impl History {
     pub fn isolate_node(&mut self, node: usize) -> &mut Self {
         let peers = self.world.get_all_nodes();
         self.apply_step(Step::Cut { node, peers, stops_at_first_join: false })
+    }
+
+    /// Cuts every connection of `nodes`, and repairs all others.
+    pub fn isolate_nodes(&mut self, nodes: &[usize]) -> &mut Self {
+        self.cut_connections(|ranks| ranks.iter().any(|rank| nodes.contains(rank)));
+        self.run_nodes(false);
+        self
+    }
+
+    fn cut_connections(&mut self, is_cut: impl Fn([usize; 2]) -> bool) {
+        self.is_cut = self.world.connections.iter().map(|connection| is_cut(connection.ranks)).collect();
+        for connection in (0..self.is_cut.len()).filter(|&connection| self.is_cut[connection]) {
+            (0..2).for_each(|side| _ = self.world.apply_if_enabled(Event::Reset { connection, side }));
+        }
     }
 
     pub fn repair_cuts(&mut self, stops_at_first_join: bool) -> &mut Self {

@@ -2,6 +2,7 @@
 
 mod histories;
 mod model;
+mod power_failure;
 mod replacement;
 mod shared;
 mod simulation;

@@ -542,3 +542,22 @@ fn others_serve_without_a_node_whose_cables_lose_data() {
         assert!(serving_count > 15, "seed {seed}: the others served in {serving_count} of 30 intervals");
     });
 }
+
+#[test]
+fn restarted_nodes_serve_without_another_one_after_the_start_delay() {
+    const START_DELAY_MS: u64 = caldera_cluster::formation::START_DELAY_NS / 1_000_000;
+    run_seeds(60, |seed| {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let all_nodes = simulation.world.get_all_nodes();
+        let absent_node = seed as usize % all_nodes.len();
+        simulation.faults.push(Fault { kind: FaultKind::Pause { rank: absent_node }, start_ms: 1000, end_ms: 60_000 });
+        for rank in all_nodes {
+            simulation.world.apply_event(Event::Restart { rank, has_empty_disk: false, identity: IDENTITY });
+        }
+        simulation.run_until(1000 + START_DELAY_MS);
+        assert_eq!(simulation.world.find_serving_members(), None, "seed {seed}");
+        simulation.run_until(2000 + START_DELAY_MS);
+        let expected_members = (all_nodes.len() > 3).then(|| all_nodes.without(absent_node));
+        assert_eq!(simulation.world.find_serving_members(), expected_members, "seed {seed}");
+    });
+}

@@ -80,6 +80,12 @@ pub enum Event {
         has_empty_disk: bool,
         identity: u64,
     },
+    /// The process restarts on a backup from the first epoch.
+    RestoreDisk {
+        rank: usize,
+    },
+    /// `START_DELAY_NS` has passed for every process.
+    EndStartDelay,
     /// The store of a running process is damaged.
     LoseStore {
         rank: usize,
@@ -138,6 +144,7 @@ impl World {
         self.next_incarnation += 1;
         let mut formation = Formation::new(rank, GroupRules::clone(&self.rules), self.next_incarnation);
         formation.handle_identity(identity, self.get_clock_ns(rank));
+        formation.handle_merged_epoch(stored_counter, self.get_clock_ns(rank));
         formation.handle_coverage(self.get_all_nodes(), self.get_clock_ns(rank));
         let (has_synced, has_served, is_disk_replaced, loss_count, last_joined_attempt) = Default::default();
         Process { formation, stored_counter, has_synced, has_served, is_disk_replaced, loss_count, last_joined_attempt }
@@ -217,7 +224,7 @@ impl World {
                 !self.is_group_serving()
                     && members.iter().filter(|&rank| !self.processes[rank].is_disk_replaced).count() > 1
             }
-            Event::Tick { .. } | Event::Restart { .. } => true,
+            Event::Tick { .. } | Event::Restart { .. } | Event::RestoreDisk { .. } | Event::EndStartDelay => true,
         }
     }
 
@@ -299,10 +306,21 @@ impl World {
             }
             Event::Failover { absent_node } => {
                 self.next_incarnation += 1;
-                let waiver = Waiver { absent_node, id: self.next_incarnation, accepts_stale_stores: true };
+                let waiver = Waiver {
+                    absent_nodes: NodeSet::from_node(absent_node),
+                    id: self.next_incarnation,
+                    accepts_stale_stores: true,
+                };
                 for rank in self.get_all_nodes().without(absent_node) {
                     self.run_handler(rank, |formation, now_ns| _ = formation.handle_waiver(waiver, now_ns));
                 }
+            }
+            Event::RestoreDisk { rank } => {
+                let process = self.create_process(rank, 1, IDENTITY);
+                self.replace_process(rank, process.into());
+            }
+            Event::EndStartDelay => {
+                self.get_all_nodes().iter().for_each(|rank| self.run_handler(rank, Formation::handle_start_delay_end))
             }
             Event::Restart { rank, has_empty_disk, identity } => {
                 let stored_counter = if has_empty_disk { 0 } else { self.processes[rank].stored_counter };

@@ -85,7 +85,7 @@ async fn restarted_nodes_need_the_operator_to_form_a_group_without_another() {
     .await;
     let client = OperatorClient::new(config).unwrap();
     for rank in 0..2 {
-        let waiver = Waiver { absent_node: 2, id: 1, accepts_stale_stores: false };
+        let waiver = Waiver { absent_nodes: caldera_system::NodeSet::from_node(2), id: 1, accepts_stale_stores: false };
         assert!(client.grant_waiver(rank, waiver).await.unwrap_err().to_string().contains("node-1: empty"));
         client.grant_waiver(rank, Waiver { accepts_stale_stores: true, ..waiver }).await.unwrap();
     }
