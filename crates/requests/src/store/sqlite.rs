@@ -10,7 +10,7 @@
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
 //! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.
 //! A frame fits in one page, so a scan
-//! of the file finds it without SQLite. Payloads are MessagePack with the field names of `stored.rs`. An absent field
+//! of the file finds it without SQLite. Payloads are MessagePack with the field names of `stored`. An absent field
 //! has its default. A value with a valid checksum and an unknown field is reported as written by a newer program, and
 //! never as corrupt.
 

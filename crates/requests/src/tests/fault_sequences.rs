@@ -15,6 +15,9 @@ const MAX_TOKEN_COUNT: u32 = 2;
 const PAIRS: [[usize; 2]; 3] = [[0, 1], [1, 2], [2, 0]];
 const ALL_NODES: [usize; 3] = [0, 1, 2];
 const THREAD_COUNT: usize = 4;
+const CLIENT_ACTIONS: &[Action] =
+    &[Action::Stream(1), Action::Stream(MAX_TOKEN_COUNT), Action::Cancel, Action::Delete, Action::ChangeModel];
+const RETENTION_ACTIONS: &[Action] = &[Action::RaiseRetention, Action::LowerRetention];
 
 /// Equal for two systems that differ only in the order of their nodes, their crash histories, the gaps between their
 /// versions, and the markers that cannot reject the request.
@@ -51,21 +54,8 @@ fn compute_fingerprint(system: &System) -> blake3::Hash {
 }
 
 /// Returns the systems after one more fault.
-fn list_successors(system: &System) -> Vec<System> {
-    let actions: &[_] = match system.history.is_submitted {
-        true => &[
-            Action::Read,
-            Action::Stream(1),
-            Action::Stream(MAX_TOKEN_COUNT),
-            Action::Cancel,
-            Action::Delete,
-            Action::Expire,
-            Action::ChangeModel,
-            Action::RaiseRetention,
-            Action::LowerRetention,
-        ],
-        false => &[Action::Submit],
-    };
+fn list_successors(system: &System, actions: &[Action]) -> Vec<System> {
+    let actions = if system.history.is_submitted { actions } else { &[Action::Submit] };
     let mut successors = Vec::new();
     for members @ [first, second] in PAIRS {
         for &action in actions.iter().filter(|&&action| action != Action::LowerRetention || system.are_raised[first]) {
@@ -91,13 +81,15 @@ fn check_continuations(system: &System) {
     }
 }
 
-/// Returns the number of distinct systems.
-fn explore_faults(initial_system: System) -> usize {
+/// Returns the number of distinct systems. With `CALDERA_ALL_ACTIONS`, it combines both lists of actions.
+fn explore_faults(initial_system: System, selected_actions: &[Action]) -> usize {
+    let all_actions = std::env::var_os("CALDERA_ALL_ACTIONS").map(|_| [CLIENT_ACTIONS, RETENTION_ACTIONS].concat());
+    let actions = [&[Action::Read, Action::Expire], all_actions.as_deref().unwrap_or(selected_actions)].concat();
     let fault_count = std::env::var("CALDERA_FAULT_COUNT").map_or(3, |text| text.parse().unwrap());
     let (mut systems, fingerprints) = (vec![initial_system], Mutex::new(HashSet::new()));
     for remaining_count in (0..fault_count).rev() {
         let expand_systems = |systems: &[System]| {
-            let successors = systems.iter().flat_map(list_successors);
+            let successors = systems.iter().flat_map(|system| list_successors(system, &actions));
             let is_new = |system: &System| {
                 let fingerprint = compute_fingerprint(system);
                 fingerprints.lock().unwrap().insert(fingerprint)
@@ -119,16 +111,24 @@ fn explore_faults(initial_system: System) -> usize {
 
 #[test]
 fn no_three_faults_break_a_promise_of_a_submission() {
-    assert!(explore_faults(System::create(3, MAX_TOKEN_COUNT)) > 100);
+    assert!(explore_faults(System::create(3, MAX_TOKEN_COUNT), CLIENT_ACTIONS) > 100);
 }
 
 #[test]
 fn no_three_faults_break_a_promise_of_a_running_request() {
-    assert!(explore_faults(System::create(3, MAX_TOKEN_COUNT).run_epoch(&ALL_NODES, Action::Submit)) > 100);
+    assert!(
+        explore_faults(System::create(3, MAX_TOKEN_COUNT).run_epoch(&ALL_NODES, Action::Submit), CLIENT_ACTIONS) > 100
+    );
 }
 
 #[test]
 fn no_three_faults_break_a_promise_of_an_interrupted_request() {
     let system = System::create(3, MAX_TOKEN_COUNT).run_epoch(&ALL_NODES, Action::Submit);
-    assert!(explore_faults(system.run_epoch(&ALL_NODES, Action::Stream(0))) > 100);
+    assert!(explore_faults(system.run_epoch(&ALL_NODES, Action::Stream(0)), CLIENT_ACTIONS) > 100);
+}
+
+#[test]
+fn no_three_faults_break_a_promise_of_a_changed_retention() {
+    let system = System::create(3, MAX_TOKEN_COUNT).run_epoch(&ALL_NODES, Action::Submit);
+    assert!(explore_faults(system.run_epoch(&ALL_NODES, Action::Stream(1)), RETENTION_ACTIONS) > 100);
 }

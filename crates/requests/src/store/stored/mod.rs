@@ -14,20 +14,20 @@
 //! Unknown names are refused, since a program that ignored a newer one's field would generate other tokens.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use caldera_engine::{FinishReason, Refusal, SamplingParameters, SchedulingPolicy, ServiceClass, TokenLogprobs};
+use caldera_engine::{FinishReason, Refusal, TokenLogprobs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::body::{decode_body, encode_body};
 use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT, create_expiry_key, parse_expiry_run_count};
 use super::lookup::LookupKey;
 use super::packed::{PackedToken, SavedList, pack_list};
 use super::{Metadata, Row, StoreError, StoreResult};
-use crate::api::{Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata, ResumingKey, Token};
+use crate::api::{RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{Condition, EpochId, Marker};
-use crate::record::{Body, CrashHistory, Fingerprint, Phase, State, Summary, Version};
+use crate::record::{CrashHistory, Phase, State, Summary, Version};
 use crate::tombstone::RequestHeader;
 use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
 
@@ -57,147 +57,12 @@ macro_rules! define_optional {
     };
 }
 
-define_optional!(optional_idempotency, Idempotency, "StoredIdempotency");
+mod body;
+
 define_optional!(optional_finish_reason, FinishReason, "StoredFinishReason");
 define_optional!(optional_resuming_key, ResumingKey, "StoredResumingKey");
 define_optional!(optional_account, UsageAccount, "StoredUsageAccount");
 define_optional!(optional_logprobs, TokenLogprobs, "StoredLogprobs");
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "NewRequest", deny_unknown_fields)]
-struct StoredRequest {
-    #[serde(rename = "o", alias = "owner")]
-    #[serde(with = "StoredOwner")]
-    owner: Owner,
-    #[serde(with = "optional_idempotency", default, skip_serializing_if = "is_default")]
-    idempotency: Option<Idempotency>,
-    #[serde(rename = "p", alias = "prompt")]
-    #[serde(with = "super::packed::token_ids")]
-    prompt: Vec<u32>,
-    #[serde(rename = "s", alias = "sampling")]
-    #[serde(with = "StoredSampling")]
-    sampling: SamplingParameters,
-    #[serde(rename = "max", alias = "max_token_count")]
-    #[serde(default, skip_serializing_if = "is_default")]
-    max_token_count: Option<u32>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    stop_token_ids: Vec<u32>,
-    #[serde(rename = "out", alias = "output_options_json")]
-    output_options_json: String,
-    #[serde(default, skip_serializing_if = "is_default")]
-    is_background: bool,
-    #[serde(rename = "pr", alias = "presentation")]
-    #[serde(with = "serde_bytes")]
-    presentation: Vec<u8>,
-    #[serde(with = "serde_bytes", default, skip_serializing_if = "is_default")]
-    cache_partition: Option<[u8; 32]>,
-    #[serde(rename = "m", alias = "metadata")]
-    #[serde(with = "StoredRequestMetadata", default, skip_serializing_if = "is_default")]
-    metadata: RequestMetadata,
-    #[serde(default, skip_serializing_if = "is_default")]
-    constraint_json: Option<String>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    max_retention_s: Option<u32>,
-    #[serde(with = "StoredPolicy", default, skip_serializing_if = "is_default")]
-    policy: SchedulingPolicy,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "SchedulingPolicy", deny_unknown_fields)]
-struct StoredPolicy {
-    #[serde(with = "StoredServiceClass")]
-    class: ServiceClass,
-    #[serde(default, skip_serializing_if = "is_default")]
-    max_running_count: Option<u32>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    max_waiting_count: Option<u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ServiceClass")]
-enum StoredServiceClass {
-    Interactive,
-    Batch,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "RequestMetadata", deny_unknown_fields)]
-struct StoredRequestMetadata {
-    #[serde(rename = "k", alias = "key_name")]
-    key_name: String,
-    #[serde(rename = "t", alias = "created_unix_s")]
-    created_unix_s: u64,
-    #[serde(rename = "l", alias = "labels")]
-    labels: BTreeMap<String, String>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    choice_count: u32,
-    #[serde(with = "optional_idempotency", default, skip_serializing_if = "is_default")]
-    call_idempotency: Option<Idempotency>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    repeats_prompt: bool,
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_forced_prompt_copy: bool,
-    #[serde(default, skip_serializing_if = "is_default")]
-    key_generation: u32,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "SamplingParameters", deny_unknown_fields)]
-struct StoredSampling {
-    #[serde(rename = "t", alias = "temperature")]
-    temperature: f32,
-    #[serde(rename = "p", alias = "top_p")]
-    top_p: f32,
-    #[serde(default, skip_serializing_if = "is_default")]
-    top_k: u32,
-    #[serde(default, skip_serializing_if = "is_default")]
-    min_p: f32,
-    #[serde(rename = "s", alias = "seed")]
-    seed: u64,
-    #[serde(default, skip_serializing_if = "is_default")]
-    presence_penalty: f32,
-    #[serde(default, skip_serializing_if = "is_default")]
-    frequency_penalty: f32,
-    #[serde(default, skip_serializing_if = "is_default")]
-    logit_bias: Vec<(u32, f32)>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    top_logprob_count: Option<u8>,
-    #[serde(rename = "r", alias = "repetition_penalty")]
-    #[serde(default = "get_neutral_penalty")]
-    repetition_penalty: f32,
-    #[serde(default, skip_serializing_if = "is_default")]
-    min_token_count: u32,
-    #[serde(default, skip_serializing_if = "is_default")]
-    forced_token_ids: Vec<u32>,
-}
-
-fn get_neutral_penalty() -> f32 {
-    1.0
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Owner")]
-struct StoredOwner(#[serde(with = "serde_bytes")] [u8; 32]);
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Idempotency", deny_unknown_fields)]
-struct StoredIdempotency {
-    #[serde(with = "serde_bytes")]
-    key_hash: [u8; 32],
-    #[serde(with = "serde_bytes")]
-    body_hash: [u8; 32],
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Fingerprint", deny_unknown_fields)]
-struct StoredFingerprint {
-    #[serde(rename = "e", alias = "engine")]
-    #[serde(with = "serde_bytes")]
-    engine: [u8; 32],
-    #[serde(rename = "t", alias = "tokenizer")]
-    #[serde(with = "serde_bytes")]
-    tokenizer: [u8; 32],
-}
 
 /// `packed` saves these fields by position.
 #[derive(Serialize, Deserialize)]
@@ -207,27 +72,6 @@ pub(super) struct StoredVersion {
     epoch_counter: u64,
     #[serde(rename = "s", alias = "sequence")]
     sequence: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct StoredBody {
-    #[serde(rename = "r", alias = "request")]
-    #[serde(serialize_with = "StoredRequest::serialize", deserialize_with = "deserialize_request")]
-    request: Arc<NewRequest>,
-    #[serde(rename = "f", alias = "fingerprint")]
-    #[serde(with = "StoredFingerprint")]
-    fingerprint: Fingerprint,
-    #[serde(rename = "o", alias = "order")]
-    #[serde(with = "StoredVersion")]
-    order: Version,
-    #[serde(rename = "e", alias = "epoch_id")]
-    #[serde(default, skip_serializing_if = "is_default")]
-    epoch_id: EpochId,
-}
-
-fn deserialize_request<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<NewRequest>, D::Error> {
-    StoredRequest::deserialize(deserializer).map(Arc::new)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -488,20 +332,6 @@ pub fn encode_named(value: &impl Serialize) -> Vec<u8> {
 /// `bytes` has a valid checksum, so a failure is no corruption. The decoder's message could quote client text.
 fn decode_named<T: DeserializeOwned>(bytes: &[u8], describe_value: impl FnOnce() -> String) -> StoreResult<T> {
     rmp_serde::from_slice(bytes).map_err(|_| StoreError::UnsupportedValue(describe_value()))
-}
-
-pub fn encode_body(Body { request, fingerprint, order, epoch_id }: &Body) -> Vec<u8> {
-    encode_named(&StoredBody {
-        request: Arc::clone(request),
-        fingerprint: *fingerprint,
-        order: *order,
-        epoch_id: *epoch_id,
-    })
-}
-
-pub fn decode_body(id: RequestId, bytes: &[u8]) -> StoreResult<Arc<Body>> {
-    let StoredBody { request, fingerprint, order, epoch_id } = decode_named(bytes, || format!("the body of {id}"))?;
-    Ok(Arc::new(Body { request, fingerprint, order, epoch_id }))
 }
 
 pub fn encode_tokens(tokens: &[Token]) -> Vec<u8> {
