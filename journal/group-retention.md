@@ -26,14 +26,67 @@ catch-up and an import. A merge reads from one source at a time, so it also repa
 Clearing `is_merged` at the start of a copy would work too, but one failed formation would then stop local expiry for a
 whole outage.
 
-**Limits.** A setting counts from the first group that has its node. A node that is cut off while the others raise theirs
-expires by the values that it knows, and its tombstones hold when it returns. `caldera status` and `caldera doctor`
-compare only the nodes that they can reach.
+`caldera status` and `caldera doctor` compare the settings only of the nodes that they can reach.
 
-One old disk from before a raise has the same effect. Both reach only requests that stopped before the raise, and those
-get the retention under which they stopped. To protect them too, a raise could increment the run count of every saved
-request. That was not built: it rewrites every row, and after a restore it makes every request one that both histories
-have run. A second untried fix is one saved counter that a raise increments, and that outranks earlier expiries. It changes
-the join, so it needs a model check first. Until then the case is a known issue, which local expiry has introduced.
+## A node that missed a raise
 
-**Tests.** `crates/requests/src/tests/retention.rs`, and `status_and_doctor_name_differing_retentions`.
+**Problem.** A node outside the group, or an old disk, expired requests by the retention that it knew. An expiry won
+every merge within its run, so that node's return erased requests that the others retained.
+
+The first three options were rejected by argument, and were not built or model-checked. `AB` is a group.
+
+| Option | Result |
+|---|---|
+| A raise increments each request's run count | It rewrites every row. After a restore, both histories have then run every request |
+| One saved counter that outranks earlier expiries, which was the plan | AB expires a request and raises, C copies the counter, and its stale copy revives. Or only A syncs the raise, BC answers 404, and A revives. So the join must know which expiries a group has confirmed, and then needs no counter |
+| A local expiry loses to any copy, with no further rule | Without any raise, a node that was powered off would copy its expired text back to every disk |
+| A local expiry loses to a copy until a group confirms it | Chosen. A raise writes only the markers |
+
+A **local expiry** is one by a node outside a group, or by a group with `may_lack_writes`. It erases the content and sets
+`is_locally_expired`, which joins by AND among the copies of the latest run. So within a run, local expiry < content <
+confirmed expiry, and a deletion beats all three. The erasure itself moves down in that order, like a lost disk, and is
+the only write that is no join.
+
+1. The tombstone keeps its age. Before the merge, each store confirms those that are due by the longest retention in any
+   member's setting or markers. Without a raise that is all of them, and no text returns.
+2. After the merge, each store confirms the rest, which no member could restore. A 404, a listing or a deletion by label
+   thus never precedes a request's return from an absent disk.
+3. A group with `may_lack_writes` confirms nothing, and answers 503.
+4. The tombstone has `erased_token_count`. A copy of an earlier write with fewer tokens restores nothing, since it would
+   be a completed request without its output.
+
+**Legal holds** need no further field in the join. A hold is a marker that is copied first, like a retention. While any
+member has one, step 1 must confirm nothing, not even by a request's own retention, because a tombstone has no labels.
+The leader then expires the restored requests that no hold selects. Both limits below would apply to a hold, and so would
+an unconfirmed deletion. Holds are not built or checked.
+
+### Checks
+
+`fault_sequences.rs` gained epochs that raise and lower the retention, each with a power loss or restore after any sync.
+With `CALDERA_ALL_ACTIONS=1`, three faults give 13,895, 74,118 and 79,391 systems, in 7 CPU minutes. By default, retention
+changes have their own search of 3,444 systems. The first run failed on the second limit below, which the oracle now excepts.
+
+Eight mutants each removed a part of the rule. The directed tests caught all, and the default search five. On three real
+nodes under load, a disk that had expired 30 requests rejoined after a raise, and all 30 were unchanged.
+
+Formation of two SQLite stores with 1.5 million small requests, one run each in the dev profile on five busy cores:
+
+| Local expiries | On one store, restored | On both, confirmed |
+|---|---|---|
+| 0 | 0.3 s | 0.3 s |
+| 15,000 | 8.1 s | 0.8 s |
+| 1,500,000 | 15.7 s | 40.9 s |
+
+The last column is a new cost of an outage in which the nodes keep running: about 27 µs for each request that expired in it.
+
+### Limits
+
+- **An expiry that a group began before the raise.** Only A syncs it, BC raises and serves the request, and A's return
+  erases it. The request was due by the group's retention at that time. A's disk is the same whether or not B synced it
+  too and a client got 404. Ordering the two would take a version for each expiry and a write before each 404.
+- **A run on restored disks.** If they run a request again and expire it by their retention, that run outranks the newer
+  disk's copy. Letting a local expiry lose to earlier runs is not associative: a confirmed expiry of run 1, a copy of run 1
+  and a local expiry of run 2 give content in one order and a tombstone in another.
+
+**Tests.** `retention.rs` and `raised_retention.rs` in `crates/requests/src/tests`, and
+`status_and_doctor_name_differing_retentions`.

@@ -22,6 +22,7 @@ A tombstone is the whole state with a flag and a header, without the body and th
 | Fields | Join |
 |---|---|
 | (`run_count`, `is_expired`) | Lexicographic maximum |
+| `is_locally_expired` | AND among the copies with the greatest `run_count`. See [group-retention.md](group-retention.md) |
 | `is_provisional`, version, phase, release limit, age | From the copy with the greatest (`run_count`, not provisional, version, tie-breaker) |
 | Deletion, cancellation, confirmed completion, background | OR |
 | `released_count` | Maximum |
