@@ -1,6 +1,6 @@
 //! An opened model: its configuration, tensor locations and content hash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -10,12 +10,15 @@ use caldera_kernels::WeightType;
 use crate::binding::BoundModel;
 use crate::config::ModelConfig;
 use crate::error::{Result, ensure, refusal};
-use crate::file::{SourceFile, WeightContent};
+use crate::file::{Digest, SourceFile, WeightContent};
 use crate::generate::{GeneratedShape, build_header, is_generated_model};
 use crate::gguf::{self, Metadata};
+use crate::manifest::Manifest;
 use crate::parallel::{get_core_count, run_in_parallel};
 use crate::part::ModelPart;
 use crate::roles::ModelTensors;
+use crate::row_source::RowSource;
+use crate::tensor::Tensor;
 use crate::transformers;
 use crate::zero_tail::verify_file_tails;
 
@@ -33,6 +36,7 @@ pub enum TokenizerSource<'a> {
 }
 
 /// What a format's reader produces.
+#[derive(Clone)]
 pub(crate) struct ModelFiles {
     pub name: String,
     pub config: ModelConfig,
@@ -46,6 +50,20 @@ pub(crate) struct ModelFiles {
 }
 
 impl ModelFiles {
+    fn list_tensors_mut(&mut self) -> impl Iterator<Item = &mut Tensor> {
+        let prediction_tensors = self.prediction_model.iter_mut().map(|model| &mut model.tensors);
+        [&mut self.tensors].into_iter().chain(prediction_tensors).flat_map(ModelTensors::list_tensors_mut)
+    }
+
+    /// A tensor with several roles, such as a tied embedding, gets one index.
+    fn assign_tensor_indexes(&mut self) {
+        let mut indexes = HashMap::new();
+        for tensor in self.list_tensors_mut() {
+            let (key, next_index) = ((tensor.name.clone(), tensor.get_file_offset()), indexes.len());
+            (tensor.index, tensor.first_row) = (*indexes.entry(key).or_insert(next_index), 0);
+        }
+    }
+
     /// Returns whether release 0.5.0 computed other logits from the same files.
     fn differs_from_release_0_5(&self) -> bool {
         // It loaded the embedding in jobs of this many rows, and padded each job to 64 bytes.
@@ -62,7 +80,8 @@ pub struct Checkpoint {
     path: PathBuf,
     options: OpenOptions,
     model: ModelFiles,
-    content_hash: Mutex<Option<[u8; 32]>>,
+    /// The content hash, and the digest of each file.
+    content_hash: Mutex<Option<(Digest, Vec<Digest>)>>,
     hashed_byte_count: AtomicU64,
 }
 
@@ -104,13 +123,69 @@ impl Checkpoint {
     }
 
     fn open_files(path: &Path, options: OpenOptions, content: WeightContent) -> Result<Self> {
+        let is_directory = match content {
+            WeightContent::Excerpts(manifest) => !manifest.text_files.is_empty(),
+            _ => path.is_dir(),
+        };
         let mut model =
-            if path.is_dir() { transformers::open_model(path, content)? } else { gguf::open_model(path, content)? };
+            if is_directory { transformers::open_model(path, content)? } else { gguf::open_model(path, content)? };
         if let Some(weight_type) = options.quantize {
             model.tensors.set_quantization(weight_type)?;
             model.prediction_model.iter_mut().try_for_each(|model| model.tensors.set_quantization(weight_type))?;
         }
+        model.assign_tensor_indexes();
+        model.files.iter().for_each(|file| file.end_header_reads());
         Ok(Self::new(path, options, model))
+    }
+
+    /// Hashes the model as [`Self::get_content_hash`] does.
+    pub fn create_manifest(&self, cache_directory: Option<&Path>) -> Result<Manifest> {
+        let (content_hash, digests) = self.get_digests(cache_directory)?;
+        let mut manifest = Manifest::new(self.model.name.clone(), content_hash);
+        self.model.files.iter().zip(digests).try_for_each(|(file, digest)| manifest.add_file(file, digest))?;
+        if let TokenizerSource::Directory(directory) = self.get_tokenizer_source() {
+            manifest.add_text_files(directory)?;
+        }
+        Ok(manifest)
+    }
+
+    /// Opens a model without its files, and keeps those of its tokenizer in `directory`. Reads of tensors need
+    /// [`Self::with_row_source`].
+    pub fn open_manifest(manifest: &Manifest, directory: &Path, options: OpenOptions) -> Result<Self> {
+        manifest.write_text_files(directory)?;
+        let gguf_file = manifest.files.first().filter(|_| manifest.text_files.is_empty());
+        let path = gguf_file.map_or_else(|| directory.to_owned(), |file| directory.join(&file.name));
+        let mut checkpoint = Self::open_files(&path, options, WeightContent::Excerpts(manifest))?;
+        checkpoint.model.name.clone_from(&manifest.name);
+        ensure!(
+            checkpoint.get_content_hash(None)? == manifest.content_hash,
+            "the manifest of {} is from a version of Caldera that converts its weights differently",
+            manifest.name
+        );
+        Ok(checkpoint)
+    }
+
+    /// Returns the same model, whose tensors read their rows from `source`.
+    pub fn with_row_source(&self, source: &Arc<dyn RowSource>) -> Self {
+        let mut model = self.model.clone();
+        model.list_tensors_mut().for_each(|tensor| tensor.row_source = Some(Arc::clone(source)));
+        Self::new(&self.path, self.options, model)
+    }
+
+    /// Returns false if the model was opened from its manifest.
+    pub fn has_files(&self) -> bool {
+        self.model.files.iter().all(|file| !file.source.is_excerpt())
+    }
+
+    /// Returns each tensor once, those of the multi-token-prediction layer included.
+    pub fn list_tensors(&self) -> Vec<Tensor> {
+        let mut tensors = Vec::new();
+        for tensor in self.model.clone().list_tensors_mut() {
+            if tensor.index == tensors.len() {
+                tensors.push(tensor.clone());
+            }
+        }
+        tensors
     }
 
     fn new(path: &Path, options: OpenOptions, model: ModelFiles) -> Self {
@@ -181,23 +256,28 @@ impl Checkpoint {
     ///
     /// A file is read again only if `cache_directory` has no entry for its size, inode, mtime and ctime.
     pub fn get_content_hash(&self, cache_directory: Option<&Path>) -> Result<[u8; 32]> {
+        Ok(self.get_digests(cache_directory)?.0)
+    }
+
+    fn get_digests(&self, cache_directory: Option<&Path>) -> Result<(Digest, Vec<Digest>)> {
         let mut content_hash = self.content_hash.lock().expect("hashing panicked on another thread");
-        if let Some(hash) = *content_hash {
-            return Ok(hash);
+        if let Some(digests) = &*content_hash {
+            return Ok(digests.clone());
         }
         let mut hasher = blake3::Hasher::new_derive_key("caldera model content v1");
         hasher.update(&self.options.quantize.map_or(u32::MAX, gguf::get_type_id).to_le_bytes());
         self.hashed_byte_count.store(0, Ordering::Relaxed);
-        for file in &self.model.files {
-            hasher.update(&file.source.get_digest(cache_directory, &self.hashed_byte_count)?);
-        }
+        let digests =
+            self.model.files.iter().map(|file| file.source.get_digest(cache_directory, &self.hashed_byte_count));
+        let digests = digests.collect::<Result<Vec<_>>>()?;
+        hasher.update(digests.as_flattened());
         if self.model.is_reinterpreted {
             hasher.update(b"interpretation 2");
         }
         if self.model.differs_from_release_0_5() {
             hasher.update(b"interpretation 3");
         }
-        Ok(*content_hash.insert(hasher.finalize().into()))
+        Ok(content_hash.insert((hasher.finalize().into(), digests)).clone())
     }
 
     /// Compares the model's files with `expected_hashes`, which maps file names to SHA-256 values in hexadecimal. It
@@ -207,15 +287,14 @@ impl Checkpoint {
         expected_hashes: &BTreeMap<String, String>,
         cache_directory: Option<&Path>,
     ) -> Result<()> {
-        let get_name = |file: &SourceFile| file.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let names: Vec<_> = self.model.files.iter().map(|file| get_name(file)).collect();
+        let names: Vec<_> = self.model.files.iter().map(|file| file.get_name()).collect();
         if let Some(name) = expected_hashes.keys().find(|name| !names.contains(name)) {
             return Err(refusal!("{name:?} is not a file of the model {}", self.path.display()));
         }
         if let Some(name) = names.iter().find(|&name| name != "config.json" && !expected_hashes.contains_key(name)) {
             return Err(refusal!("the model's file {name:?} has no expected hash"));
         }
-        let jobs = self.model.files.iter().filter_map(|file| Some((file, expected_hashes.get(&get_name(file))?)));
+        let jobs = self.model.files.iter().filter_map(|file| Some((file, expected_hashes.get(&file.get_name())?)));
         run_in_parallel(get_core_count().min(names.len()), jobs, |(): &mut (), (file, expected)| {
             let actual = blake3::Hash::from_bytes(file.source.get_sha256(cache_directory)?).to_hex();
             let is_equal = actual.eq_ignore_ascii_case(expected.trim());

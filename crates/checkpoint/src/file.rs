@@ -3,13 +3,14 @@
 use std::fmt::Debug;
 use std::io::{self, Cursor, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use crate::block_checksums::BLOCK_BYTE_COUNT;
 use crate::disk_file::DiskFile;
 use crate::error::{CheckpointError, Result};
 use crate::generate::GeneratedModel;
+use crate::manifest::Manifest;
 
 pub(crate) type Digest = [u8; 32];
 
@@ -24,6 +25,10 @@ pub(crate) trait ByteSource: Debug + Send + Sync {
     fn get_sha256(&self, cache_directory: Option<&Path>) -> Result<Digest>;
     /// Fails if the content was modified after the source was opened.
     fn verify_unchanged(&self) -> Result<()>;
+    /// Returns whether only the header can be read.
+    fn is_excerpt(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]
@@ -32,26 +37,47 @@ pub(crate) struct SourceFile {
     /// The size that the header must agree with. It is unbounded for `WeightContent::Headers`.
     pub declared_byte_count: u64,
     pub source: Box<dyn ByteSource>,
+    /// The offset and the size of each read, until `end_header_reads` moves them to `header_ranges`.
+    read_log: Mutex<Vec<(u64, usize)>>,
+    header_ranges: OnceLock<Vec<(u64, usize)>>,
 }
 
 /// What the weight files of a model contain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum WeightContent {
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum WeightContent<'a> {
     Weights,
     /// They may end after their headers.
     Headers,
+    /// They do not exist, and the manifest has their headers.
+    Excerpts(&'a Manifest),
 }
 
 impl SourceFile {
     /// `path` names a file on disk or a generated model.
     pub fn open(path: &Path, content: WeightContent) -> Result<Arc<Self>> {
-        let source: Box<dyn ByteSource> = match GeneratedModel::parse_name(path)? {
-            Some(model) => Box::new(model.create_source()?),
-            None => Box::new(DiskFile::open(path)?),
+        let source: Box<dyn ByteSource> = match (content, GeneratedModel::parse_name(path)?) {
+            (WeightContent::Excerpts(manifest), _) => Box::new(manifest.find_file(path)?.clone()),
+            (_, Some(model)) => Box::new(model.create_source()?),
+            (_, None) => Box::new(DiskFile::open(path)?),
         };
         let declared_byte_count =
-            if content == WeightContent::Weights { source.get_byte_count() } else { i64::MAX as u64 };
-        Ok(Arc::new(Self { path: path.to_owned(), declared_byte_count, source }))
+            if matches!(content, WeightContent::Headers) { i64::MAX as u64 } else { source.get_byte_count() };
+        let (read_log, header_ranges) = Default::default();
+        Ok(Arc::new(Self { path: path.to_owned(), declared_byte_count, source, read_log, header_ranges }))
+    }
+
+    pub fn get_name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    /// Call it when the model's tensors are bound.
+    pub fn end_header_reads(&self) {
+        self.header_ranges.get_or_init(|| std::mem::take(&mut self.read_log.lock().expect("a push cannot panic")));
+    }
+
+    /// Returns the offset and the size of each read before `end_header_reads`.
+    pub fn get_header_ranges(&self) -> &[(u64, usize)] {
+        self.header_ranges.get().map_or(&[], Vec::as_slice)
     }
 
     pub fn has_weights(&self) -> bool {
@@ -66,6 +92,9 @@ impl SourceFile {
     pub fn read_range(&self, offset: u64, byte_count: usize, buffer: &mut Vec<u8>) -> Result<()> {
         if offset.checked_add(byte_count as u64).is_none_or(|end| end > self.source.get_byte_count()) {
             return Err(CheckpointError::from_io(&self.path)(io::ErrorKind::UnexpectedEof.into()));
+        }
+        if self.header_ranges.get().is_none() {
+            self.read_log.lock().expect("a push cannot panic").push((offset, byte_count));
         }
         self.source.read_range(offset, byte_count, buffer)
     }

@@ -15,12 +15,14 @@ mod file;
 mod generate;
 pub mod gguf;
 mod hash;
+mod manifest;
 mod mixer_tensors;
 mod parallel;
 mod part;
 mod quantize;
 mod roles;
 mod rope;
+mod row_source;
 mod separate_scales;
 mod tensor;
 mod transformers;
@@ -37,8 +39,10 @@ pub use generate::{
     list_router_gains,
 };
 pub use gguf::{Metadata, MetadataValue};
+pub use manifest::Manifest;
 pub use mixer_tensors::*;
 pub use parallel::run_in_parallel;
 pub use part::ModelPart;
 pub use roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
+pub use row_source::{RowSource, TensorArea};
 pub use tensor::{ReadBuffers, Tensor};

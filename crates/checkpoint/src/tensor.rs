@@ -9,6 +9,7 @@ use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
 use crate::quantize::quantize_row;
+use crate::row_source::{RowSource, TensorArea};
 use crate::separate_scales::{Fp8Scales, NibbleScales, Quantization, SeparateScales};
 
 /// The safetensors types whose elements are not weights by themselves.
@@ -165,6 +166,9 @@ impl TensorTable {
             parts: Vec::new(),
             name: entry.name.into(),
             file,
+            index: 0,
+            first_row: 0,
+            row_source: None,
         };
         if nibble_type.is_some() {
             let scales = self.take_nibble_scales(name, &tensor, outer_shape, group_size)?;
@@ -248,6 +252,11 @@ pub struct Tensor {
     parts: Vec<Tensor>,
     pub(crate) name: Arc<str>,
     pub(crate) file: Arc<SourceFile>,
+    /// The tensor of `Checkpoint::list_tensors` that has these rows, from its `first_row` on.
+    pub(crate) index: usize,
+    pub(crate) first_row: usize,
+    /// Replaces `file` for reads.
+    pub(crate) row_source: Option<Arc<dyn RowSource>>,
 }
 
 /// The rows of a tensor are columns of the matrix in the file.
@@ -313,6 +322,20 @@ impl Tensor {
 
     pub fn select_rows(&self, rows: Range<usize>) -> Self {
         assert!(rows.end <= self.row_count, "rows {rows:?} exceed row count {}", self.row_count);
+        let (first_row, row_source) = (self.first_row + rows.start, self.row_source.clone());
+        Self { index: self.index, first_row, row_source, ..self.select_stored_rows(rows) }
+    }
+
+    pub fn locate_area(&self, columns: Range<usize>) -> TensorArea {
+        TensorArea { tensor_index: self.index, rows: self.first_row..self.first_row + self.row_count, columns }
+    }
+
+    /// A read of fewer rows costs as much as one of this many.
+    pub fn get_row_alignment(&self) -> usize {
+        self.row_source.as_ref().map_or(1, |source| source.get_row_alignment(self.index))
+    }
+
+    fn select_stored_rows(&self, rows: Range<usize>) -> Self {
         if let Some(first_part) = self.parts.first() {
             let (mut parts, mut first_row) = (Vec::new(), 0);
             for part in &self.parts {
@@ -381,7 +404,15 @@ impl Tensor {
         }
     }
 
-    fn convert_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
+    /// Like `read_rows`, but accepts any value.
+    pub fn convert_rows<'a>(&self, columns: Range<usize>, buffers: &'a mut ReadBuffers) -> Result<&'a [u8]> {
+        if let Some(source) = &self.row_source {
+            let byte_count = self.row_count * self.get_row_byte_count();
+            buffers.converted.resize(byte_count.max(buffers.converted.len()), 0);
+            let rows = &mut buffers.converted[..byte_count];
+            source.read_area(&self.locate_area(columns), rows, &mut buffers.stored)?;
+            return Ok(rows);
+        }
         if !self.parts.is_empty() {
             let mut rows = Vec::new();
             for part in &self.parts {

@@ -74,6 +74,11 @@ pub struct CableEnd {
     pub dial: Option<SocketAddr>,
 }
 
+/// Returns false for the name of a generated model, or of one on the hub.
+pub fn is_model_path(model: &Path) -> bool {
+    !is_generated_model(model) && !model.to_string_lossy().starts_with("hf:")
+}
+
 fn is_default(settings: &Settings) -> bool {
     *settings == Settings::default()
 }
@@ -180,7 +185,7 @@ impl ClusterConfig {
         settings.data_directory = Some(self.get_data_directory(rank));
         settings.cache_directory = Some(self.get_cache_directory(rank));
         settings.certificate_directory = Some(self.get_certificate_directory(rank));
-        let resolve_model = |path: PathBuf| if is_generated_model(&path) { path } else { self.directory.join(path) };
+        let resolve_model = |path: PathBuf| if is_model_path(&path) { self.directory.join(path) } else { path };
         settings.model = settings.model.map(resolve_model);
         settings.draft_model = settings.draft_model.map(resolve_model);
         settings.chat_template = settings.chat_template.map(|path| self.directory.join(path));

@@ -18,7 +18,7 @@ use caldera_system::panic_guard;
 pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory};
 pub use config::{
     CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, MIN_FAILOVER_NODE_COUNT, NodeConfig,
-    normalize_name,
+    is_model_path, normalize_name,
 };
 pub use durable_file::replace_file;
 pub use installation::{InstallationHistory, check_data_directory, claim_data_directory, remove_authority_ids};

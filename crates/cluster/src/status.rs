@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use caldera_engine::{RankStatistics, SchedulerStatistics};
+pub use caldera_slices::SliceStatus;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,8 +178,10 @@ pub struct NodeStatus {
     pub is_draining: bool,
     /// The group refuses new requests while this is true of any node.
     pub is_disk_nearly_full: bool,
-    /// From 0 to 1, while loading. The model's hash and the weights each count for half.
+    /// From 0 to 1, while loading. The model's hash or the transfer of slices counts for half, as do the weights.
     pub load_progress: Option<f64>,
+    /// `None` if every node has the model's files.
+    pub slices: Option<SliceStatus>,
     /// Moving averages over recent steps.
     pub compute_ms_per_step: Option<f64>,
     pub wait_ms_per_step: Option<f64>,

@@ -47,25 +47,35 @@ pub struct HubOptions {
 impl HubOptions {
     /// Reads the variables that `huggingface_hub` documents.
     pub fn from_environment() -> Result<Self> {
-        let get_variable =
-            |name| std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty());
-        let get_path = |name| get_variable(name).map(PathBuf::from);
         let user_cache = get_path("XDG_CACHE_HOME").or_else(|| Some(get_path("HOME")?.join(".cache")));
-        let home = get_path("HF_HOME").or_else(|| Some(user_cache?.join("huggingface")));
-        let read_token_file = || Some(fs::read_to_string(home.as_ref()?.join("token")).ok()?.trim().to_owned());
-        let cache_directory = get_path("HF_HUB_CACHE").or_else(|| Some(home.as_ref()?.join("hub")));
-        Ok(Self {
+        let home = user_cache.map(|path| path.join("huggingface")).or(get_path("HF_HOME")).or(get_path("HF_HUB_CACHE"));
+        home.map(|home| Self::with_default_directory(&home))
+            .ok_or_else(|| HubError::Refused("set HF_HOME or HOME to choose a download directory".to_owned()))
+    }
+
+    /// Like `from_environment`, with `default_home` as the default of `HF_HOME`.
+    pub fn with_default_directory(default_home: &Path) -> Self {
+        let home = get_path("HF_HOME").unwrap_or_else(|| default_home.to_owned());
+        let read_token_file = || Some(fs::read_to_string(home.join("token")).ok()?.trim().to_owned());
+        Self {
             endpoint: get_variable("HF_ENDPOINT").unwrap_or_else(|| "https://huggingface.co".to_owned()),
             token: get_variable("HF_TOKEN").or_else(read_token_file),
-            cache_directory: cache_directory
-                .ok_or_else(|| HubError::Refused("set HF_HOME or HOME to choose a download directory".to_owned()))?,
+            cache_directory: get_path("HF_HUB_CACHE").unwrap_or_else(|| home.join("hub")),
             is_offline: get_variable("HF_HUB_OFFLINE")
                 .is_some_and(|value| ["1", "on", "yes", "true"].contains(&&*value.to_lowercase())),
             timeout: Duration::from_secs(
                 get_variable("HF_HUB_DOWNLOAD_TIMEOUT").and_then(|value| value.parse().ok()).unwrap_or(60),
             ),
-        })
+        }
     }
+}
+
+fn get_variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
+}
+
+fn get_path(name: &str) -> Option<PathBuf> {
+    get_variable(name).map(PathBuf::from)
 }
 
 /// How much of a model to download. Each includes the previous ones.

@@ -24,5 +24,5 @@ pub use placement::Assignment;
 pub use shard::ModelShard;
 pub use weights::{
     Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights, Vector,
-    WeightLocation,
+    WeightLocation, list_share_areas,
 };

@@ -4,10 +4,12 @@ mod draft_plan;
 mod epochs;
 mod memory_check;
 mod memory_plan;
+mod models;
 mod observer;
 mod peak_memory;
 mod plan;
 mod rank_thread;
+mod startup;
 mod thread_probe;
 
 use std::fs::File;
@@ -27,14 +29,18 @@ use caldera_system::panic_guard::exit_on_panic;
 use caldera_text::{RENDERING_VERSION, TextModel};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::draft_plan::open_draft_model;
 use self::epochs::EpochRunner;
 pub use self::memory_plan::{MemoryDemand, MemoryPlan};
+pub use self::models::{ModelEntries, NodeModels};
 use self::observer::Observer;
 pub use self::plan::NodePlan;
 use self::rank_thread::RankThread;
+pub use self::startup::ModelReplaced;
+use self::startup::NodePlanner;
 pub use memory_check::ProcessMemory;
 
 /// Above a whole patent application with its reasoning.
@@ -75,6 +81,7 @@ struct NodeParts {
     text_model: Arc<TextModel>,
     model_info: ModelInfo,
     failure: watch::Receiver<Option<String>>,
+    replacement: CancellationToken,
     /// Taken by `shutdown`: the epoch loop, and the lock of the data directory.
     running: Mutex<Option<(AbortOnDropHandle<()>, File)>>,
 }
@@ -94,35 +101,43 @@ impl Node {
         for name in &config.removed_settings {
             tracing::warn!("the setting {name} has no effect in this version; remove it from the cluster file");
         }
-        let plan_config = config.clone();
-        let (plan, text_model) = spawn_blocking(move || NodePlan::with_measurement(&plan_config, rank)).await??;
-        let plan = Arc::new(plan);
-        tracing::info!("{}", plan.describe());
-        if let Some(shortage) = plan.describe_memory_shortage() {
-            tracing::warn!("{shortage}; raise memory_limit or lower kv_memory");
-        }
-        let model_config = plan.checkpoint.get_config();
-        let model_info = ModelInfo {
-            name: plan.checkpoint.get_name().to_owned(),
-            context_length: model_config.context_length,
-            vocabulary_size: model_config.vocabulary_size,
-        };
+        let observer = Arc::new(Observer::default());
+        let (plan_config, plan_observer) = (config.clone(), Arc::clone(&observer));
+        let planner = spawn_blocking(move || NodePlanner::new(plan_config, rank, plan_observer)).await??;
 
-        // Peers show this node as loading from here on, also while a new model is hashed.
-        let observer = Arc::new(Observer::new(Arc::clone(&plan)));
+        // Peers show this node as loading from here on, also while a new model is hashed or its slices arrive.
         let (membership, sessions) =
-            Membership::start(config.clone(), rank, credentials, model_info.name.clone(), observer.clone()).await?;
-        let (kv_disk_sender, kv_disk) = oneshot::channel();
-        let rank_thread = RankThread::spawn(Arc::clone(&plan), Arc::clone(&observer), kv_disk)?;
+            Membership::start(config.clone(), rank, credentials, String::new(), observer.clone()).await?;
+        let replacement = CancellationToken::new();
+        let slice_service = planner.start_slice_service(&membership, replacement.clone());
         Ok((Arc::clone(&membership), async move {
-            let (text_model, requests) =
-                match open_services(&config, Arc::clone(&plan), text_model, &membership, kv_disk_sender).await {
-                    Ok(services) => services,
-                    Err(error) => {
-                        membership.shutdown().await;
-                        return Err(error);
-                    }
-                };
+            let start_services = async {
+                let plan_service = Arc::clone(&slice_service);
+                let (plan, text_model) = spawn_blocking(move || planner.wait_for_plan(&plan_service)).await??;
+                let (kv_disk_sender, kv_disk) = oneshot::channel();
+                let rank_thread = RankThread::spawn(Arc::clone(&plan), Arc::clone(&observer), kv_disk)?;
+                let services =
+                    open_services(&config, Arc::clone(&plan), text_model, &membership, kv_disk_sender).await?;
+                plan.models.offer_files(&slice_service);
+                anyhow::Ok((plan, rank_thread, services))
+            };
+            let (plan, rank_thread, (text_model, requests)) = match replacement
+                .run_until_cancelled(start_services)
+                .await
+                .unwrap_or_else(|| Err(ModelReplaced.into()))
+            {
+                Ok(services) => services,
+                Err(error) => {
+                    membership.shutdown().await;
+                    return Err(error);
+                }
+            };
+            let model_config = plan.checkpoint.get_config();
+            let model_info = ModelInfo {
+                name: plan.checkpoint.get_name().to_owned(),
+                context_length: model_config.context_length,
+                vocabulary_size: model_config.vocabulary_size,
+            };
             observer.set_requests(requests.clone());
 
             let disk_monitor = monitor_disk_space(
@@ -142,7 +157,15 @@ impl Node {
                 }
             }));
             let running = Mutex::new(Some((AbortOnDropHandle::new(epoch_loop), lock)));
-            Ok(Self(Arc::new(NodeParts { membership, requests, text_model, model_info, failure, running })))
+            Ok(Self(Arc::new(NodeParts {
+                membership,
+                requests,
+                text_model,
+                model_info,
+                failure,
+                replacement,
+                running,
+            })))
         }))
     }
 
@@ -163,12 +186,12 @@ impl Node {
         self.0.membership.is_serving() && self.0.requests.is_serving()
     }
 
-    /// Returns if this process can no longer serve: its weights did not load, or one of its threads hangs.
+    /// Returns if this process can no longer serve: its weights did not load, a thread hangs, or `ModelReplaced`.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
-        let failure = self.0.failure.clone().wait_for(Option::is_some).await.map(|failure| failure.clone());
-        match failure {
-            Ok(Some(message)) => anyhow!(message),
-            _ => std::future::pending().await,
+        let failure = async { self.0.failure.clone().wait_for(Option::is_some).await.map(|failure| failure.clone()) };
+        tokio::select! {
+            Ok(Some(message)) = failure => anyhow!(message),
+            () = self.0.replacement.cancelled() => ModelReplaced.into(),
         }
     }
 

@@ -1,13 +1,14 @@
 //! Reads the counters of the rank, its links and the request store for each heartbeat.
 
 use std::net::TcpStream;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use caldera_cluster::formation::Activity;
 use caldera_cluster::network::{LocalNode, LocalProgress, NodeReport};
 use caldera_collective::LinkMonitor;
 use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
 use caldera_requests::RequestService;
+use caldera_slices::SliceService;
 
 use crate::plan::NodePlan;
 use crate::thread_probe::ThreadProbe;
@@ -44,21 +45,22 @@ struct Sources {
     network_poll_count: u64,
 }
 
+#[derive(Default)]
 pub struct Observer {
     pub epoch_loop_probe: Arc<ThreadProbe>,
-    plan: Arc<NodePlan>,
-    weight_type: &'static str,
+    /// With the name of the main weight type.
+    plan: OnceLock<(Arc<NodePlan>, &'static str)>,
+    slice_service: OnceLock<Arc<SliceService>>,
     sources: Mutex<Sources>,
 }
 
 impl Observer {
-    pub fn new(plan: Arc<NodePlan>) -> Self {
-        Self {
-            weight_type: plan.checkpoint.get_tensors().find_main_weight_type().get_name(),
-            plan,
-            epoch_loop_probe: Arc::default(),
-            sources: Mutex::default(),
-        }
+    pub fn set_plan(&self, plan: &Arc<NodePlan>) {
+        self.plan.get_or_init(|| (Arc::clone(plan), plan.checkpoint.get_tensors().find_main_weight_type().get_name()));
+    }
+
+    pub fn set_slice_service(&self, service: Arc<SliceService>) {
+        self.slice_service.get_or_init(|| service);
     }
 
     pub fn set_load_progress(&self, loaded_byte_count: u64, total_byte_count: u64) {
@@ -97,7 +99,15 @@ impl Observer {
 
 impl LocalNode for Observer {
     fn get_weight_type(&self) -> &'static str {
-        self.weight_type
+        self.plan.get().map_or("", |&(_, weight_type)| weight_type)
+    }
+
+    fn get_model_name(&self) -> Option<String> {
+        self.plan.get().map(|(plan, _)| plan.checkpoint.get_name().to_owned())
+    }
+
+    fn get_slice_service(&self) -> Option<Arc<SliceService>> {
+        self.slice_service.get().cloned()
     }
 
     fn get_requests(&self) -> Option<RequestService> {
@@ -107,10 +117,16 @@ impl LocalNode for Observer {
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
         let Sources { load_progress, standby_problem, rank_monitor, requests, links, averages, network_poll_count } =
             &mut *self.lock_sources();
-        let RankOptions { kernels, pool, .. } = &self.plan.rank_options;
+        report.slices = self.slice_service.get().and_then(|service| service.get_status());
+        let Some((plan, _)) = self.plan.get() else { return LocalProgress::default() };
+        let RankOptions { kernels, pool, .. } = &plan.rank_options;
         kernels.get_name().clone_into(&mut report.kernels);
         report.thread_count = pool.thread_count;
-        report.load_progress = self.plan.checkpoint.get_hash_progress().midpoint(*load_progress);
+        let source_progress = match report.slices.as_ref().filter(|_| !plan.checkpoint.has_files()) {
+            Some(slices) => slices.stored_byte_count as f64 / slices.required_byte_count.max(1) as f64,
+            None => plan.checkpoint.get_hash_progress(),
+        };
+        report.load_progress = source_progress.midpoint(*load_progress);
         report.standby_problem.clone_from(standby_problem);
         report.epoch_id = links.as_ref().map(|links| links.epoch_id);
         let mut progress = LocalProgress::default();

@@ -2,14 +2,16 @@
 
 mod threads;
 
-use anyhow::{Context, Result, anyhow, bail};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
-use caldera_checkpoint::{Checkpoint, ModelConfig, OpenOptions};
+use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_cluster::ClusterConfig;
 use caldera_cluster::Settings;
 use caldera_cluster::resources::get_available_memory;
 use caldera_engine::{DraftModelOptions, MAX_STEP_ROW_COUNT, Numerics, RankOptions, SchedulerOptions};
-use caldera_kernels::{Kernels, KvType, WeightType};
+use caldera_kernels::{Kernels, KvType};
 use caldera_model::{Partition, RankWeights};
 use caldera_system::{CpuTopology, WaitPolicy};
 use caldera_text::TextModel;
@@ -18,6 +20,7 @@ use self::threads::plan_threads;
 use crate::draft_plan::plan_draft_model;
 use crate::memory_check::{MemoryCheck, ProcessMemory};
 use crate::memory_plan::{MemoryDemand, MemoryPlan};
+use crate::models::{ModelEntries, NodeModels};
 
 /// The memory besides weights and KV: the program, the tokenizer and link buffers, and the activations of the largest
 /// step and of a prefill chunk. Both are fitted to measured peaks; see journal/node-memory.md.
@@ -30,7 +33,9 @@ const PEAK_CONTEXT_LENGTH: usize = 1 << 16;
 
 pub struct NodePlan {
     pub settings: Settings,
-    pub checkpoint: Checkpoint,
+    pub models: NodeModels,
+    /// `models.model`.
+    pub checkpoint: Arc<Checkpoint>,
     pub rank_options: RankOptions,
     pub weight_byte_count: usize,
     pub standby_byte_count: usize,
@@ -43,9 +48,11 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    /// Reads the whole model, unless `cache_directory` has its hashes.
+    /// Reads the whole model, unless `cache_directory` has its hashes. Slices come from a node that has done so.
     pub fn verify_model_sha256(&self, cache_directory: Option<&std::path::Path>) -> Result<()> {
-        let Some(expected_hashes) = &self.settings.model_sha256 else { return Ok(()) };
+        let Some(expected_hashes) = self.settings.model_sha256.as_ref().filter(|_| self.checkpoint.has_files()) else {
+            return Ok(());
+        };
         self.checkpoint
             .verify_sha256(expected_hashes, cache_directory)
             .map_err(|error| anyhow!("model_sha256: {error}"))
@@ -67,15 +74,24 @@ impl NodePlan {
 
     /// Reads only the model's headers. Returns an error if the model cannot be split or does not fit in memory.
     pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
-        Self::with_memory_planner(config, rank, |demand, _| demand.plan_memory())
+        let models = ModelEntries::new(config, rank)?.open_files()?.context("the model is not on this machine")?;
+        Self::with_models(config, rank, models)
     }
 
-    /// Like `new`, but if a predicted peak does not fit, it builds and returns the tokenizer, and plans with the measured
+    pub fn with_models(config: &ClusterConfig, rank: usize, models: NodeModels) -> Result<Self> {
+        Self::with_memory_planner(config, rank, models, |demand, _| demand.plan_memory())
+    }
+
+    /// Like `with_models`, but if a predicted peak does not fit, it builds and returns the tokenizer, and plans with the measured
     /// memory of this process. The tokenizer's peak then precedes the weights. It uses the thread that checked the draft
     /// model, since another thread's allocator arena would not reuse the memory that the check has freed.
-    pub fn with_measurement(config: &ClusterConfig, rank: usize) -> Result<(Self, Option<TextModel>)> {
+    pub fn with_measurement(
+        config: &ClusterConfig,
+        rank: usize,
+        models: NodeModels,
+    ) -> Result<(Self, Option<TextModel>)> {
         let mut text_model = None;
-        let plan = Self::with_memory_planner(config, rank, |demand, settings| {
+        let plan = Self::with_memory_planner(config, rank, models, |demand, settings| {
             let memory = demand.plan_memory()?;
             if memory.check.is_none() {
                 return Ok(memory);
@@ -89,12 +105,11 @@ impl NodePlan {
     fn with_memory_planner(
         config: &ClusterConfig,
         rank: usize,
+        models: NodeModels,
         plan_memory: impl FnOnce(&MemoryDemand, &Settings) -> Result<MemoryPlan>,
     ) -> Result<Self> {
         let (mut settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
-        let quantize = settings.quantize.as_deref().map(parse_quantized_type).transpose()?;
-        let checkpoint =
-            Checkpoint::open(settings.model.as_ref().context("no model is set")?, OpenOptions { quantize })?;
+        let checkpoint = Arc::clone(&models.model);
         let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares, Default::default())?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
@@ -111,7 +126,7 @@ impl NodePlan {
         };
         let used_byte_count = weight_byte_count + buffer_byte_count + settings.kv_memory.unwrap_or_default().0 as usize;
         let spare_byte_count = (available_memory.0 as usize).saturating_sub(used_byte_count);
-        let draft_model = plan_draft_model(&settings, &checkpoint, &scheduler, work_shares.len(), spare_byte_count)?;
+        let draft_model = plan_draft_model(&settings, &models, &scheduler, work_shares.len(), spare_byte_count)?;
         let draft_byte_count = draft_model.as_ref().map_or(Ok(0), DraftModelOptions::predict_byte_count)?;
         let precision = settings.precision.as_deref().map(str::parse).transpose()?;
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
@@ -154,6 +169,7 @@ impl NodePlan {
         let MemoryPlan { weight_byte_count, standby_byte_count, .. } = memory;
         Ok(Self {
             settings,
+            models,
             checkpoint,
             rank_options,
             weight_byte_count,
@@ -212,12 +228,4 @@ impl NodePlan {
 
 fn load_text_model(settings: &Settings, checkpoint: &Checkpoint) -> Result<TextModel> {
     Ok(TextModel::load(checkpoint, settings.get_text_options().map_err(anyhow::Error::msg)?)?)
-}
-
-fn parse_quantized_type(name: &str) -> Result<WeightType> {
-    match name.trim().to_ascii_lowercase().as_str() {
-        "q4_0" => Ok(WeightType::Q4_0),
-        "q8_0" => Ok(WeightType::Q8_0),
-        _ => bail!("quantize is {name:?}; use q4_0 or q8_0"),
-    }
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_checkpoint::{GeneratedModel, is_generated_model};
+use caldera_checkpoint::GeneratedModel;
 use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
     Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, InstallationHistory,
@@ -35,10 +35,10 @@ pub struct InitArguments {
     /// A machine and its address on the office network. Repeat it for each machine; the first that runs is the leader
     #[arg(long = "node", value_name = "NAME=IP", value_parser = parse_assignment::<IpAddr>, requires = "model")]
     nodes: Vec<(String, IpAddr)>,
-    /// The path of the model on the machines
+    /// The path of the model on at least one of the machines, or hf:REPO
     #[arg(long, value_name = "PATH", requires = "nodes")]
     model: Option<PathBuf>,
-    /// The path on the machines of a small model with the same tokenizer, which proposes tokens
+    /// Likewise, a small model with the same tokenizer, which proposes tokens
     #[arg(long, value_name = "PATH", requires = "nodes")]
     draft_model: Option<PathBuf>,
     /// Which pairs of machines get a cable
@@ -165,7 +165,7 @@ fn list_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>> 
 fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
     let InitArguments { nodes, cluster_port, api_port, data_dir, model, draft_model, .. } = arguments;
     model.iter().chain(draft_model).try_for_each(|model| GeneratedModel::parse_name(model).map(drop))?;
-    let model_paths = model.iter().chain(draft_model).filter(|model| !is_generated_model(model));
+    let model_paths = model.iter().chain(draft_model).filter(|model| caldera_cluster::is_model_path(model));
     if let Some(path) = model_paths.chain([data_dir]).find(|path| path.is_relative()) {
         bail!("{} is a path on the machines, so it must be absolute", path.display());
     }

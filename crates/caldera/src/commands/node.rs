@@ -1,12 +1,14 @@
 //! `caldera node`: the HTTP server and the node runtime in one process.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use caldera_cluster::{ClusterConfig, OwnCertificate};
-use caldera_node::{Node, NodeOptions};
+use caldera_node::{ModelReplaced, Node, NodeOptions};
 use caldera_server::{KeyFile, Server, ServerOptions};
+use caldera_system::SystemThread;
 use clap::Args;
 use tokio_util::sync::CancellationToken;
 
@@ -31,6 +33,20 @@ pub struct NodeArguments {
 }
 
 pub fn run(arguments: NodeArguments) -> Result<()> {
+    let (program, cores) = (std::env::current_exe(), SystemThread::CURRENT.list_allowed_cores());
+    match run_until_stopped(arguments) {
+        Err(error) if error.is::<ModelReplaced>() => {
+            tracing::warn!("{error}");
+            flush_queue();
+            // The new program would inherit this thread's restriction to the service cores.
+            SystemThread::CURRENT.set_allowed_cores(&cores);
+            Err(std::process::Command::new(program?).args(std::env::args_os().skip(1)).exec()).context(error)
+        }
+        outcome => outcome,
+    }
+}
+
+fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
     if arguments.exit_with_parent {
         watch_parent()?;
     }

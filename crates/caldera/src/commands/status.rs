@@ -128,11 +128,17 @@ fn print_nodes(status: &ClusterStatus) {
             StandbyStatistics { byte_count, loaded_byte_count, .. } => (loaded_byte_count < byte_count)
                 .then(|| format!("standby copies {}%", loaded_byte_count * 100 / byte_count)),
         });
+        let slice_note = node.slices.as_ref().map(|slices| match &slices.problem {
+            Some(problem) => problem.clone(),
+            None if slices.is_complete() => format!("{} of slices", ByteSize(slices.stored_byte_count)),
+            None => format!("slices {}%", slices.stored_byte_count * 100 / slices.required_byte_count.max(1)),
+        });
         let notes = [
             leader_note,
             straggler_note,
             exclusion_note,
             disk_note,
+            slice_note.as_deref(),
             standby_note.as_deref(),
             node.is_draining.then_some("draining"),
             node.problem.as_deref(),

@@ -15,4 +15,5 @@ mod memory;
 mod memory_errors;
 mod model_text;
 mod site;
+mod slices;
 mod start;

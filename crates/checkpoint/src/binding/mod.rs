@@ -86,6 +86,7 @@ pub(crate) struct TensorSchema {
     pub ignored_prefixes: &'static [&'static str],
 }
 
+#[derive(Clone)]
 pub(crate) struct BoundModel {
     pub config: ModelConfig,
     pub tensors: ModelTensors,

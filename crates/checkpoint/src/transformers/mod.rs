@@ -45,7 +45,13 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
     let mut table = TensorTable::default();
     table.quantization = read_quantization(&json).map_err(add_path)?;
     let mut files = vec![config_file];
-    for path in list_weight_files(directory, weight_file_name.as_deref())? {
+    let paths = match content {
+        WeightContent::Excerpts(manifest) => {
+            manifest.files.iter().skip(1).map(|file| directory.join(&file.name)).collect()
+        }
+        _ => list_weight_files(directory, weight_file_name.as_deref())?,
+    };
+    for path in paths {
         let file = SourceFile::open(&path, content)?;
         safetensors::read_entries(&file)?.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
         files.push(file);

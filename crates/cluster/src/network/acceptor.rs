@@ -14,6 +14,7 @@ use super::channel::run_channel;
 use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
 use super::saved_requests::{answer_action, answer_usage};
+use super::slice_peers::answer_slice_request;
 use super::store_copy::answer_store_copy;
 use super::tls::{HANDSHAKE_TIMEOUT, unwrap_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
@@ -120,6 +121,7 @@ async fn handle_connection(
         Purpose::CopyStore => {
             run_on_own_thread("store-copy", async move { answer_store_copy(&mut stream, get_requests()).await }).await?
         }
+        Purpose::Slices => answer_slice_request(stream, membership.local.get_slice_service())?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
         Purpose::Usage => {
@@ -141,6 +143,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
             return Ok(());
         }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
+        Purpose::Slices => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
     };

@@ -49,6 +49,15 @@ pub trait LocalNode: Send + Sync {
         ""
     }
 
+    /// Replaces the `model_name` of `Membership::start`, which a node without the model's files does not know yet.
+    fn get_model_name(&self) -> Option<String> {
+        None
+    }
+
+    fn get_slice_service(&self) -> Option<Arc<caldera_slices::SliceService>> {
+        None
+    }
+
     /// Returns `None` until the request store is open.
     fn get_requests(&self) -> Option<RequestService> {
         None

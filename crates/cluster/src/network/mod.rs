@@ -11,6 +11,7 @@ mod membership;
 pub mod operator;
 mod problem;
 mod saved_requests;
+mod slice_peers;
 mod stall_watch;
 mod status_view;
 mod step_control;

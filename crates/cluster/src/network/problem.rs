@@ -9,6 +9,10 @@ use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
 
 const MAX_NAMED_CABLE_COUNT: usize = 4;
 
+pub(super) fn describe_slice_problem(nodes: &[NodeStatus]) -> Option<String> {
+    nodes.iter().find_map(|node| Some(format!("{}: {}", node.name, node.slices.as_ref()?.problem.as_ref()?)))
+}
+
 impl Membership {
     /// Returns what keeps this node from serving, most fundamental cause first.
     pub(super) fn describe_problem(&self, state: &State) -> String {
@@ -82,9 +86,9 @@ impl Membership {
         let refusal = nodes.iter().find(|node| node.state == NodeState::Refused).and_then(|node| node.problem.clone());
         refusal
             .or_else(|| describe_faulty_memory(nodes))
-            .or_else(|| {
-                [NodeState::Missing, NodeState::Loading, NodeState::Stopping].into_iter().find_map(describe_nodes)
-            })
+            .or_else(|| describe_nodes(NodeState::Missing))
+            .or_else(|| describe_slice_problem(nodes))
+            .or_else(|| [NodeState::Loading, NodeState::Stopping].into_iter().find_map(describe_nodes))
             .or_else(describe_cables)
             .or_else(describe_disconnected_pairs)
     }

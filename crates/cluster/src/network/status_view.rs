@@ -4,7 +4,7 @@ use caldera_system::get_monotonic_ns;
 
 use super::link_quality::LinkQuality;
 use super::membership::{Membership, State};
-use super::problem::{describe_end, describe_memory_errors, describe_slow_links};
+use super::problem::{describe_end, describe_memory_errors, describe_slice_problem, describe_slow_links};
 use super::wire::{LinkReport, NodeReport, encode_frame};
 use crate::config::CableConfig;
 use crate::formation::{ChannelId, Obstacle, Stage};
@@ -58,9 +58,10 @@ impl Membership {
                     Some(format!("{name} stalls, so the steps do without it for now; it still saves requests"))
                 })
                 .or_else(|| describe_slow_links(&links))
+                .or_else(|| describe_slice_problem(&nodes))
                 .or_else(|| describe_memory_errors(&nodes)),
             reporting_node: self.credentials.name.clone(),
-            model: self.model_name.clone(),
+            model: self.local.get_model_name().unwrap_or_else(|| self.model_name.clone()),
             weight_type: self.local.get_weight_type().to_owned(),
             system_fingerprint: (state.reports[self.rank].as_ref().filter(|report| !report.identity.is_empty()))
                 .map(|report| format!("fp_{}", &blake3::hash(&encode_frame(&report.identity)).to_hex()[..16])),
@@ -141,6 +142,7 @@ impl Membership {
             is_draining: report.is_some_and(|report| report.drain_command.is_draining),
             is_disk_nearly_full: report.is_some_and(|report| report.is_disk_nearly_full),
             load_progress: report.filter(|_| node_state == NodeState::Loading).map(|report| report.load_progress),
+            slices: report.and_then(|report| report.slices.clone()),
             compute_ms_per_step: report.and_then(|report| report.compute_ms_per_step),
             wait_ms_per_step: report.and_then(|report| report.wait_ms_per_step),
             statistics,

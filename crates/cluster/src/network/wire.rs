@@ -56,6 +56,8 @@ pub enum Purpose {
     GetConfirmedApiKeys,
     /// Continues as `store_copy` defines.
     CopyStore,
+    /// Continues as `caldera_slices` defines.
+    Slices,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.
@@ -117,6 +119,7 @@ pub struct NodeReport {
     /// Why the latest copy of the saved requests to this node failed, while it is excluded.
     pub store_copy_problem: Option<String>,
     pub load_progress: f64,
+    pub slices: Option<caldera_slices::SliceStatus>,
     /// The nodes for whose absence this node has loaded its standby copies.
     pub covered_absences: NodeSet,
     /// Why the standby copies failed to load. Only a restart tries again.

@@ -5,12 +5,13 @@
 use std::convert::Infallible;
 use std::ops::Range;
 
-use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, Tensor};
+use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, Tensor, TensorArea};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
 
 use super::arena::Arena;
 use super::integrity::CheckedVector;
 use super::region::{Encoding, Region};
+use super::standby::plan_standby_arena;
 use super::{LayerWeights, Mlp, PredictionWeights, Router, Vector};
 use crate::mixers::{HeadSplit, MixerWeights};
 use crate::partition::{RankShare, get_slice_width};
@@ -140,6 +141,18 @@ pub(super) struct ArenaPlan {
     pub replicated_regions: Vec<usize>,
     pub arena_byte_count: usize,
     vector_byte_count: usize,
+    vector_areas: Vec<TensorArea>,
+}
+
+/// Returns all that loading or repairing the weights and the standby copies of `share` reads.
+pub fn list_share_areas(checkpoint: &Checkpoint, share: &RankShare) -> Vec<TensorArea> {
+    let list_areas = |plan: ArenaPlan| {
+        plan.regions.into_iter().map(|region| region.tensor.locate_area(region.columns)).chain(plan.vector_areas)
+    };
+    [ArenaPlan::new, plan_standby_arena]
+        .into_iter()
+        .flat_map(|create_plan| list_areas(create_plan(checkpoint, share)))
+        .collect()
 }
 
 impl ArenaPlan {
@@ -178,7 +191,8 @@ impl WeightSink for ArenaPlan {
         self.add_matrix(region);
     }
 
-    fn read_values(&mut self, _: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Infallible> {
+    fn read_values(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Infallible> {
+        self.vector_areas.push(tensor.locate_area(0..tensor.column_count));
         self.vector_byte_count += elements.len() * size_of::<f32>();
         Ok(Vec::new())
     }

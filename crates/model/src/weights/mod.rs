@@ -20,6 +20,7 @@ use crate::mixers::MixerWeights;
 use crate::partition::RankShare;
 use arena::Arena;
 pub(crate) use assemble::WeightSink;
+pub use assemble::list_share_areas;
 use assemble::{ArenaPlan, AssembledModel, SplitModel, assemble_weights};
 use cache::{CacheWriter, ShardCache};
 pub use input_forms::InputForms;

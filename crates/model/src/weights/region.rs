@@ -71,7 +71,8 @@ impl Region {
     }
 
     pub fn get_job_unit_count(&self) -> usize {
-        JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count() * self.get_unit_row_count())
+        let row_count = JOB_BYTE_COUNT.div_ceil(self.tensor.get_stored_row_byte_count());
+        row_count.next_multiple_of(self.tensor.get_row_alignment()).div_ceil(self.get_unit_row_count())
     }
 
     /// Splits `target`, the region's memory, among the jobs that fill it.

@@ -208,6 +208,15 @@ impl SnapshotRegistry {
         add("standby_bytes", "Memory of the standby copies that are loaded", &|node| {
             get_size(node, |rank| rank.standby.loaded_byte_count)
         });
+        add("slice_required_bytes", "Slices of the model that the node must have on disk", &|node| {
+            Some(node.slices.as_ref()?.required_byte_count as f64)
+        });
+        add("slice_stored_bytes", "Those of them that it has", &|node| {
+            Some(node.slices.as_ref()?.stored_byte_count as f64)
+        });
+        add("slices_damaged", "Slices that the node's process has found damaged on disk", &|node| {
+            Some(node.slices.as_ref()?.damaged_slice_count as f64)
+        });
         add("weight_bytes", "Weight memory", &|node| get_size(node, |rank| rank.weight_byte_count));
         add("kv_capacity_bytes", "KV memory", &|node| {
             get_size(node, |rank| rank.kv_page_count * rank.kv_page_byte_count)

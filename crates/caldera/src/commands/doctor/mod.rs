@@ -12,7 +12,7 @@ use caldera_cluster::network::operator::{
 };
 use caldera_cluster::resources::get_available_disk;
 use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodeState, check_data_directory};
-use caldera_node::NodePlan;
+use caldera_node::{ModelEntries, NodePlan};
 use caldera_server::ServerOptions;
 use clap::Args;
 use futures_util::future::join_all;
@@ -128,13 +128,26 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
     if let Err(error) = caldera_requests::check_store_format(&data_directory) {
         findings.add_failure(name, error, "run the version that wrote the request store, as the user who owns it");
     }
-    let check_model = |(plan, text_model): (NodePlan, Option<_>)| {
+    let check_model = || -> anyhow::Result<_> {
+        let (entries, mut temporary_directory) = (ModelEntries::new(config, rank)?, None);
+        let models = match entries.open_files()? {
+            None => entries.describe_models(temporary_directory.insert(tempfile::tempdir()?).path())?,
+            models => models,
+        };
+        let Some(models) = models else { return Ok(None) };
+        let (plan, text_model) = NodePlan::with_measurement(config, rank, models)?;
         // Without the cache, in which another user's files could block the node.
         plan.verify_model_sha256(None)?;
-        text_model.map_or_else(|| plan.load_text_model(), Ok).map(|_| plan)
+        text_model.map_or_else(|| plan.load_text_model(), Ok).map(|_| Some(plan))
     };
-    match NodePlan::with_measurement(config, rank).and_then(check_model) {
-        Ok(plan) => {
+    match check_model() {
+        Ok(None) => {
+            let paths = [&settings.model, &settings.draft_model].into_iter().flatten().filter(|path| !path.exists());
+            let paths = Vec::from_iter(paths.map(|path| path.display().to_string())).join(" and ");
+            let text = format_args!("this machine lacks {paths}, so the node will wait for slices from its peers");
+            findings.add_warning(name, text, "make sure that one machine has the model");
+        }
+        Ok(Some(plan)) => {
             findings.add_success(name, plan.describe());
             if let Some(shortage) = plan.describe_memory_shortage() {
                 findings.add_warning(name, shortage, "raise memory_limit or lower kv_memory");

@@ -1,0 +1,106 @@
+//! Groups whose model is on one node only.
+
+use std::fs;
+use std::path::PathBuf;
+
+use caldera_cluster::SliceStatus;
+use rustix::process::Signal;
+
+use crate::site::*;
+
+const SOURCE_INDEX: usize = 1;
+
+/// Only the source has a file at its model path, and at its draft model path if `has_draft_model`.
+fn start_with_one_copy(shape: &str, machine_count: usize, topology: &str, has_draft_model: bool) -> Site {
+    let mut site = Site::install_with_shape(shape, machine_count, topology, "");
+    fs::copy(site.get_path("model.gguf"), site.get_path("source.gguf")).unwrap();
+    for index in 0..machine_count {
+        site.edit_config(index, |config| {
+            for (settings, name) in
+                [(&mut config.settings, "absent.gguf"), (&mut config.nodes[SOURCE_INDEX].settings, "source.gguf")]
+            {
+                settings.model = Some(site.get_path(name));
+                settings.draft_model = has_draft_model.then(|| site.get_path(name));
+            }
+        });
+    }
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node says what it waits for", || {
+        let get_problem = || site.get_status(0).nodes[0].slices.clone()?.problem;
+        site.send_get(0, "/health").is_ok() && get_problem().is_some_and(|problem| problem.contains("absent.gguf"))
+    });
+    (1..machine_count).for_each(|index| site.start_node(index));
+    wait_for_slices(&site);
+    site
+}
+
+fn wait_for_slices(site: &Site) -> Vec<SliceStatus> {
+    site.wait_until_serving();
+    let mut statuses = Vec::new();
+    wait_until(TIMEOUT, "every node has its slices", || {
+        statuses = site.get_status(0).nodes.into_iter().map(|node| node.slices.unwrap_or_default()).collect();
+        statuses.iter().all(SliceStatus::is_complete)
+    });
+    statuses
+}
+
+fn list_slice_files(site: &Site, index: usize) -> Vec<PathBuf> {
+    let entries = fs::read_dir(site.get_path(&format!("data/ws{index}/slices/model"))).into_iter().flatten();
+    entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_some()).collect()
+}
+
+fn restart_nodes(site: &mut Site, edit_disks: impl FnOnce(&Site)) {
+    let indexes = 0..site.processes.len();
+    indexes.clone().for_each(|index| assert!(!site.stop_node(index, Signal::KILL)));
+    edit_disks(site);
+    indexes.for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+}
+
+fn run_request(site: &mut Site) {
+    let stream = site.open_stream(0, 100, 20);
+    site.finish_stream(stream);
+}
+
+#[test]
+fn eight_nodes_start_from_one_copy_and_rebuild_an_empty_disk_without_it() {
+    let mut site = start_with_one_copy("tiny-moe", 8, "cube", false);
+    run_request(&mut site);
+    let model_byte_count = fs::metadata(site.get_path("model.gguf")).unwrap().len();
+    for index in 0..8 {
+        let byte_count: u64 = list_slice_files(&site, index).iter().map(|path| path.metadata().unwrap().len()).sum();
+        assert!(
+            byte_count > 0 && 100 * byte_count <= 30 * model_byte_count,
+            "ws{index} has {byte_count} of {model_byte_count} bytes"
+        );
+    }
+    let fingerprint = site.get_status(SOURCE_INDEX).system_fingerprint;
+    restart_nodes(&mut site, |site| {
+        fs::remove_file(site.get_path("source.gguf")).unwrap();
+        (0..8).for_each(|index| fs::remove_dir_all(site.get_path(&format!("data/ws{index}/cache"))).unwrap());
+        fs::remove_dir_all(site.get_path("data/ws5")).unwrap();
+    });
+    assert_eq!(site.get_status(5).system_fingerprint, fingerprint);
+    run_request(&mut site);
+    site.verify_outputs();
+}
+
+#[test]
+fn changed_model_replaces_the_slices_and_full_copies_remove_them() {
+    let mut site = start_with_one_copy("tiny", 3, "mesh", true);
+    let (old_files, old_fingerprint) = (list_slice_files(&site, 0), site.get_status(0).system_fingerprint);
+    site.stop_node(SOURCE_INDEX, Signal::KILL);
+    fs::remove_file(site.get_path("model.gguf")).unwrap();
+    get_text(site.run_command("generate-model model.gguf --shape tiny --seed 99"), true);
+    fs::copy(site.get_path("model.gguf"), site.get_path("source.gguf")).unwrap();
+    site.start_node(SOURCE_INDEX);
+    wait_for_slices(&site);
+    assert_ne!(site.get_status(0).system_fingerprint, old_fingerprint);
+    assert!(!old_files.is_empty() && old_files.iter().all(|path| !path.exists()));
+    run_request(&mut site);
+
+    restart_nodes(&mut site, |site| _ = fs::copy(site.get_path("model.gguf"), site.get_path("absent.gguf")).unwrap());
+    wait_until(TIMEOUT, "no node has slices", || (0..3).all(|index| list_slice_files(&site, index).is_empty()));
+    run_request(&mut site);
+    site.verify_outputs();
+}

@@ -1,0 +1,206 @@
+//! Opens a node's model and draft model: from their files if it has them, and otherwise from slices.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use caldera_checkpoint::{Checkpoint, OpenOptions, is_generated_model};
+use caldera_cluster::ClusterConfig;
+use caldera_hub::{Content, HubOptions, fetch_model};
+use caldera_kernels::WeightType;
+use caldera_slices::{Discovery, ModelOptions, ModelProvider, ModelSettings, Share, SliceService};
+use caldera_text::{TextModel, TextOptions};
+
+use crate::draft_plan::{DRAFT_OPEN_OPTIONS, describe_draft_failure};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const DOWNLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct NodeModels {
+    pub model: Arc<Checkpoint>,
+    /// `None` unless the node has the setting `draft_model`, and speculates.
+    pub draft: Option<Arc<Checkpoint>>,
+}
+
+/// A model of the cluster file, as one node sees it.
+struct ModelEntry {
+    /// A path, or a name that starts with `hf:` or `generated:`.
+    location: PathBuf,
+    options: ModelOptions,
+}
+
+/// The model, and then the draft model if there is one.
+pub struct ModelEntries {
+    entries: Vec<ModelEntry>,
+    has_peers: bool,
+}
+
+pub fn create_share(config: &ClusterConfig, rank: usize) -> Share {
+    Share { rank, work_shares: config.list_work_shares(), max_missing_count: config.get_max_missing_count() }
+}
+
+impl NodeModels {
+    /// Offers each model that this node has opened from its files to the peers.
+    pub(crate) fn offer_files(&self, service: &SliceService) {
+        for (checkpoint, provider) in [&self.model].into_iter().chain(&self.draft).zip(service.get_providers()) {
+            if checkpoint.has_files() {
+                provider.offer_files(Arc::clone(checkpoint));
+            }
+        }
+    }
+}
+
+impl ModelEntries {
+    pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
+        let settings = config.get_settings(rank);
+        let create_entry =
+            |location: PathBuf, shared_name: &Option<PathBuf>, open_options: OpenOptions, is_draft: bool| {
+                let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
+                let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
+                let settings = ModelSettings {
+                    name: shared_name.as_ref().unwrap_or(&location).display().to_string(),
+                    quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
+                    sha256: hashes.map(|hashes| hashes.into_iter().map(normalize_hash).collect()),
+                };
+                let (data_directory, cache_directory) =
+                    (config.get_data_directory(rank), config.get_cache_directory(rank));
+                ModelEntry {
+                    location,
+                    options: ModelOptions { settings, open_options, is_draft, data_directory, cache_directory },
+                }
+            };
+        let options = OpenOptions { quantize: settings.quantize.as_deref().map(parse_quantized_type).transpose()? };
+        let model =
+            create_entry(settings.model.clone().context("no model is set")?, &config.settings.model, options, false);
+        let draft = settings.draft_model.clone().filter(|_| settings.speculation != Some(false));
+        let draft =
+            draft.map(|location| create_entry(location, &config.settings.draft_model, DRAFT_OPEN_OPTIONS, true));
+        Ok(Self { entries: [model].into_iter().chain(draft).collect(), has_peers: config.nodes.len() > 1 })
+    }
+
+    pub(crate) fn list_options(&self) -> Vec<ModelOptions> {
+        self.entries.iter().map(|entry| entry.options.clone()).collect()
+    }
+
+    fn open_models(
+        &self,
+        mut open_model: impl FnMut(usize, &ModelEntry) -> Result<Option<Arc<Checkpoint>>>,
+    ) -> Result<Option<NodeModels>> {
+        let checkpoints = self.entries.iter().enumerate().map(|(index, entry)| open_model(index, entry));
+        let checkpoints = checkpoints.collect::<Result<Option<Vec<_>>>>()?;
+        Ok(checkpoints
+            .map(|checkpoints| NodeModels { model: Arc::clone(&checkpoints[0]), draft: checkpoints.get(1).cloned() }))
+    }
+
+    /// Returns `None` if a model must come from the peers or from the hub.
+    pub fn open_files(&self) -> Result<Option<NodeModels>> {
+        self.open_models(|_, entry| entry.find_files(self.has_peers).map(|path| entry.open_files(&path)).transpose())
+    }
+
+    /// Like `open_files`, but a model may also come from its saved manifest, without weights. It writes only to
+    /// `temporary_directory`.
+    pub fn describe_models(&self, temporary_directory: &Path) -> Result<Option<NodeModels>> {
+        self.open_models(|index, entry| match entry.find_files(self.has_peers) {
+            Some(path) => entry.open_files(&path).map(Some),
+            None => Ok(entry.options.describe_saved_model(&temporary_directory.join(index.to_string())).map(Arc::new)),
+        })
+    }
+
+    /// Blocks until each model is on this node or a peer offers it. The slices of the result may still be missing.
+    pub(crate) fn wait_for_models(&self, service: &SliceService) -> Result<NodeModels> {
+        let open_model = |index: usize, entry: &ModelEntry| {
+            entry.wait_for_model(service, &service.get_providers()[index], self.has_peers).map(Some)
+        };
+        self.open_models(open_model).map(|models| models.expect("each model is open"))
+    }
+}
+
+impl ModelEntry {
+    fn get_hub_reference(&self) -> Option<&str> {
+        self.location.to_str()?.strip_prefix("hf:")
+    }
+
+    /// The service's user may have no home directory, so downloads go to the node's cache directory by default.
+    fn get_hub_options(&self) -> HubOptions {
+        HubOptions::with_default_directory(&self.options.cache_directory.join("huggingface"))
+    }
+
+    /// A path that cannot be examined counts as present, so that opening it reports the cause.
+    fn find_files(&self, has_peers: bool) -> Option<PathBuf> {
+        if let Some(reference) = self.get_hub_reference() {
+            let mut caches = HubOptions::from_environment().into_iter().chain([self.get_hub_options()]);
+            return caches.find_map(|options| {
+                fetch_model(reference, Content::Weights, &HubOptions { is_offline: true, ..options }).ok()
+            });
+        }
+        let is_empty_directory = self.location.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+        let is_absent = is_empty_directory || matches!(self.location.try_exists(), Ok(false));
+        (!is_absent || !has_peers || is_generated_model(&self.location)).then(|| self.location.clone())
+    }
+
+    fn open_files(&self, path: &Path) -> Result<Arc<Checkpoint>> {
+        let checkpoint = Checkpoint::open(path, self.options.open_options).map(Arc::new);
+        match self.options.is_draft {
+            true => checkpoint.with_context(|| describe_draft_failure(path)),
+            false => Ok(checkpoint?),
+        }
+    }
+
+    /// Checks that the model and its tokenizer are supported before it downloads any weight.
+    fn download_files(&self, reference: &str) -> Result<()> {
+        let options = self.get_hub_options();
+        let headers =
+            Checkpoint::open_headers(fetch_model(reference, Content::Headers, &options)?, OpenOptions::default())?;
+        TextModel::load(&headers, TextOptions::default())?;
+        Ok(fetch_model(reference, Content::Weights, &options).map(drop)?)
+    }
+
+    fn wait_for_model(
+        &self,
+        service: &SliceService,
+        provider: &Arc<ModelProvider>,
+        has_peers: bool,
+    ) -> Result<Arc<Checkpoint>> {
+        let (mut reporter, start) = (service.create_reporter(), Instant::now());
+        let mut download_failure: Option<(String, Instant)> = None;
+        loop {
+            if let Some(path) = self.find_files(has_peers) {
+                reporter.set_problem(None);
+                let checkpoint = self.open_files(&path)?;
+                // The other model may be on a node that waits for this one.
+                if let Some(hashes) = &self.options.settings.sha256 {
+                    checkpoint.verify_sha256(hashes, Some(&self.options.cache_directory)).context("model_sha256")?;
+                }
+                provider.offer_files(Arc::clone(&checkpoint));
+                return Ok(checkpoint);
+            }
+            let (problem, may_download) = match provider.discover_model() {
+                Discovery::Found(checkpoint) => return Ok(checkpoint),
+                Discovery::Absent { problem, may_download } => (problem, may_download),
+            };
+            let is_due = download_failure.as_ref().is_none_or(|(_, time)| time.elapsed() >= DOWNLOAD_RETRY_INTERVAL);
+            if let Some(reference) = self.get_hub_reference().filter(|_| may_download && is_due) {
+                reporter.report_problem(format!("downloading hf:{reference}"));
+                let error = provider.run_download(|| self.download_files(reference)).err();
+                download_failure =
+                    error.map(|error| (format!("cannot download hf:{reference}: {error:#}"), Instant::now()));
+            } else {
+                reporter.report_problem(
+                    download_failure.clone().filter(|_| may_download).map_or(problem, |(cause, _)| cause),
+                );
+            }
+            reporter.sleep_unless_stopped((start.elapsed() / 100).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))?;
+        }
+    }
+}
+
+fn parse_quantized_type(name: &str) -> Result<WeightType> {
+    match name.trim().to_ascii_lowercase().as_str() {
+        "q4_0" => Ok(WeightType::Q4_0),
+        "q8_0" => Ok(WeightType::Q8_0),
+        _ => bail!("quantize is {name:?}; use q4_0 or q8_0"),
+    }
+}

@@ -1,0 +1,213 @@
+//! Finds out which revision of one model a node uses, and offers it to the peers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use anyhow::{Context, Result, ensure};
+use caldera_checkpoint::{Checkpoint, Manifest, RowSource};
+
+use crate::context::NodeContext;
+use crate::lock_mutex;
+use crate::maintenance::spawn_maintenance;
+use crate::model_slices::ModelSlices;
+use crate::protocol::{Offer, Query};
+use crate::revision::{ModelOptions, Revision};
+use crate::share::Share;
+
+pub enum Discovery {
+    /// Its tensors read this node's slices.
+    Found(Arc<Checkpoint>),
+    Absent {
+        problem: String,
+        /// At least half of the nodes lack the model, and all that precede this one have failed to download it.
+        may_download: bool,
+    },
+}
+
+#[derive(Default)]
+struct ProviderState {
+    is_preparing: bool,
+    has_failed_download: bool,
+    /// The model's own files, once they are verified.
+    source: Option<Arc<Checkpoint>>,
+    /// A source cuts and stores no slices before a node without the files needs them.
+    is_requested: bool,
+}
+
+pub struct ModelProvider {
+    pub(crate) options: ModelOptions,
+    pub(crate) context: Arc<NodeContext>,
+    pub(crate) slices: OnceLock<Arc<ModelSlices>>,
+    pub(crate) handle_replacement: Arc<dyn Fn() + Send + Sync>,
+    shares: Mutex<Vec<Share>>,
+    state: Mutex<ProviderState>,
+}
+
+impl ModelProvider {
+    pub(crate) fn new(
+        options: ModelOptions,
+        share: Share,
+        context: Arc<NodeContext>,
+        handle_replacement: Arc<dyn Fn() + Send + Sync>,
+    ) -> Self {
+        let state = Mutex::new(ProviderState {
+            is_preparing: true,
+            is_requested: options.get_manifest_path().exists(),
+            ..Default::default()
+        });
+        Self { options, context, slices: OnceLock::new(), handle_replacement, shares: Mutex::new(vec![share]), state }
+    }
+
+    /// Makes this node a source. `checkpoint` reads the model's own files, and has passed the check of `model_sha256`.
+    pub fn offer_files(self: &Arc<Self>, checkpoint: Arc<Checkpoint>) {
+        self.update_state(|state| state.source = Some(checkpoint));
+    }
+
+    /// Tells the peers to wait while `download` runs, and afterwards whether it has failed.
+    pub fn run_download<T>(&self, download: impl FnOnce() -> Result<T>) -> Result<T> {
+        lock_mutex(&self.state).is_preparing = true;
+        download().inspect_err(|_| {
+            let mut state = lock_mutex(&self.state);
+            (state.is_preparing, state.has_failed_download) = (false, true);
+        })
+    }
+
+    fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut ProviderState)) {
+        let mut state = lock_mutex(&self.state);
+        let was_active = state.is_requested && state.source.is_some();
+        update(&mut state);
+        if !was_active && state.is_requested && state.source.is_some() {
+            spawn_maintenance(Arc::clone(self), state.source.clone());
+        }
+    }
+
+    pub(crate) fn get_offer(self: &Arc<Self>, is_from_source: bool) -> Offer {
+        self.update_state(|state| state.is_requested |= !is_from_source);
+        match (self.slices.get(), lock_mutex(&self.state)) {
+            (Some(slices), _) => Offer::Ready { revision: slices.revision.clone(), is_source: slices.is_source() },
+            (None, state) if state.source.is_some() && !state.is_requested => Offer::Unrequested,
+            (None, state) if state.is_preparing || state.source.is_some() => Offer::Preparing,
+            (None, state) => Offer::Absent { has_failed_download: state.has_failed_download },
+        }
+    }
+
+    /// Deletes the slices of a source, until a node without the files asks for an offer.
+    pub(crate) fn delete_source_slices(&self, slices: &ModelSlices) -> Result<()> {
+        std::fs::remove_file(self.options.get_manifest_path())?;
+        slices.set_shares(&[])?;
+        slices.delete_unused_slices()?;
+        lock_mutex(&self.state).is_requested = false;
+        Ok(())
+    }
+
+    /// Saves the manifest of the model's own files, and replaces the slices of any other revision.
+    pub(crate) fn open_source(&self, checkpoint: &Arc<Checkpoint>) -> Result<Arc<ModelSlices>> {
+        let manifest = checkpoint.create_manifest(Some(&self.options.cache_directory))?;
+        let previous = self.options.load_manifest().map(|(revision, _)| revision);
+        let revision = Revision::new(&manifest, self.options.settings.clone(), previous.as_ref());
+        self.open_slices(revision, &manifest, Arc::clone(checkpoint), true)
+    }
+
+    fn open_slices(
+        &self,
+        revision: Revision,
+        manifest: &Manifest,
+        checkpoint: Arc<Checkpoint>,
+        is_source: bool,
+    ) -> Result<Arc<ModelSlices>> {
+        self.options.save_manifest(&revision, manifest)?;
+        let slices = match self.slices.get() {
+            Some(slices) => Arc::clone(slices),
+            None => {
+                Arc::new(ModelSlices::open(&self.options, Arc::clone(&self.context), revision, checkpoint, is_source)?)
+            }
+        };
+        let shares = lock_mutex(&self.shares);
+        slices.set_shares(&shares)?;
+        Ok(Arc::clone(self.slices.get_or_init(|| slices)))
+    }
+
+    pub(crate) fn update_shares(&self, update: impl Fn(&mut Vec<Share>)) -> Result<()> {
+        let mut shares = lock_mutex(&self.shares);
+        let mut new_shares = shares.clone();
+        update(&mut new_shares);
+        let slices = self.slices.get().filter(|slices| !slices.is_source() || lock_mutex(&self.state).is_requested);
+        slices.map_or(Ok(()), |slices| slices.set_shares(&new_shares)).map(|()| *shares = new_shares)
+    }
+
+    /// Returns the node whose offer this node prefers, and its revision.
+    pub(crate) fn select_offer<'a>(&self, offers: &'a BTreeMap<String, Offer>) -> Option<(&'a str, &'a Revision)> {
+        let settings = &self.options.settings;
+        let revisions = list_revisions(offers).filter(|(_, revision)| revision.find_conflict(settings).is_none());
+        revisions.max_by_key(|(_, revision)| revision.get_priority(settings))
+    }
+
+    /// For a node without the model's files: opens the latest of the revisions that it and its reachable peers have.
+    pub fn discover_model(self: &Arc<Self>) -> Discovery {
+        let (options, query) = (&self.options, Query::Offer { is_from_source: false });
+        let offers = self.context.query_peers(&self.context.list_peer_names(), options.is_draft, &query);
+        let absence = match self.open_latest_revision(&offers) {
+            Ok(Some(slices)) => {
+                spawn_maintenance(Arc::clone(self), None);
+                let source: Arc<dyn RowSource> = slices.clone();
+                return Discovery::Found(Arc::new(slices.checkpoint.with_row_source(&source)));
+            }
+            Ok(None) => {
+                Discovery::Absent { problem: self.describe_absence(&offers), may_download: self.may_download(&offers) }
+            }
+            Err(error) => Discovery::Absent { problem: format!("{error:#}"), may_download: false },
+        };
+        lock_mutex(&self.state).is_preparing = false;
+        absence
+    }
+
+    fn open_latest_revision(&self, offers: &BTreeMap<String, Offer>) -> Result<Option<Arc<ModelSlices>>> {
+        let options = &self.options;
+        let mut latest = options.load_manifest().filter(|(revision, _)| options.is_configured(revision));
+        let saved_priority = latest.as_ref().map(|(revision, _)| revision.get_priority(&options.settings));
+        if let Some((name, offered)) = self.select_offer(offers)
+            && Some(offered.get_priority(&options.settings)) > saved_priority
+        {
+            let reply = self.context.query_peer::<(Revision, Manifest)>(name, options.is_draft, Query::Manifest);
+            let (revision, manifest) = reply.with_context(|| format!("cannot get the model's manifest from {name}"))?;
+            ensure!(
+                revision == *offered && manifest.compute_digest() == revision.digest,
+                "the model's files on {name} have changed since it started; restart {name}"
+            );
+            latest = Some((revision, manifest));
+        }
+        let Some((revision, manifest)) = latest else { return Ok(None) };
+        self.open_slices(revision, &manifest, Arc::new(options.open_manifest(&manifest)?), false).map(Some)
+    }
+
+    fn may_download(&self, offers: &BTreeMap<String, Offer>) -> bool {
+        let (names, own_name) = (self.context.peers.list_names(), self.context.peers.get_own_name());
+        let has_failed = |name| matches!(offers.get(name), Some(Offer::Absent { has_failed_download: true }));
+        2 * (offers.len() + 1) >= names.len()
+            && !offers.values().any(|offer| matches!(offer, Offer::Preparing))
+            && names.iter().take_while(|&name| *name != own_name).all(has_failed)
+    }
+
+    fn describe_absence(&self, offers: &BTreeMap<String, Offer>) -> String {
+        let (settings, saved) = (&self.options.settings, self.options.load_manifest());
+        if let Some((name, _)) = offers.iter().find(|(_, offer)| matches!(offer, Offer::Preparing)) {
+            return format!("waiting for {name} to prepare {}", settings.name);
+        }
+        let other = saved.as_ref().map(|(revision, _)| ("this node", revision)).or(list_revisions(offers).next());
+        let detail = other.map_or_else(String::new, |(holder, revision)| match revision.find_conflict(settings) {
+            Some(setting) => format!(", and the slices on {holder} are for another value of {setting}"),
+            None => format!(", and the slices on {holder} are of {}", revision.settings.name),
+        });
+        format!(
+            "no reachable node has {}{detail}; copy the model to one node, or correct the cluster file",
+            settings.name
+        )
+    }
+}
+
+fn list_revisions(offers: &BTreeMap<String, Offer>) -> impl Iterator<Item = (&str, &Revision)> {
+    offers.iter().filter_map(|(name, offer)| match offer {
+        Offer::Ready { revision, .. } => Some((name.as_str(), revision)),
+        _ => None,
+    })
+}

@@ -1,0 +1,109 @@
+//! The models of one node, and its answers to the requests of its peers.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::context::{Connection, NodeContext, Peers, ProblemReporter, SliceStatus};
+use crate::model_slices::ModelSlices;
+use crate::protocol::{Offer, Query, Request, read_message, write_message};
+use crate::provider::ModelProvider;
+use crate::revision::ModelOptions;
+use crate::share::Share;
+
+const RELAY_BUFFER_BYTE_COUNT: usize = 64 << 10;
+
+pub struct SliceService {
+    context: Arc<NodeContext>,
+    providers: Vec<Arc<ModelProvider>>,
+}
+
+impl SliceService {
+    /// `handle_replacement` is called if a peer has a later version of a model that is open. The node must then restart.
+    pub fn new(
+        models: Vec<ModelOptions>,
+        share: &Share,
+        peers: Arc<dyn Peers>,
+        handle_replacement: Arc<dyn Fn() + Send + Sync>,
+    ) -> Self {
+        let context = Arc::new(NodeContext::new(peers));
+        let create_provider = |options| {
+            Arc::new(ModelProvider::new(options, share.clone(), Arc::clone(&context), Arc::clone(&handle_replacement)))
+        };
+        Self { providers: models.into_iter().map(create_provider).collect(), context }
+    }
+
+    /// Returns one provider for each of the `models` of `new`.
+    pub fn get_providers(&self) -> &[Arc<ModelProvider>] {
+        &self.providers
+    }
+
+    /// Blocks until this node has the slices and standby slices of `share` on disk, besides those of its earlier shares.
+    /// It waits for absent peers and for disk space, and fails only if the node stops, if `is_cancelled`, or if the
+    /// model cannot be split that way. It stores nothing if every node has the model's files.
+    pub fn store_share(&self, share: &Share, is_cancelled: &(dyn Fn() -> bool + Sync)) -> Result<()> {
+        let add_share = |shares: &mut Vec<Share>| shares.extend((!shares.contains(share)).then(|| share.clone()));
+        self.providers.iter().try_for_each(|provider| provider.update_shares(add_share))?;
+        self.list_open_slices().try_for_each(|slices| slices.store_missing_slices(is_cancelled))
+    }
+
+    /// The slices of all other shares are deleted once `Peers::is_group_complete`.
+    pub fn release_other_shares(&self, share: &Share) -> Result<()> {
+        self.providers.iter().try_for_each(|provider| provider.update_shares(|shares| *shares = vec![share.clone()]))
+    }
+
+    fn list_open_slices(&self) -> impl Iterator<Item = &Arc<ModelSlices>> {
+        self.providers.iter().filter_map(|provider| provider.slices.get())
+    }
+
+    pub fn create_reporter(&self) -> ProblemReporter<'_> {
+        self.context.create_reporter()
+    }
+
+    /// Returns `None` if the node neither has nor awaits slices. It never waits for the disk.
+    pub fn get_status(&self) -> Option<SliceStatus> {
+        let mut status = self.context.get_status();
+        for slices in self.list_open_slices() {
+            let required_byte_count = slices.required_byte_count.load(Ordering::SeqCst);
+            status.is_source |= slices.is_source() && !slices.is_draft;
+            status.required_byte_count += required_byte_count;
+            status.stored_byte_count +=
+                required_byte_count.saturating_sub(slices.missing_byte_count.load(Ordering::SeqCst));
+        }
+        (status.required_byte_count > 0 || status.problem.is_some()).then_some(status)
+    }
+
+    /// Answers the request on a connection that a peer has opened with `Peers::connect`.
+    pub fn answer_request(&self, mut connection: Box<dyn Connection>) -> Result<()> {
+        let (mut request, peers): (Request, _) = (read_message(&mut connection)?, &self.context.peers);
+        if request.target != peers.get_own_name() {
+            request.relay_count += 1;
+            ensure!(request.relay_count < peers.list_names().len(), "no path of cables leads to {}", request.target);
+            let reply = self.context.send_request(&peers.find_next_hop(&request.target), &request)?;
+            let result =
+                std::io::copy(&mut std::io::BufReader::with_capacity(RELAY_BUFFER_BYTE_COUNT, reply), &mut connection);
+            return Ok(connection.flush().and(result.map(drop))?);
+        }
+        let provider = self.providers.iter().find(|provider| provider.options.is_draft == request.is_draft);
+        let slices = provider.and_then(|provider| provider.slices.get());
+        let find_slices =
+            |grid_id| slices.filter(|slices| slices.grid.id == grid_id).context("this node has another model");
+        match request.query {
+            Query::Offer { is_from_source } => {
+                let offer = provider.map(|provider| provider.get_offer(is_from_source));
+                write_message(&mut connection, &offer.unwrap_or(Offer::Absent { has_failed_download: true }))
+            }
+            Query::Manifest => {
+                let (provider, slices) = provider.zip(slices).context("this node has no manifest")?;
+                let saved = provider.options.load_manifest().map(|(_, manifest)| manifest);
+                let manifest = saved.map_or_else(|| slices.checkpoint.create_manifest(None), Ok)?;
+                write_message(&mut connection, &(&slices.revision, manifest))
+            }
+            Query::Inventory { grid_id } => write_message(&mut connection, &find_slices(grid_id)?.get_inventory()),
+            Query::Slices { grid_id, slices, is_urgent } => {
+                find_slices(grid_id)?.send_slices(slices, is_urgent, &mut connection)
+            }
+        }
+    }
+}

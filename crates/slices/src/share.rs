@@ -1,0 +1,56 @@
+//! Which slices a node keeps.
+
+use anyhow::Result;
+use caldera_checkpoint::Checkpoint;
+use caldera_model::{Partition, list_share_areas};
+use caldera_system::NodeSet;
+
+use crate::grid::{SliceGrid, SliceSet, create_set};
+
+/// This many consecutive replicated slices have the same holders.
+const HOLDER_RUN_LENGTH: u32 = 4;
+
+/// A node's position in its group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Share {
+    pub rank: usize,
+    /// One for each rank.
+    pub work_shares: Vec<usize>,
+    pub max_missing_count: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct ShareSlices {
+    /// For the data directory. Those of all nodes but any one contain the whole model.
+    pub durable: SliceSet,
+    /// For the cache directory: the other slices that every rank loads.
+    pub cached: SliceSet,
+}
+
+impl Share {
+    /// Includes the standby copies even if the node does not load them, because they rebuild a replaced node. Every
+    /// rank loads all of a model that `is_draft`.
+    pub(crate) fn list_slices(&self, checkpoint: &Checkpoint, grid: &SliceGrid, is_draft: bool) -> Result<ShareSlices> {
+        let rank_count = self.work_shares.len();
+        let (mut loaded, mut replicated) = (SliceSet::new(), create_set(0..grid.slice_count));
+        if !is_draft {
+            let find_slices = |checkpoint: &Checkpoint, work_shares: &[usize], rank, standby_nodes| {
+                let partition = Partition::with_work_shares(checkpoint.get_config(), work_shares, standby_nodes)?;
+                anyhow::Ok(grid.find_slices(&list_share_areas(checkpoint, partition.get_share(rank))))
+            };
+            loaded = find_slices(checkpoint, &self.work_shares, self.rank, NodeSet::from_count(rank_count))?;
+            // Shares are contiguous, so all ranks load what the first and the last have in common.
+            for rank in [0, rank_count - 1] {
+                replicated &= find_slices(checkpoint, &self.work_shares, rank, NodeSet::EMPTY)?;
+            }
+            if let Some(prediction_model) = checkpoint.get_prediction_model() {
+                replicated |= find_slices(&prediction_model, &[1], 0, NodeSet::EMPTY)?;
+            }
+        }
+        let is_cached = |slice: &u32| {
+            ((slice / HOLDER_RUN_LENGTH) as usize + self.rank) % rank_count > self.max_missing_count.max(1)
+        };
+        let cached: SliceSet = replicated.iter().filter(is_cached).collect();
+        Ok(ShareSlices { durable: (loaded | replicated) - &cached, cached })
+    }
+}
