@@ -11,3 +11,5 @@ answers 401. `--ranks 1` stays refused afterwards. 0.5.0 also generates without 
 **Fix.** A damaged list is replicated as a [placeholder](confirmed-keys.md).
 
 **Test.** `empty_node_requires_a_key_if_the_only_list_is_corrupt`.
+
+**Second review.** Confirmed by reading: an empty node generates nothing until it has every peer's list, or the list of an epoch.

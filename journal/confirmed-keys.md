@@ -70,3 +70,6 @@ got 401. The two parts were not measured separately. A test whose peer never sen
 keys, so it must answer alike. It shows its configuration, its own counters, and the reports of peers without keys. The
 expected failure demanded 503 for that case. Its replacement demands that this status has no peer data, and that the first
 heartbeat ends the access.
+
+**Second review.** The replacement is stricter about peer data, and weaker only for the node's own configuration and counters.
+By reading, routes other than the status routes and the pages' files answer 503 until the peers' lists arrive.

@@ -75,3 +75,6 @@ one thread passes a link.
 - **The reproduction of a flipped bit in a model file** passes without reaching its trigger, also on 0.6.0, because its second
   `init` makes the nodes refuse their data directories. A copy that deletes `authority-id` reaches it. The node then refuses
   the damaged file in all three variants, and the control serves.
+
+**Second review.** Reading found no defect in the repairs after a burst, a `touch` or a mismatch of sums: a cached hash restores
+every block checksum, so a repair needs no timestamp. The [link buffers](sum-checksum.md#link-buffers) could give wrong output.

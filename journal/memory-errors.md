@@ -121,3 +121,5 @@ that reads it, so earlier KV is right and stays cached. A test of the divergence
 - The arithmetic itself. Replicas could compare the checksums of their new KV, and standby holders could repeat some experts.
 - Page tables, matrix descriptors, the model's configuration and other program state.
 - `caldera reference`, whose kernels set a flag that nothing reads. A draft model's errors are reported, but not repaired.
+
+A [second review](memory-error-check.md) confirmed the repair by reading, and added [checksums to the ranks' messages](sum-checksum.md#link-buffers).

@@ -25,6 +25,9 @@ includes one parser with full caches for each concurrent record. It still omits 
 Those 32 MiB raised the estimate for `narrow-96` above the model's size, which an existing test forbids. The estimate had
 also counted 256 rows of logits for outputs of 16 tokens, and now counts the rows of the longest output.
 
+A second review confirmed `release_state` by reading. A mask depends only on the generated tokens, so a new parser gives the same one,
+and a waiter wakes a released thread again. Nodes never call it.
+
 **Spinning threads were slow.** The 5,000 records took 4 s on 2 threads and 94 s on 7. In alternation on 7 shared cores, 1,000
 of them took over 20, 14.0 and 19.2 s with spinning threads, and 3.3, 3.9 and 8.0 s with parking ones. The streaming pool
 now parks. The cost on an idle machine was not measured.

@@ -50,3 +50,12 @@ The runs are those of [the task dispatcher](task-dispatcher.md#measurements). Bo
 Equal builds differed by up to 3%, so the steps cannot resolve the target of 0.5%. Only the residual update grew in every run: by under 0.2% of the step at
 full width, but by 1% for 16 rows of `narrow-96`, which misses the target. Its layers are so thin that a fixed cost in each call matters. That is probably the
 transfer of the threads' terms between cores.
+
+## Link buffers
+
+A second review found that only the sums were checked before encryption and after decryption. Repeated flips gave wrong log-probabilities without an error
+at 1 of 18 offsets in gathered rows, and at 8 of 40 in logits and step reports. No token ID changed in those outputs of 4 tokens, but nothing prevented it.
+Rows, logits, plans and reports now carry a checksum, and all offsets pass. Its cost, one pass by the driver thread on each side, was not measured.
+
+An indexer's selections and the headers of exchanged KV pages still have none. A permanent fault makes no node faulty, since a mismatch does not show which
+end of the link caused it. That has an expected failure.

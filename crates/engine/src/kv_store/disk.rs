@@ -15,7 +15,7 @@ use crate::kv_disk::{KvDisk, ReadJob, TAG_BYTE_COUNT};
 use crate::monitor::{DiskStatistics, RankMonitor};
 use crate::protocol::{
     DiskInventory, DiskOperation, DiskReport, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
-    PageLocator, PageOperation, ReadId, RecoveredPage, RequestTag, StepPlan, encode_message,
+    PageLocator, PageOperation, ReadId, RecoveredPage, RequestTag, StepPlan,
 };
 use crate::state::StateLayout;
 
@@ -63,7 +63,7 @@ pub struct DiskTier {
 }
 
 fn append_header(message: &mut Vec<u8>, header: &PageHeader) {
-    message.extend(encode_message(header));
+    message.extend(postcard::to_vec(header).expect("a PageHeader is serializable"));
 }
 
 impl DiskTier {

@@ -12,7 +12,7 @@ use caldera_system::split_evenly;
 
 use crate::context::{EpochGroup, RankContext};
 use crate::error::EpochError;
-use crate::protocol::{StepPlan, decode_message, encode_message};
+use crate::protocol::{StepPlan, append_checksum, decode_message, encode_message, strip_checksum};
 
 /// Masks are computed during the forward pass. The step waits this much longer for them, so that no grammar delays the
 /// other requests. A row whose mask is late is computed again in the next step.
@@ -113,6 +113,9 @@ impl RowSampler {
                 message.extend(encode_message(sets));
             }
         }
+        for message in self.outgoing.iter_mut().filter(|message| !message.is_empty()) {
+            append_checksum(message);
+        }
         timer.record_part(|times| &mut times.sampling_ns);
         // Unlike an exchange, a gather lets the other ranks continue at once.
         let is_gathered = sampling_ranks.iter().all(|&rank| rank == leader_rank);
@@ -125,6 +128,9 @@ impl RowSampler {
             return Ok(Vec::new());
         }
 
+        for (rank, message) in self.incoming.iter_mut().enumerate().filter(|(_, message)| !message.is_empty()) {
+            message.truncate(strip_checksum(message, rank)?.len());
+        }
         let own_rows: Vec<_> =
             samplings.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
         let list_vocabulary = |rank| group.partition.get_share(rank).list_vocabulary(&plan.assignment);

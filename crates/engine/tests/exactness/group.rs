@@ -285,7 +285,15 @@ impl Group {
 
     /// Runs an epoch over new connections, and aborts it as soon as `run_client` returns.
     pub fn run_epoch<T>(&mut self, run_client: impl FnOnce(&mut Client) -> T) -> T {
-        let mut communicators = self.connect_members();
+        self.run_connected_epoch(self.connect_members(), run_client)
+    }
+
+    /// Like `run_epoch`, with one of `communicators` for each member.
+    pub fn run_connected_epoch<T>(
+        &mut self,
+        mut communicators: Vec<Communicator>,
+        run_client: impl FnOnce(&mut Client) -> T,
+    ) -> T {
         let network = ControlNetwork::connect(&communicators);
         let result = std::thread::scope(|scope| {
             let guard = EpochGuard(communicators.iter().map(|communicator| communicator.get_monitor()).collect());
@@ -312,7 +320,10 @@ impl Group {
                     if !matches!(error, EpochError::Ended | EpochError::Collective(CollectiveError::Aborted)) {
                         println!("rank {}: {error}", communicator.get_rank());
                     }
-                    if matches!(error, EpochError::DamagedMemory | EpochError::ScrubMismatch) {
+                    if matches!(
+                        error,
+                        EpochError::DamagedMemory | EpochError::ScrubMismatch | EpochError::InvalidMessage { .. }
+                    ) {
                         drop(EpochGuard(link_monitors));
                     }
                     error

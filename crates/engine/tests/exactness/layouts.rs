@@ -15,7 +15,8 @@ use crate::model::{TestModel, create_token_ids};
 
 const RANK_COUNT: usize = 3;
 const SEGMENT_ROW_COUNT: usize = 7;
-const SCATTERED_ROWS: BatchLayout = BatchLayout { split_row: None, has_scattered_rows: true, has_joint_experts: false };
+pub const SCATTERED_ROWS: BatchLayout =
+    BatchLayout { split_row: None, has_scattered_rows: true, has_joint_experts: false };
 /// With it, the executor chooses the segments of each micro-batch, and so changes their order.
 const BALANCED: BatchLayout = BatchLayout { split_row: Some(0), has_scattered_rows: false, has_joint_experts: true };
 const LAYOUTS: [BatchLayout; 4] = [
@@ -25,16 +26,16 @@ const LAYOUTS: [BatchLayout; 4] = [
     BatchLayout { split_row: Some(14), has_scattered_rows: true, has_joint_experts: true },
 ];
 
-struct TestRank {
-    shard: ModelShard,
-    batch: BatchState,
+pub struct TestRank {
+    pub shard: ModelShard,
+    pub batch: BatchState,
 }
 
 /// The bits of the hidden states of the output rows that have not failed, the failed rows, and the bits of one logit of
 /// each sequence that has not failed.
 type BatchResult = (Vec<u32>, Vec<bool>, Vec<u32>);
 
-fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
+pub fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
     std::array::from_fn(|rank| {
         let (checkpoint, config) = (&models[rank].checkpoint, models[rank].checkpoint.get_config().clone());
         let share = Partition::new(&config, RANK_COUNT).unwrap().get_share(rank).clone();

@@ -11,6 +11,7 @@ mod float_control;
 mod generation;
 mod group;
 mod layouts;
+mod link_buffers;
 mod logits;
 mod lookahead;
 mod model;

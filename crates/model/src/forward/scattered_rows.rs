@@ -22,7 +22,8 @@ pub struct ScatteredRows {
 /// The rank and the `RowMessage` of each participant, which is `None` for this rank.
 pub type GatheredMessages<'a> = [(usize, Option<&'a [u8]>)];
 
-/// The encoded rows of this rank, and then the result of its `Residual::add_and_normalize`. The buffer only grows.
+/// The encoded rows of this rank, and a trailer: their checksum plus the result of its `Residual::add_and_normalize`.
+/// The buffer only grows.
 #[derive(Default)]
 pub struct RowMessage {
     buffer: Vec<u8>,
@@ -34,13 +35,11 @@ impl RowMessage {
         &self.buffer[..self.byte_count]
     }
 
-    /// Returns the space for the rows.
-    fn begin_message(&mut self, row_byte_count: usize, checksum_difference: i64) -> &mut [u8] {
+    /// Returns the space for the rows and for the trailer.
+    fn begin_message(&mut self, row_byte_count: usize) -> (&mut [u8], &mut [u8]) {
         self.byte_count = row_byte_count + size_of::<i64>();
         self.buffer.resize(self.buffer.len().max(self.byte_count), 0);
-        let (rows, trailer) = self.buffer[..self.byte_count].split_at_mut(row_byte_count);
-        trailer.copy_from_slice(&checksum_difference.to_le_bytes());
-        rows
+        self.buffer[..self.byte_count].split_at_mut(row_byte_count)
     }
 }
 
@@ -115,7 +114,7 @@ impl ScatteredRows {
         message: &mut RowMessage,
     ) {
         let (format, own_rows) = (RowFormat::new(context, stage, input, routes), self.get_own_rows());
-        let message = message.begin_message(own_rows.len() * format.byte_count, checksum_difference);
+        let (message, trailer) = message.begin_message(own_rows.len() * format.byte_count);
         let part_row_count = own_rows.len().div_ceil(context.pool.get_thread_count()).max(1);
         context.pool.run_with(message.chunks_mut(part_row_count * format.byte_count), |thread_index, part| {
             for (row, bytes) in
@@ -132,11 +131,13 @@ impl ScatteredRows {
                 }
             }
         });
+        let row_checksum = context.shard.kernels.compute_checksum(message);
+        trailer.copy_from_slice(&checksum_difference.wrapping_add(row_checksum.into()).to_le_bytes());
         context.record_part(|times| &mut times.norm_ns);
     }
 
     /// Completes the quanta, the input of `stage` and `routes` with the rows of the other members. For the output head it
-    /// completes the residual instead of the input. Also verifies the checksum of the reduce-scatter.
+    /// completes the residual instead of the input. Also verifies the checksums of the rows and of the reduce-scatter.
     pub fn decode_rows(
         &self,
         context: &LayerContext,
@@ -155,7 +156,9 @@ impl ScatteredRows {
             else {
                 return Err(create_error("the gathered rows have another size than their root's share"));
             };
-            checksum_difference = checksum_difference.wrapping_add(i64::from_le_bytes(trailer));
+            let row_checksum = context.shard.kernels.compute_checksum(message);
+            checksum_difference =
+                checksum_difference.wrapping_add(i64::from_le_bytes(trailer)).wrapping_sub(row_checksum.into());
             if peer_message.is_none() {
                 continue;
             }
