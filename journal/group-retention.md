@@ -64,7 +64,9 @@ an unconfirmed deletion. Holds are not built or checked.
 
 `fault_sequences.rs` gained epochs that raise and lower the retention, each with a power loss or restore after any sync.
 With `CALDERA_ALL_ACTIONS=1`, three faults give 13,895, 74,118 and 79,391 systems, in 7 CPU minutes. By default, retention
-changes have their own search of 3,444 systems. The first run failed on the second limit below, which the oracle now excepts.
+changes have their own search of 3,444 systems, or 19,950 with four faults.
+The first run failed on the second limit below, and a search with four faults
+on the first, in a group without any copy. The oracle now excepts both.
 
 Eight mutants each removed a part of the rule. The directed tests caught all, and the default search five. On three real
 nodes under load, a disk that had expired 30 requests rejoined after a raise, and all 30 were unchanged.
@@ -82,8 +84,9 @@ The last column is a new cost of an outage in which the nodes keep running: abou
 ### Limits
 
 - **An expiry that a group began before the raise.** Only A syncs it, BC raises and serves the request, and A's return
-  erases it. The request was due by the group's retention at that time. A's disk is the same whether or not B synced it
-  too and a client got 404. Ordering the two would take a version for each expiry and a write before each 404.
+  erases it. The request was due by AB's retention, or both had erased it locally before any raise was saved. A's disk is
+  the same whether or not B synced it too and a client got 404. Ordering the two would take a version for each expiry and
+  a write before each 404, which was not tried.
 - **A run on restored disks.** If they run a request again and expire it by their retention, that run outranks the newer
   disk's copy. Letting a local expiry lose to earlier runs is not associative: a confirmed expiry of run 1, a copy of run 1
   and a local expiry of run 2 give content in one order and a tombstone in another.

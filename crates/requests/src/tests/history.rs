@@ -80,7 +80,7 @@ pub struct History {
     has_stopped: bool,
     /// The retention has elapsed since such a stop.
     is_retention_over: bool,
-    /// A group without a raised retention has begun to form since then.
+    /// A group without a raised retention, or without a copy of the request, has begun to form since then.
     may_have_group_expiry: bool,
     /// A group with a raised retention has served the request, and no lowering or run on restored disks has followed.
     is_retained: bool,
@@ -355,7 +355,9 @@ impl Epoch<'_> {
     }
 
     fn record_possible_expiry(&mut self) {
-        self.system.history.may_have_group_expiry |= self.system.history.permits_expiry() && !self.has_raised_member();
+        let has_content = self.members.iter().any(|&node| !self.system.disks[node].bodies.is_empty());
+        let can_retain = has_content && self.has_raised_member();
+        self.system.history.may_have_group_expiry |= self.system.history.permits_expiry() && !can_retain;
     }
 
     fn run_action(&mut self) {

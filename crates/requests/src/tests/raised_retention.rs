@@ -114,6 +114,16 @@ fn expiry_that_a_group_began_before_the_raise_takes_effect() {
     system.assert_answer(&[A, B], EXPIRED);
 }
 
+/// The same limit, for a group in which no member has a copy.
+#[test]
+fn confirmation_that_a_group_began_before_the_raise_takes_effect() {
+    let system = create_completed_request().expire_locally(A).expire_locally(B);
+    let system = system.sync_on_first_member(&[A, B], Action::RaiseRetention, |state| state.is_expired);
+    let mut system = system.run_epoch(&[B, C], Action::RaiseRetention);
+    assert_eq!(system.read_request(&[B, C]), RETAINED);
+    system.assert_answer(&[A, B], EXPIRED);
+}
+
 #[test]
 fn node_that_was_powered_off_restores_no_request_without_a_raise() {
     for max_retention_s in [None, Some(900)] {
