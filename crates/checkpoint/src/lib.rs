@@ -12,6 +12,7 @@ mod config;
 mod disk_file;
 mod error;
 mod file;
+mod fp8_layout;
 mod generate;
 pub mod gguf;
 mod hash;

@@ -18,7 +18,8 @@ const BLOCK_BYTE_COUNT: usize = 16;
 pub(crate) enum Quantization {
     #[default]
     None,
-    /// `block_shape` has the rows and columns that share a scale. With `has_mxfp4`, tensors of type U8 are MXFP4.
+    /// `block_shape` has the rows and columns that share a scale, unless `infer_block_shape` finds others.
+    /// With `has_mxfp4`, tensors of type U8 are MXFP4.
     Fp8 { block_shape: [usize; 2], has_mxfp4: bool },
     /// Symmetric integers in the `pack-quantized` format of compressed-tensors.
     Int4 { group_size: usize },

@@ -8,6 +8,7 @@ use caldera_kernels::{WeightType, dequantize_row, is_finite_row};
 
 use crate::error::{Result, ensure, refusal};
 use crate::file::SourceFile;
+use crate::fp8_layout::infer_block_shape;
 use crate::quantize::quantize_row;
 use crate::row_source::{RowSource, TensorArea};
 use crate::separate_scales::{Fp8Scales, NibbleScales, Quantization, SeparateScales};
@@ -94,7 +95,7 @@ pub(crate) struct TensorTable {
 }
 
 const FP8_SCALE_SUFFIX: &str = "_scale_inv";
-const NIBBLE_SCALE_SUFFIX: &str = "_scale";
+const SCALE_SUFFIX: &str = "_scale";
 const INT4_SUFFIX: &str = "_packed";
 const INT4_SHAPE_SUFFIX: &str = "_shape";
 
@@ -191,14 +192,27 @@ impl TensorTable {
         &mut self,
         tensor: &Tensor,
         outer_shape: &[usize],
-        block_shape: [usize; 2],
+        mut block_shape: [usize; 2],
         chunk_count: usize,
     ) -> Result<Fp8Scales> {
         let Tensor { name, offset: matrix_offset, column_count, .. } = tensor;
         let (row_count, stack_shape) = outer_shape.split_last().ok_or_else(|| refusal!("vector {name:?} is FP8"))?;
         let chunk_row_count = row_count / chunk_count;
-        let grid = [chunk_count * chunk_row_count.div_ceil(block_shape[0]), column_count.div_ceil(block_shape[1])];
-        let scales = self.take(&format!("{name}{FP8_SCALE_SUFFIX}"), &[stack_shape, &grid].concat())?;
+        let get_grid = |[height, width]: [usize; 2]| {
+            [stack_shape, &[chunk_count * chunk_row_count.div_ceil(height), column_count.div_ceil(width)]].concat()
+        };
+        // Under either name, a scale multiplies the stored value.
+        let scale_names = [FP8_SCALE_SUFFIX, SCALE_SUFFIX].map(|suffix| format!("{name}{suffix}"));
+        let scale_name = scale_names.iter().find(|&name| self.entries.contains_key(name)).unwrap_or(&scale_names[0]);
+        if let Some((entry, _)) = self.entries.get_mut(scale_name)
+            && chunk_count == 1
+            && entry.shape != get_grid(block_shape)
+            && let Some(scale_shape) = entry.shape.strip_prefix(stack_shape)
+            && let Some(inferred_shape) = infer_block_shape([*row_count, *column_count], scale_shape)
+        {
+            (block_shape, entry.shape) = (inferred_shape, get_grid(inferred_shape));
+        }
+        let scales = self.take(scale_name, &get_grid(block_shape))?;
         ensure!(scales.scales.is_none(), "the scales of tensor {name:?} must be F32, F16 or BF16");
         Ok(Fp8Scales {
             scales,
@@ -217,7 +231,7 @@ impl TensorTable {
         group_size: usize,
     ) -> Result<NibbleScales> {
         let shape = [outer_shape, &[tensor.column_count / group_size]].concat();
-        let (entry, file) = self.remove_entry(&format!("{name}{NIBBLE_SCALE_SUFFIX}"), &shape)?;
+        let (entry, file) = self.remove_entry(&format!("{name}{SCALE_SUFFIX}"), &shape)?;
         let is_mxfp4 = tensor.stored_type == WeightType::MXFP4;
         ensure!(entry.raw_type == is_mxfp4.then_some(RawType::U8), "the scales of tensor {name:?} have the wrong type");
         self.entries.remove(&format!("{name}{INT4_SHAPE_SUFFIX}"));
@@ -227,7 +241,7 @@ impl TensorTable {
 
     /// Also removes the tensor's scales.
     pub fn discard(&mut self, name: &str) {
-        for suffix in ["", FP8_SCALE_SUFFIX, NIBBLE_SCALE_SUFFIX, INT4_SUFFIX, INT4_SHAPE_SUFFIX] {
+        for suffix in ["", FP8_SCALE_SUFFIX, SCALE_SUFFIX, INT4_SUFFIX, INT4_SHAPE_SUFFIX] {
             self.entries.remove(&format!("{name}{suffix}"));
         }
     }

@@ -19,6 +19,8 @@ use crate::binding::bind_tensors;
 use crate::checkpoint::ModelFiles;
 use crate::error::{CheckpointError, Result, ensure, refusal};
 use crate::file::{SourceFile, WeightContent};
+use crate::fp8_layout::is_activation_scale;
+use crate::separate_scales::Quantization;
 use crate::tensor::TensorTable;
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
@@ -53,7 +55,11 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
     };
     for path in paths {
         let file = SourceFile::open(&path, content)?;
-        safetensors::read_entries(&file)?.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
+        let mut entries = safetensors::read_entries(&file)?;
+        entries.retain(|entry| {
+            !(matches!(table.quantization, Quantization::Fp8 { .. }) && is_activation_scale(&entry.name))
+        });
+        entries.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
         files.push(file);
     }
     names::detect_expert_names(&table, &mut schema.names);

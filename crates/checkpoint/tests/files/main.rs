@@ -3,6 +3,7 @@
 mod content_hash;
 mod damaged_weights;
 mod fixture;
+mod fp8_layouts;
 mod generator;
 mod gguf_models;
 mod gguf_parser;

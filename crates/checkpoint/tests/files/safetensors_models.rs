@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 
 use crate::fixture::{assert_refused, compute_rms, list_matrices, open_path, read_matrices};
 
-const TENSOR_SHAPES: [(&str, &[usize]); 11] = [
+pub const TENSOR_SHAPES: [(&str, &[usize]); 11] = [
     ("embed_tokens", &[100, 64]),
     ("norm", &[64]),
     ("layers.0.input_layernorm", &[64]),
@@ -22,7 +22,7 @@ const TENSOR_SHAPES: [(&str, &[usize]); 11] = [
     ("layers.0.mlp.down_proj", &[64, 96]),
 ];
 
-fn create_config() -> Value {
+pub fn create_config() -> Value {
     json!({
         "model_type": "llama", "hidden_size": 64, "intermediate_size": 96, "num_attention_heads": 2, "head_dim": null,
         "num_hidden_layers": 1, "vocab_size": 100, "max_position_embeddings": 4096, "rms_norm_eps": 1e-5,
@@ -67,6 +67,25 @@ fn shards_equal_the_single_file() {
     assert_refused(open_path(path), "b.safetensors: No such file");
     write_weights(&path.join("b.safetensors"), &TENSOR_SHAPES[5..], "F32");
     assert!(read_matrices(&open_path(path).unwrap()) == expected);
+}
+
+#[test]
+fn manifest_opens_a_sharded_directory_with_the_same_hash_and_tokenizer_files() {
+    let (source, target) = (create_directory(), tempfile::tempdir().unwrap());
+    fs::rename(source.path().join("model.safetensors"), source.path().join("a.safetensors")).unwrap();
+    fs::write(source.path().join("model.safetensors.index.json"), r#"{"weight_map": {"x": "a.safetensors"}}"#).unwrap();
+    let digest_without_template = open_path(source.path()).unwrap().create_manifest(None).unwrap().compute_digest();
+    fs::write(source.path().join("chat_template.jinja"), "template").unwrap();
+    fs::write(target.path().join("generation_config.json"), "of an earlier model").unwrap();
+    let original = open_path(source.path()).unwrap();
+    let manifest = original.create_manifest(None).unwrap();
+    assert_ne!(manifest.compute_digest(), digest_without_template);
+    drop(source);
+    let copy = Checkpoint::open_manifest(&manifest, target.path(), OpenOptions::default()).unwrap();
+    assert_eq!((copy.get_name(), copy.get_config()), (original.get_name(), original.get_config()));
+    assert_eq!(copy.get_content_hash(None).unwrap(), original.get_content_hash(None).unwrap());
+    assert_eq!(fs::read(target.path().join("chat_template.jinja")).unwrap(), b"template");
+    assert!(!target.path().join("generation_config.json").exists());
 }
 
 #[test]
