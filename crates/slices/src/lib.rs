@@ -15,6 +15,8 @@ mod scan;
 mod service;
 mod share;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use context::{Connection, Peers, ProblemReporter, SliceStatus};
 pub use provider::{Discovery, ModelProvider};

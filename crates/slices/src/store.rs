@@ -240,14 +240,16 @@ impl SliceStore {
         drop(index);
         run.slices = extent.slices.clone();
         run.records.resize(self.grid.count_run_bytes(extent.slices.clone()) as usize, 0);
-        match file.and_then(|file| file.read_exact_at(&mut run.records, extent.offset)) {
+        // The records before the end of a truncated file are still valid.
+        let read_records = |file: File| {
+            let byte_count = (file.metadata()?.len().saturating_sub(extent.offset) as usize).min(run.records.len());
+            run.records[byte_count..].fill(0);
+            file.read_exact_at(&mut run.records[..byte_count], extent.offset)
+        };
+        match file.and_then(read_records) {
             Ok(()) => Ok(self.grid.find_damaged_slices(run)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(extent.file.slices.clone()),
-            Err(error)
-                if error.kind() == io::ErrorKind::UnexpectedEof || caldera_system::is_unreadable_block(&error) =>
-            {
-                Ok(create_set(extent.slices))
-            }
+            Err(error) if caldera_system::is_unreadable_block(&error) => Ok(create_set(extent.slices)),
             Err(error) => Err(error).with_context(|| format!("cannot read {}", extent.file.path.display())),
         }
     }

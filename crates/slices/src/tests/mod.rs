@@ -1,0 +1,4 @@
+mod files;
+mod group;
+mod shares;
+mod transfers;
