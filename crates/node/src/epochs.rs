@@ -2,13 +2,12 @@
 
 mod merged_epoch;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use caldera_cluster::ClusterConfig;
-use caldera_cluster::formation::{EndCause, HEARTBEAT_INTERVAL_NS};
+use caldera_cluster::formation::EndCause;
 use caldera_cluster::network::{DataLink, EpochSession, Membership};
 use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
 use caldera_engine::EpochError;
@@ -97,15 +96,6 @@ impl EpochRunner {
         }
     }
 
-    /// Called on another thread when `run_epochs` has not run for a further `duration`. If the epoch has ended meanwhile,
-    /// calls in flight fail and the outage of open streams starts.
-    pub fn handle_stall(&self, duration: Duration) {
-        // `end_streams_while_excluded` runs only between epochs, so no exclusion is counted twice.
-        if self.requests.leave_ended_epoch() && self.membership.is_excluded() {
-            self.requests.record_exclusion(duration);
-        }
-    }
-
     fn get_merged_epoch_file(&self) -> MergedEpochFile {
         MergedEpochFile::new(&self.config.get_data_directory(self.plan.rank_options.rank))
     }
@@ -114,20 +104,6 @@ impl EpochRunner {
         tokio::select! {
             output = event => output,
             never = self.membership.copy_store_while_excluded(&self.requests) => match never {},
-            never = self.end_streams_while_excluded() => match never {},
-        }
-    }
-
-    /// Their clients can resume on a member, and need not wait for the outage's grace period.
-    async fn end_streams_while_excluded(&self) -> Infallible {
-        let mut last_excluded_at: Option<Instant> = None;
-        loop {
-            let excluded_at = self.membership.is_excluded().then(Instant::now);
-            if let Some((start, end)) = last_excluded_at.zip(excluded_at) {
-                self.requests.record_exclusion(end - start);
-            }
-            last_excluded_at = excluded_at;
-            sleep(Duration::from_nanos(HEARTBEAT_INTERVAL_NS)).await;
         }
     }
 

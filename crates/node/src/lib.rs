@@ -52,9 +52,6 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// With the shutdown that follows, a process whose epoch loop hangs exits within 2 minutes.
 const EPOCH_LOOP_HANG_TIMEOUT: Duration = Duration::from_secs(105);
 
-/// Five heartbeats, each of which pings the epoch loop.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
 /// Eight times what the request store needs to accept requests, so that KV pages give way well before it refuses one.
 const KV_DISK_MIN_FREE_BYTE_COUNT: u64 = 2 << 30;
 
@@ -207,7 +204,7 @@ impl Node {
     }
 }
 
-/// Runs the epoch loop on its own thread. If that thread hangs, `failure_sender` gets the cause.
+/// Runs the epoch loop and the relay, each on its own thread. If the epoch loop hangs, `failure_sender` gets the cause.
 async fn run_watched_epochs(
     runner: EpochRunner,
     rank_thread: RankThread,
@@ -219,15 +216,15 @@ async fn run_watched_epochs(
         let message = format!("the thread of the request service has made no progress for {EPOCH_LOOP_HANG_TIMEOUT:?}");
         failure_sender.send_replace(Some(message));
     })?;
-    let runner = Arc::new(runner);
-    // A strong reference would keep the store open after a shutdown, until the monitor's thread exits.
-    let weak_runner = Arc::downgrade(&runner);
-    let _stall_monitor = Arc::clone(&probe).start_stall_monitor(STALL_CHECK_INTERVAL, move || {
-        if let Some(runner) = weak_runner.upgrade() {
-            runner.handle_stall(STALL_CHECK_INTERVAL);
-        }
-    })?;
-    run_on_own_thread("epochs", async move { probe.run_task(runner.run_epochs(rank_thread, sessions)).await }).await
+    let (membership, requests) = (Arc::clone(&runner.membership), runner.requests.clone());
+    let stopped = membership.get_stop_token();
+    let relay = run_on_own_thread("relay", async move {
+        stopped.run_until_cancelled(membership.relay_while_excluded(&requests)).await;
+        Ok(())
+    });
+    let epochs =
+        run_on_own_thread("epochs", async move { probe.run_task(runner.run_epochs(rank_thread, sessions)).await });
+    tokio::try_join!(epochs, relay).map(drop)
 }
 
 /// Hashes the model, loads the tokenizer, reports this node's identity, and opens the request store and the KV pages on disk.

@@ -38,26 +38,6 @@ impl ThreadProbe {
         reply_count
     }
 
-    /// Calls `on_stall` after each `interval` without a reply, until the result is dropped. It sends no pings itself.
-    /// `on_stall` may block, since it does not run on the watchdog's thread.
-    pub fn start_stall_monitor(
-        self: Arc<Self>,
-        interval: Duration,
-        on_stall: impl Fn() + Send + 'static,
-    ) -> std::io::Result<Sender<()>> {
-        let (guard, receiver) = channel();
-        std::thread::Builder::new().name("stall-monitor".into()).spawn(move || {
-            let mut previous_count = self.reply_count.load(Ordering::Relaxed);
-            while receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                let reply_count = self.reply_count.load(Ordering::Relaxed);
-                if std::mem::replace(&mut previous_count, reply_count) == reply_count {
-                    on_stall();
-                }
-            }
-        })?;
-        Ok(guard)
-    }
-
     /// Calls `on_hang` once there has been no reply for `timeout`, unless the result is dropped first.
     /// The watchdog has its own thread, because the hung one may hold a lock that blocks every worker of a runtime.
     pub fn start_watchdog(

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use crate::api::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, StreamEvent, Token};
 use crate::listing::ListingPage;
-use crate::message::{Call, CallId, Event, Operation, Reply, TokenWindow};
+use crate::message::{Call, CallId, Event, Message, Operation, Reply, TokenWindow};
 use crate::usage::Usage;
 
 /// A new epoch sends this many of a stream's latest tokens again, so that a divergence is detected. It covers the tokens
 /// that a crash can lose.
 const COMPARED_TOKEN_COUNT: u32 = 256;
-/// A node that was only paused rejoins well within this time, and its streams continue without an error.
+/// Applies while the others serve without this node, and no relay through a member works.
 const EXCLUDED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,12 +92,6 @@ struct ClientCall {
 }
 
 impl ClientCall {
-    fn wake_reader(&mut self) {
-        if let Some(waker) = self.waker.take() {
-            waker.wake();
-        }
-    }
-
     fn create_call(&self, call_id: CallId, operation: Operation) -> Call {
         Call { call_id, request_id: self.request_id, owner: self.owner, operation, admission: Admission::Open }
     }
@@ -125,7 +119,6 @@ impl ClientCall {
         if std::mem::take(&mut self.is_awaiting_reply) {
             self.unread_reply = Some(reply);
         }
-        self.wake_reader();
     }
 
     fn fail_call(&mut self, error: RequestError) {
@@ -136,7 +129,6 @@ impl ClientCall {
             stream.end.get_or_insert(Err(error));
         }
         self.subscription = Subscription::None;
-        self.wake_reader();
     }
 }
 
@@ -152,6 +144,8 @@ pub(crate) struct Clients {
     is_shut_down: bool,
     /// To the leader.
     pub outbox: Vec<Call>,
+    /// The caller wakes these after it has released its lock.
+    pub due_wakers: Vec<Waker>,
 }
 
 impl Clients {
@@ -165,6 +159,7 @@ impl Clients {
             past_outage_duration: Duration::ZERO,
             is_shut_down: false,
             outbox: Vec::new(),
+            due_wakers: Vec::new(),
         }
     }
 
@@ -318,7 +313,7 @@ impl Clients {
                 client.fail_call(RequestError::Unavailable);
             }
             client.subscription = Subscription::None;
-            client.wake_reader();
+            self.due_wakers.extend(client.waker.take());
         }
     }
 
@@ -331,6 +326,7 @@ impl Clients {
             stream.excluded_duration += duration;
             if stream.excluded_duration >= EXCLUDED_STREAM_TIMEOUT {
                 client.fail_call(RequestError::Unavailable);
+                self.due_wakers.extend(client.waker.take());
             }
         }
     }
@@ -339,10 +335,27 @@ impl Clients {
     pub fn shut_down(&mut self) {
         self.is_shut_down = true;
         self.clients.retain(|_, client| !client.is_closed);
-        self.clients.values_mut().for_each(|client| client.fail_call(RequestError::Unavailable));
+        for client in self.clients.values_mut() {
+            client.fail_call(RequestError::Unavailable);
+            self.due_wakers.extend(client.waker.take());
+        }
     }
 
-    pub fn handle_reply(&mut self, call_id: CallId, reply: Reply) {
+    pub fn handle_message(&mut self, message: Message, now: Duration) {
+        match message {
+            Message::Serve => self.start_serving(now),
+            Message::Reply { call_id, reply } => self.handle_reply(call_id, reply),
+            Message::Usage { call_id, totals } => self.handle_usage(call_id, totals),
+            Message::Listing { call_id, page } => self.handle_listing(call_id, page),
+            Message::Events(events) => {
+                events.into_iter().for_each(|(call_id, event)| self.handle_event(call_id, event))
+            }
+            Message::Deleted(id) => self.erase_request(id),
+            _ => unreachable!("`Message::is_for_clients` holds for `message`"),
+        }
+    }
+
+    fn handle_reply(&mut self, call_id: CallId, reply: Reply) {
         let Some(client) = self.clients.get_mut(&call_id).filter(|_| !self.is_shut_down) else { return };
         match reply {
             Err(error) => client.fail_call(error),
@@ -360,31 +373,35 @@ impl Clients {
                 }
             }
         }
+        self.due_wakers.extend(client.waker.take());
         if client.is_closed {
             self.close_call(call_id);
         }
     }
 
-    pub fn handle_usage(&mut self, call_id: CallId, totals: Vec<Usage>) {
+    fn handle_usage(&mut self, call_id: CallId, totals: Vec<Usage>) {
         if let Some(client) = self.clients.get_mut(&call_id) {
             client.unread_usage = Some(totals);
+            self.due_wakers.extend(client.waker.take());
             client.set_reply(Ok(None));
         }
     }
 
-    pub fn handle_listing(&mut self, call_id: CallId, page: ListingPage) {
+    fn handle_listing(&mut self, call_id: CallId, page: ListingPage) {
         if let Some(client) = self.clients.get_mut(&call_id) {
             client.unread_page = Some(page);
+            self.due_wakers.extend(client.waker.take());
             client.set_reply(Ok(None));
         }
     }
 
-    pub fn handle_event(&mut self, call_id: CallId, event: Event) {
+    fn handle_event(&mut self, call_id: CallId, event: Event) {
         let Some(client) = self.clients.get_mut(&call_id) else { return };
         let Some(stream) = &mut client.stream else {
             if let (Some(snapshot), Event::Token { index, token }) = (&mut client.partial_snapshot, event) {
                 snapshot.tokens.push(token);
                 client.finish_complete_snapshot();
+                self.due_wakers.extend(client.waker.take_if(|_| !client.is_awaiting_reply));
                 self.outbox.extend(client.extend_window(call_id, index + 1, self.window_token_count));
             }
             return;
@@ -401,7 +418,7 @@ impl Clients {
                 client.subscription = Subscription::None;
             }
         }
-        client.wake_reader();
+        self.due_wakers.extend(client.waker.take());
     }
 
     /// Ends the open streams and partial snapshots of a deleted request, and drops their copies of its tokens.
@@ -412,7 +429,7 @@ impl Clients {
             } else if let Some(stream) = client.stream.as_mut().filter(|_| !client.is_awaiting_reply) {
                 (stream.token_ids, stream.unread_tokens) = Default::default();
                 stream.end = Some(Err(RequestError::Deleted));
-                client.wake_reader();
+                self.due_wakers.extend(client.waker.take());
             }
         }
     }

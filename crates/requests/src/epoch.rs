@@ -1,8 +1,13 @@
 //! What group formation gives to the request service for one epoch.
 
+use std::time::Duration;
+
 use caldera_engine::{GenerationEvent, GroupLimits, SchedulerHandle, SchedulerPort, create_scheduler};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+
+/// How long calls wait for the next epoch after a planned end. A fault meanwhile still gives a refusal within 2 s.
+pub const MAX_HOLD_DURATION: Duration = Duration::from_millis(1500);
 
 /// Messages reach 64 MiB. Only the parts of a store image pass between two ranks other than 0.
 pub struct RequestEpoch {

@@ -31,7 +31,7 @@ pub use listing::{
     hash_label_value,
 };
 pub use options::RequestOptions;
-pub use service::RequestService;
+pub use service::{RelayEnd, RelayLink, RequestService};
 pub use store::StoreError;
 pub use store::finalization::{MERGED_EPOCH_FILE_NAME, flag_legacy_directory, is_unmerged_legacy_store};
 pub use store::import::{OfflineStore, import_store};

@@ -19,6 +19,21 @@ pub(crate) const LEADER_RANK: usize = 0;
 /// Unique within one node process. A stream keeps the ID of the call that opened it, across epochs.
 pub(crate) type CallId = u64;
 
+/// Numbers the relay sessions of one member in one epoch, from 1. The member's own calls have index 0.
+pub(crate) type SessionIndex = u16;
+
+const SESSION_INDEX_SHIFT: u32 = CallId::BITS - SessionIndex::BITS;
+
+/// Returns the ID under which a member forwards a relayed call.
+pub(crate) fn add_session_index(index: SessionIndex, call_id: CallId) -> CallId {
+    CallId::from(index) << SESSION_INDEX_SHIFT | call_id
+}
+
+/// The inverse of `add_session_index`.
+pub(crate) fn split_call_id(call_id: CallId) -> (SessionIndex, CallId) {
+    ((call_id >> SESSION_INDEX_SHIFT) as SessionIndex, call_id % (1 << SESSION_INDEX_SHIFT))
+}
+
 /// The token indexes that the leader may send to one reader.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TokenWindow {
@@ -137,6 +152,16 @@ pub(crate) enum Message {
     Backup(Vec<Update>),
     /// A deletion is confirmed.
     Deleted(RequestId),
+    /// To the leader. It removes the subscribers of a relay session.
+    SessionClosed(SessionIndex),
+}
+
+impl Message {
+    /// Returns whether `Clients::handle_message` takes it.
+    pub fn is_for_clients(&self) -> bool {
+        use Message::*;
+        matches!(self, Serve | Reply { .. } | Listing { .. } | Usage { .. } | Events(_) | Deleted(_))
+    }
 }
 
 /// A message that the protocol does not allow.

@@ -1,4 +1,4 @@
-//! One node's request logic, as a state machine without I/O: its clients, its replica, and the leader on rank 0.
+//! One node's request logic, as a state machine without I/O: its replica, and the leader on rank 0.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,6 @@ use std::time::Duration;
 use caldera_engine::{GenerationEvent, SchedulerHandle};
 
 use crate::api::RequestId;
-use crate::clients::Clients;
 use crate::epoch::{RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
@@ -25,13 +24,16 @@ pub(crate) enum Output {
     Send(usize, Message),
     /// Jobs must execute in order.
     Store(StoreJob),
+    /// For `Clients::handle_message`.
+    Deliver(Message),
+    /// For `Clients::stop_serving`.
+    StopServing,
 }
 
 /// The caller sets the time, passes one input, and then calls `take_outputs`.
 pub(crate) struct RequestNode {
     settings: Arc<ServiceSettings>,
     now: Duration,
-    pub clients: Clients,
     /// `Some` during an epoch.
     rank: Option<usize>,
     epoch_index: u64,
@@ -56,7 +58,6 @@ pub(crate) struct RequestNode {
 impl RequestNode {
     pub fn new(settings: ServiceSettings) -> Self {
         Self {
-            clients: Clients::new(settings.options.grace_period, settings.window_token_count),
             next_local_expiry_at: compute_expiry_interval(settings.options.retention),
             settings: Arc::new(settings),
             now: Duration::ZERO,
@@ -128,9 +129,9 @@ impl RequestNode {
         if self.rank.take().is_none() {
             return;
         }
-        self.clients.stop_serving(self.now);
+        self.outputs.push(Output::StopServing);
         self.postpone_local_expiry();
-        self.outputs.retain(|output| matches!(output, Output::Store(_)));
+        self.outputs.retain(|output| !matches!(output, Output::Send(..)));
         let mut updates: Vec<_> = std::mem::take(&mut self.backups).into_values().collect();
         if let Some(leader) = self.leader.take() {
             updates = leader.end_epoch();
@@ -199,10 +200,14 @@ impl RequestNode {
         }
     }
 
+    /// Has no effect outside an epoch.
+    pub fn send_to_leader(&mut self, message: Message) {
+        self.send_message(LEADER_RANK, message);
+    }
+
     pub fn take_outputs(&mut self) -> Vec<Output> {
         loop {
-            let mut messages = self.leader.as_mut().map(Leader::take_messages).unwrap_or_default();
-            messages.extend(self.clients.outbox.drain(..).map(|call| (LEADER_RANK, Message::Call(call))));
+            let messages = self.leader.as_mut().map(Leader::take_messages).unwrap_or_default();
             if messages.is_empty() {
                 return std::mem::take(&mut self.outputs);
             }
@@ -223,6 +228,9 @@ impl RequestNode {
             Message::Call(call) => self.leader.as_mut().ok_or(ProtocolError)?.handle_call(source_rank, call)?,
             Message::StoreReply { correlation_id, reply } => {
                 self.leader.as_mut().ok_or(ProtocolError)?.handle_store_reply(source_rank, correlation_id, reply)?;
+            }
+            Message::SessionClosed(index) => {
+                self.leader.as_mut().ok_or(ProtocolError)?.remove_session_subscribers(source_rank, index);
             }
             Message::BarrierReply => self.leader.as_mut().ok_or(ProtocolError)?.handle_barrier_reply()?,
             Message::Store { correlation_id, command: StoreCommand::Image(command @ ImageCommand::Write { .. }) } => {
@@ -246,14 +254,12 @@ impl RequestNode {
             }
             Message::Barrier => self.send_message(LEADER_RANK, Message::BarrierReply),
             Message::Backup(updates) => updates.into_iter().try_for_each(|update| self.append_backup(update))?,
-            Message::Serve => self.clients.start_serving(self.now),
-            Message::Reply { call_id, reply } => self.clients.handle_reply(call_id, reply),
-            Message::Usage { call_id, totals } => self.clients.handle_usage(call_id, totals),
-            Message::Listing { call_id, page } => self.clients.handle_listing(call_id, page),
-            Message::Events(events) => {
-                events.into_iter().for_each(|(call_id, event)| self.clients.handle_event(call_id, event));
-            }
-            Message::Deleted(id) => self.clients.erase_request(id),
+            Message::Serve
+            | Message::Reply { .. }
+            | Message::Usage { .. }
+            | Message::Listing { .. }
+            | Message::Events(_)
+            | Message::Deleted(_) => self.outputs.push(Output::Deliver(message)),
         }
         Ok(())
     }

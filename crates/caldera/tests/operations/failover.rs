@@ -264,20 +264,9 @@ fn open_stream_on_excluded_machine() -> (Site, Stream) {
 }
 
 #[test]
-#[should_panic(expected = "the stream ended within outage_grace_s")]
-fn known_issue_stream_on_an_excluded_machine_continues_without_a_resume() {
+fn stream_on_an_excluded_machine_continues_without_a_resume() {
     let (_site, mut stream) = open_stream_on_excluded_machine();
     stream.read_tokens(20_000).expect("the stream ended within outage_grace_s");
-}
-
-#[test]
-fn stream_on_an_excluded_machine_ends_long_before_the_grace_period() {
-    let (site, mut stream) = open_stream_on_excluded_machine();
-    let start = std::time::Instant::now();
-    assert_eq!(stream.read_tokens(20_000).unwrap_err()["retryable"], true);
-    assert!(start.elapsed() < TIMEOUT);
-    site.resume_stream(0, &mut stream);
-    stream.read_tokens(stream.token_ids.len() + 1).unwrap();
 }
 
 #[test]

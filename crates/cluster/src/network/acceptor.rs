@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::channel::run_channel;
 use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
+use super::relay::answer_relay;
 use super::saved_requests::{answer_action, answer_usage};
 use super::slice_peers::answer_slice_request;
 use super::store_copy::answer_store_copy;
@@ -122,6 +123,7 @@ async fn handle_connection(
             run_on_own_thread("store-copy", async move { answer_store_copy(&mut stream, get_requests()).await }).await?
         }
         Purpose::Slices => answer_slice_request(stream, membership.local.get_slice_service())?,
+        Purpose::Relay => run_on_own_thread("relay-member", answer_relay(stream, get_requests())).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
         Purpose::Usage => {
@@ -144,6 +146,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
         }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
         Purpose::Slices => return Ok(()),
+        Purpose::Relay => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
     };

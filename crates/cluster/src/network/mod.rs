@@ -10,6 +10,7 @@ mod links;
 mod membership;
 pub mod operator;
 mod problem;
+mod relay;
 mod saved_requests;
 mod slice_peers;
 mod stall_watch;

@@ -47,6 +47,8 @@ pub(super) async fn answer_action(
     requests: Option<RequestService>,
 ) -> Result<()> {
     let (action, filter): (RequestAction, RequestFilter) = read_message(stream).await?;
+    // The status of a node that relays does not name the absent nodes, which the command reports after a deletion.
+    let requests = requests.filter(|requests| !requests.is_relaying());
     let mut answer: AnswerPart<RequestListing> =
         async { apply_action_to_all_matches(&requests.ok_or(RequestError::Unavailable)?, action, filter).await }.await;
     if let Ok(listings) = &mut answer {

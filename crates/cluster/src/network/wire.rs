@@ -58,6 +58,8 @@ pub enum Purpose {
     CopyStore,
     /// Continues as `caldera_slices` defines.
     Slices,
+    /// Continues as `relay` defines.
+    Relay,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.

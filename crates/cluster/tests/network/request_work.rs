@@ -78,8 +78,7 @@ async fn hung_request_service_ends_the_epoch() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the call waits for the lock")]
-async fn known_issue_node_refuses_a_call_while_its_hung_request_service_holds_the_lock() {
+async fn node_refuses_a_call_while_its_hung_request_service_holds_the_lock() {
     let (nodes, _directory) = start_serving_nodes().await;
     let requests = nodes[1].1.get_requests();
     let (gate, _gate_call) = block_request_service(&requests).await;
@@ -93,8 +92,7 @@ async fn known_issue_node_refuses_a_call_while_its_hung_request_service_holds_th
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the stream waits for the lock")]
-async fn known_issue_stream_ends_while_its_hung_request_service_holds_the_lock() {
+async fn stream_ends_while_its_hung_request_service_holds_the_lock() {
     let (nodes, _directory) = start_nodes_with_grace_period(Some(1)).await;
     let requests = nodes[1].1.get_requests();
     let mut stream = submit_request(&requests).await;

@@ -6,7 +6,7 @@
 use super::Leader;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId, RequestStatus};
-use crate::message::{CallId, Event, Message, TokenWindow};
+use crate::message::{CallId, Event, Message, SessionIndex, TokenWindow, split_call_id};
 use crate::record::Phase;
 
 pub(super) struct Subscriber {
@@ -72,6 +72,17 @@ impl Leader {
             entry.subscribers.push(subscriber);
         }
         self.drop_unused_entry(id);
+    }
+
+    /// A closed relay session is a fault, so its requests keep running.
+    pub fn remove_session_subscribers(&mut self, rank: usize, index: SessionIndex) {
+        let is_in_session =
+            |subscriber: &Subscriber| (subscriber.rank, split_call_id(subscriber.call_id).0) == (rank, index);
+        let entries = self.entries.iter().filter(|(_, entry)| entry.subscribers.iter().any(is_in_session));
+        for id in Vec::from_iter(entries.map(|(&id, _)| id)) {
+            self.get_entry(id).subscribers.retain(|subscriber| !is_in_session(subscriber));
+            self.drop_unused_entry(id);
+        }
     }
 
     /// Sends the released tokens that fit in each window, and the final state after the last of them.

@@ -355,7 +355,7 @@ fn node_is_caught_up_from_the_end_of_the_merge_until_it_restarts_or_loses_its_st
     assert!(!is_caught_up(&mut group, 1));
     group.commit_jobs(2, 1);
     group.deliver_all_except(2);
-    assert!(is_caught_up(&mut group, 1) && !group.machines[1].node.clients.is_serving());
+    assert!(is_caught_up(&mut group, 1) && !group.machines[1].clients.is_serving());
     group.end_epoch();
     group.restart_node(2, None);
     assert_eq!([0, 1, 2].map(|rank| is_caught_up(&mut group, rank)), [true, true, false]);

@@ -18,7 +18,7 @@ fn start_listing(group: &mut Group, filter: RequestFilter, after: Option<Request
 }
 
 fn take_page(group: &mut Group, call: CallHandle) -> Option<ListingPage> {
-    group.machines[0].node.clients.take_page(call.call_id)
+    group.machines[0].clients.take_page(call.call_id)
 }
 
 /// Runs the pending store jobs of both nodes and delivers the replies, but not the jobs that these cause.

@@ -178,7 +178,7 @@ fn merge_completed_with_cancelled_copy(token_count: u32, has_stalled_disk: bool,
         let operation = Operation::List { filter: Default::default(), after: None };
         let call = group.start_call(0, id, OWNER, operation, None).unwrap();
         group.wait_for_reply(call).unwrap();
-        let listing = group.machines[0].node.clients.take_page(call.call_id).unwrap().listings.remove(0);
+        let listing = group.machines[0].clients.take_page(call.call_id).unwrap().listings.remove(0);
         let RequestSnapshot { status, tokens, .. } = group.get_snapshot(id).unwrap();
         assert!(tokens == delivered_tokens && (&listing.status, listing.token_count) == (&status, token_count));
         status

@@ -11,6 +11,7 @@ use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
 use super::token_sync::SimulatedTokenLog;
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
+use crate::clients::Clients;
 use crate::leader::EpochIdentity;
 use crate::message::{CallId, Message, Operation, Reply};
 use crate::node::{Output, RequestNode};
@@ -24,6 +25,7 @@ pub const STEP_DURATION: Duration = Duration::from_millis(25);
 
 pub struct Machine {
     pub node: RequestNode,
+    pub clients: Clients,
     pub store: Store<MemoryDatabase>,
     jobs: VecDeque<StoreJob>,
     replies: VecDeque<(ReplyAddress, StoreReply)>,
@@ -95,6 +97,7 @@ impl Group {
                 window_token_count: self.window_token_count,
                 ..create_settings(self.options, self.fingerprint)
             }),
+            clients: Clients::new(self.options.grace_period, self.window_token_count),
             store: Store::open(MemoryDatabase::from_disk(disk)).unwrap(),
             jobs: VecDeque::new(),
             replies: VecDeque::new(),
@@ -122,6 +125,8 @@ impl Group {
                     }
                     self.links.entry((rank, peer)).or_default().push_back(bytes);
                 }
+                Output::Deliver(message) => machine.clients.handle_message(message, self.now),
+                Output::StopServing => machine.clients.stop_serving(self.now),
                 Output::Store(job) => {
                     if let StoreCommand::LogTokens(runs) = &job.command {
                         machine
@@ -135,7 +140,23 @@ impl Group {
             }
         }
         assert_eq!(machine.node.failure, None);
+        self.send_client_calls(rank);
         result
+    }
+
+    pub fn update_clients<T>(&mut self, rank: usize, update: impl FnOnce(&mut Clients) -> T) -> T {
+        let result = update(&mut self.machines[rank].clients);
+        self.send_client_calls(rank);
+        result
+    }
+
+    fn send_client_calls(&mut self, rank: usize) {
+        let clients = &mut self.machines[rank].clients;
+        clients.due_wakers.clear();
+        let calls = std::mem::take(&mut clients.outbox);
+        if !calls.is_empty() {
+            self.update_node(rank, |node| calls.into_iter().for_each(|call| node.send_to_leader(Message::Call(call))));
+        }
     }
 
     /// The process loses its memory and its unsynced writes. The other nodes stay in the epoch until they are told.
@@ -194,7 +215,7 @@ impl Group {
     pub fn form_epoch(&mut self) {
         self.start_epoch();
         self.deliver_all();
-        assert!(self.machines.iter().all(|machine| machine.node.clients.is_serving()));
+        assert!(self.machines.iter().all(|machine| machine.clients.is_serving()));
     }
 
     /// This and the next two functions return whether there was work.
@@ -309,8 +330,9 @@ impl Group {
         operation: Operation,
         starting_after: Option<u32>,
     ) -> Result<CallHandle, RequestError> {
-        let call_id = self
-            .update_node(rank, |node| node.clients.start_call(id, owner, operation, starting_after, Admission::Open))?;
+        let call_id = self.update_clients(rank, |clients| {
+            clients.start_call(id, owner, operation, starting_after, Admission::Open)
+        })?;
         Ok(CallHandle { rank, call_id })
     }
 
@@ -326,7 +348,7 @@ impl Group {
     }
 
     pub fn poll_reply(&mut self, call: CallHandle) -> Option<Reply> {
-        match self.machines[call.rank].node.clients.poll_reply(call.call_id, Waker::noop()) {
+        match self.machines[call.rank].clients.poll_reply(call.call_id, Waker::noop()) {
             Poll::Ready(reply) => Some(reply),
             Poll::Pending => None,
         }
@@ -334,14 +356,14 @@ impl Group {
 
     pub fn poll_event(&mut self, call: CallHandle) -> Option<StreamEvent> {
         let now = self.now;
-        match self.update_node(call.rank, |node| node.clients.poll_event(call.call_id, now, Waker::noop())) {
+        match self.update_clients(call.rank, |clients| clients.poll_event(call.call_id, now, Waker::noop())) {
             Poll::Ready(event) => Some(event),
             Poll::Pending => None,
         }
     }
 
     pub fn close_call(&mut self, call: CallHandle) {
-        self.update_node(call.rank, |node| node.clients.close_call(call.call_id));
+        self.update_clients(call.rank, |clients| clients.close_call(call.call_id));
     }
 
     pub fn wait_for_reply(&mut self, call: CallHandle) -> Reply {

@@ -447,7 +447,7 @@ impl Epoch<'_> {
                     || (disk.rows.len(), disk.metadata.is_merged)
                         != (previous_disk.rows.len(), previous_disk.metadata.is_merged)
                 {
-                    let is_serving = self.group.machines[0].node.clients.is_serving();
+                    let is_serving = self.group.machines[0].clients.is_serving();
                     let is_stopped = get_summary(disk).is_some_and(|summary| !summary.state.is_running());
                     self.system.history.has_stopped |= is_new_state && is_serving && is_stopped;
                     // Two histories that both count a run can reach equal counts, which no join can order.

@@ -75,7 +75,7 @@ fn listing_has_a_submission_that_preceded_it_and_is_not_yet_saved() {
         group.start_submission(1, request).unwrap();
         let call = group.start_call(1, create_id(0), OWNER, list.clone(), None).unwrap();
         group.wait_for_reply(call).unwrap();
-        let page = group.machines[1].node.clients.take_page(call.call_id).unwrap();
+        let page = group.machines[1].clients.take_page(call.call_id).unwrap();
         assert_eq!(page.listings.len(), expected_count as usize);
     }
 }

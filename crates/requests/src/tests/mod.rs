@@ -15,6 +15,7 @@ mod model;
 mod old_disks;
 mod raised_retention;
 mod random_schedules;
+mod relay;
 mod release;
 mod retention;
 mod scenarios;

@@ -366,7 +366,7 @@ impl Simulation {
     fn run_step(&mut self, fault_weight: u32) -> CheckResult {
         let rank = self.random.random_range(0..self.group.machines.len());
         let is_epoch_whole = self.group.machines.iter().all(|machine| machine.is_in_epoch);
-        if is_epoch_whole && self.group.machines[rank].node.clients.is_serving() {
+        if is_epoch_whole && self.group.machines[rank].clients.is_serving() {
             self.are_disks_current.fill(true);
         }
         let client_index = self.random.random_range(0..self.clients.len().max(1));
@@ -449,7 +449,7 @@ impl Simulation {
         };
         for (rank, machine) in self.group.machines.iter().enumerate() {
             check!(encode_records(rank) == encode_records(0), "the store of rank {rank} differs from the leader's");
-            check!(machine.node.clients.get_stream_count() == 0, "rank {rank} keeps a closed stream");
+            check!(machine.clients.get_stream_count() == 0, "rank {rank} keeps a closed stream");
         }
         Ok(())
     }

@@ -132,7 +132,7 @@ fn shutdown_ends_streams_without_interrupting() {
     let mut group = Group::start(3);
     let (id, call) = group.submit_request(1, create_request(1, 30)).unwrap();
     group.run_steps(3);
-    group.update_node(1, |node| node.clients.shut_down());
+    group.update_clients(1, |clients| clients.shut_down());
     assert_eq!(read_stream(&mut group, call).1, Some(Err((RequestError::Unavailable, 2))));
     group.close_call(call);
     group.run_steps(40);

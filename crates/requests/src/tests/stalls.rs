@@ -108,7 +108,7 @@ fn only_a_new_token_restarts_the_exclusion_timeout_of_a_stream() {
             group.form_epoch();
             group.run_steps(step_count);
             group.end_epoch();
-            group.update_node(1, |node| node.clients.record_exclusion(Duration::from_secs(duration_s)));
+            group.update_clients(1, |clients| clients.record_exclusion(Duration::from_secs(duration_s)));
             read_stream(&mut group, call).1.map(|end| end.unwrap_err().0)
         });
         assert_eq!(errors, [None, None, expected_error], "{step_count} steps in each epoch");

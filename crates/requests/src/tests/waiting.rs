@@ -183,7 +183,8 @@ fn full_queue_does_not_refuse_the_stream_of_a_choice_that_its_call_has_saved() {
     group.close_call(call);
     while group.submit_request(0, create_request(2, 1)).is_ok() {}
     for (admission, is_admitted) in [(Admission::Open, false), (Admission::Granted, true)] {
-        let call_id = group.update_node(0, |node| node.clients.start_call(id, OWNER, Operation::Open, None, admission));
+        let call_id =
+            group.update_clients(0, |clients| clients.start_call(id, OWNER, Operation::Open, None, admission));
         assert_eq!(group.wait_for_reply(CallHandle { rank: 0, call_id: call_id.unwrap() }).is_ok(), is_admitted);
     }
 }

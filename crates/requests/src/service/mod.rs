@@ -1,44 +1,40 @@
 //! Drives a `RequestNode` with tokio and the store thread.
 
+mod backend;
+mod open_call;
+mod relay;
+mod router;
+
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::path::Path;
-use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::task::{Context, Poll};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use caldera_grammar::GrammarCompiler;
 use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel};
-use futures_util::Stream;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, Sleep, sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep_until};
 
-use crate::api::*;
+pub use self::relay::{RelayEnd, RelayLink};
+use self::router::{CallRouter, Route, RouteId};
+use crate::clients::Clients;
 use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
 use crate::leader::{EpochIdentity, Leader};
-use crate::listing::{RequestFilter, RequestListing};
-use crate::message::{CallId, Message, Operation};
+use crate::message::Message;
 use crate::node::{Output, RequestNode};
 use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contain_panics};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::token_log::TokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
-use crate::store::{ReadRange, StoreCommand, StoreError, StoreReply, StoreResult};
-use crate::usage::{Usage, UsageFilter};
+use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
 
 /// The `ReplyAddress::epoch_index` of a store command that belongs to no epoch.
 const NO_EPOCH_INDEX: u64 = u64::MAX;
 
-/// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
-const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
 /// tokio yields only after 128 ready inputs, so a backlog of large calls would look like a hung thread.
 const YIELD_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -50,8 +46,7 @@ type DirectReplySender = oneshot::Sender<Result<StoreReply, String>>;
 struct Connections {
     counter: u64,
     send: Box<dyn Fn(usize, Vec<u8>) + Send + Sync>,
-    lease: Box<dyn Fn() -> bool + Send + Sync>,
-    ended: CancellationToken,
+    route_id: RouteId,
 }
 
 struct Locked {
@@ -63,6 +58,8 @@ struct Locked {
 /// socket and its reader.
 struct Shared {
     locked: Mutex<Locked>,
+    /// Its lock may be acquired while `locked` is held.
+    router: Arc<CallRouter>,
     started_at: Instant,
     store_jobs: mpsc::Sender<Option<StoreJob>>,
     store_counters: Arc<StoreCounters>,
@@ -73,7 +70,6 @@ struct Shared {
     token_log: Arc<TokenLog>,
     token_log_wakeups: mpsc::Sender<()>,
     is_draining: AtomicBool,
-    may_lack_writes: AtomicBool,
     /// No other lock is acquired while this one is held.
     leader_load: Mutex<Option<LeaderLoad>>,
     /// By correlation ID, the callers of `execute_store_command`.
@@ -85,7 +81,7 @@ struct Shared {
 
 impl Shared {
     fn lock_node(&self) -> MutexGuard<'_, Locked> {
-        // A panic inside `update_node` ends the process. Other holders of the lock change only their own call.
+        // A panic inside `update_node` ends the process.
         self.locked.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -107,7 +103,11 @@ impl Shared {
                 (Output::Send(rank, message), Some(Connections { counter, send, .. })) => {
                     send(rank, encode_value(&(counter, message)));
                 }
-                (Output::Send(..), None) => {}
+                (Output::Deliver(message), Some(Connections { route_id, .. })) => {
+                    self.router.deliver_message(*route_id, message);
+                }
+                (Output::StopServing, Some(Connections { route_id, .. })) => self.router.close_route(*route_id),
+                (Output::Send(..) | Output::Deliver(_) | Output::StopServing, None) => {}
                 (Output::Store(job), _) => {
                     let is_queued = match (&job.command, job.address) {
                         (StoreCommand::CheckSpace, Some(address)) => self.space_checks.send(address).is_ok(),
@@ -146,11 +146,6 @@ impl Shared {
             Ok(replies) => replies.into_iter().for_each(|(address, reply)| node.handle_store_reply(address, reply)),
             Err(error) => node.handle_store_error(&error),
         });
-    }
-
-    fn is_serving(&self) -> bool {
-        let Locked { node, connections } = &*self.lock_node();
-        node.clients.is_serving() && connections.as_ref().is_some_and(|connections| (connections.lease)())
     }
 }
 
@@ -191,6 +186,7 @@ impl Drop for EpochGuard<'_> {
 pub struct RequestService {
     shared: Arc<Shared>,
     grammars: Arc<GrammarCompiler>,
+    fingerprint: Fingerprint,
     _store_thread: Arc<StoreThread>,
 }
 
@@ -236,7 +232,8 @@ impl RequestService {
 
     pub(crate) fn open_with_settings(data_directory: &Path, settings: ServiceSettings) -> Result<Self, StoreError> {
         let RequestOptions { min_free_byte_count, retention, .. } = settings.options;
-        let grammars = Arc::clone(&settings.grammars);
+        let (grammars, fingerprint) = (Arc::clone(&settings.grammars), settings.fingerprint);
+        let clients = Clients::new(settings.options.grace_period, settings.window_token_count);
         let store_counters = Arc::new(StoreCounters::default());
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count, retention };
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
@@ -249,6 +246,7 @@ impl RequestService {
         }
         let shared = Arc::new(Shared {
             locked: Mutex::new(Locked { node, connections: None }),
+            router: Arc::new(CallRouter::new(clients)),
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,
@@ -257,7 +255,6 @@ impl RequestService {
             token_log_wakeups,
             space_check_counters: StoreCounters::default(),
             is_draining: AtomicBool::new(false),
-            may_lack_writes: AtomicBool::new(false),
             leader_load: Mutex::default(),
             direct_replies: Mutex::default(),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
@@ -303,7 +300,7 @@ impl RequestService {
             let _guard = PanicGuard::new();
             worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result));
         })?;
-        Ok(Self { shared, grammars, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
+        Ok(Self { shared, grammars, fingerprint, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
     }
 
     /// Returns a function that tells how much unused space inside the store's file counts as free disk space.
@@ -328,7 +325,18 @@ impl RequestService {
 
     /// Returns whether every node has synced the merge of this epoch, and this node holds its lease.
     pub fn is_serving(&self) -> bool {
-        self.shared.is_serving()
+        self.shared.router.get_usable_route().is_some_and(|route| !route.is_relayed)
+    }
+
+    /// Returns whether this node's calls and streams reach the leader through a member.
+    pub fn is_relaying(&self) -> bool {
+        self.shared.router.get_usable_route().is_some_and(|route| route.is_relayed)
+    }
+
+    /// `probe` returns whether an epoch has ended as planned within `MAX_HOLD_DURATION`. Calls then wait for the next one.
+    /// Only the first `probe` is kept.
+    pub fn set_planned_change_probe(&self, probe: impl Fn() -> bool + Send + Sync + 'static) {
+        self.shared.router.planned_change_probe.get_or_init(|| Box::new(probe));
     }
 
     pub fn get_store_progress(&self) -> StoreProgress {
@@ -353,28 +361,22 @@ impl RequestService {
         }
     }
 
-    /// Records that a group has served without this node for a further `duration`. A stream whose total since its last new
-    /// token reaches `EXCLUDED_STREAM_TIMEOUT` ends with `RequestError::Unavailable`, so that its client resumes on another
-    /// node. It takes the node's lock.
+    /// Records that a group has served without this node for a further `duration`, in which no relay worked. A stream whose
+    /// total since its last new token reaches `EXCLUDED_STREAM_TIMEOUT` ends with `RequestError::Unavailable`, so that its
+    /// client resumes on another node.
     pub fn record_exclusion(&self, duration: Duration) {
-        self.shared.update_node(|node| node.clients.record_exclusion(duration));
+        self.shared.router.update_clients(|clients, _| clients.record_exclusion(duration));
     }
 
-    /// Stops serving if `RequestEpoch::ended` is cancelled but `run_epoch` has not returned, and returns whether that is
-    /// the case. It takes the node's lock.
-    pub fn leave_ended_epoch(&self) -> bool {
-        let mut locked = self.shared.lock_node();
-        let is_ended = locked.connections.as_ref().is_some_and(|connections| connections.ended.is_cancelled());
-        if is_ended {
-            self.shared.update_locked_node(&mut locked, |node| node.fail_epoch(RequestEpochEnd::Ended));
-        }
-        is_ended
+    /// Stops serving if `RequestEpoch::ended` is cancelled, even while the thread of `run_epoch` hangs.
+    pub fn leave_ended_epoch(&self) {
+        self.shared.router.close_ended_route();
     }
 
     /// Ends this node's calls and streams with `RequestError::Unavailable`, and refuses later ones. No request is
     /// interrupted. Call it before the HTTP server closes its connections.
     pub fn shutdown(&self) {
-        self.shared.update_node(|node| node.clients.shut_down());
+        self.shared.router.update_clients(|clients, _| clients.shut_down());
     }
 
     /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0.
@@ -385,9 +387,10 @@ impl RequestService {
         let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
+        let route = Route { is_relayed: false, may_lack_writes, lease: lease.into(), ended: ended.clone() };
+        let mut route = shared.router.open_route(route).expect("a local route replaces any other");
         let _guard = EpochGuard(shared);
-        shared.may_lack_writes.store(may_lack_writes, Ordering::Relaxed);
-        shared.lock_node().connections = Some(Connections { counter, send, lease, ended: ended.clone() });
+        shared.lock_node().connections = Some(Connections { counter, send, route_id: route.id });
         let identity = EpochIdentity { counter, id: rand::random(), is_full, may_lack_writes };
         shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
         let mut yielded_at = Instant::now();
@@ -412,6 +415,7 @@ impl RequestService {
                 Some(step_events) = async { events.as_mut()?.recv().await } => {
                     shared.update_node(|node| node.handle_generation_events(step_events));
                 }
+                Some(message) = route.leader_messages.recv() => shared.update_node(|node| node.send_to_leader(message)),
                 Some((source_rank, bytes)) = receiver.recv() => {
                     match postcard::from_bytes_exact::<(u64, Message)>(&bytes) {
                         Ok((message_counter, message)) if message_counter == counter && source_rank < rank_count => {
@@ -449,208 +453,5 @@ impl RequestService {
             (Arc::clone(&self.shared), mpsc::channel(), oneshot::channel());
         std::thread::spawn(move || drop((shared.direct_replies.lock(), block.send(()), released.recv())));
         blocked.await.map(|()| release).unwrap()
-    }
-
-    async fn call_leader(
-        &self,
-        id: RequestId,
-        owner: Owner,
-        operation: Operation,
-        starting_after: Option<u32>,
-        admission: Admission,
-    ) -> Result<(OpenCall, Option<RequestSnapshot>), RequestError> {
-        if !self.is_serving() {
-            return Err(RequestError::Unavailable);
-        }
-        // The first listing of an epoch reads the whole store, and so does a deletion by owner.
-        let reads_store = matches!(operation, Operation::List { .. } | Operation::DeleteTombstones(_));
-        let reply_timeout = if reads_store { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
-        let call_id =
-            self.shared.update_node(|node| node.clients.start_call(id, owner, operation, starting_after, admission))?;
-        let call = OpenCall { shared: Arc::clone(&self.shared), call_id, grace_timer: None, is_ended: false };
-        let reply = poll_fn(|context| self.shared.lock_node().node.clients.poll_reply(call_id, context.waker()));
-        let reply = timeout(reply_timeout, reply).await.unwrap_or(Err(RequestError::Unavailable));
-        Ok((call, reply?))
-    }
-
-    async fn call_for_snapshot(
-        &self,
-        id: RequestId,
-        owner: Owner,
-        operation: Operation,
-    ) -> Result<RequestSnapshot, RequestError> {
-        self.call_leader(id, owner, operation, None, Admission::Open).await?.1.ok_or(RequestError::Unavailable)
-    }
-
-    async fn call_for_stream(
-        &self,
-        id: RequestId,
-        owner: Owner,
-        operation: Operation,
-        starting_after: Option<u32>,
-        admission: Admission,
-    ) -> Result<RequestStream, RequestError> {
-        let (call, snapshot) = self.call_leader(id, owner, operation, starting_after, admission).await?;
-        let info = snapshot.ok_or(RequestError::Unavailable)?.info;
-        Ok(RequestStream { info, is_new: false, events: Box::pin(call) })
-    }
-}
-
-#[async_trait]
-impl RequestBackend for RequestService {
-    async fn submit_call(
-        &self,
-        id: RequestId,
-        request: NewRequest,
-        later_choices: Vec<(RequestId, NewRequest)>,
-        admission: Admission,
-    ) -> Result<RequestStream, RequestError> {
-        let later_choices = later_choices.into_iter().map(|(id, request)| (id, Arc::new(request))).collect();
-        let (owner, operation) = (request.owner, Operation::Submit(Arc::new(request), later_choices));
-        let stream = self.call_for_stream(id, owner, operation, None, admission).await?;
-        Ok(RequestStream { is_new: stream.info.id == id, ..stream })
-    }
-
-    async fn join_request(
-        &self,
-        owner: Owner,
-        idempotency: Idempotency,
-        admission: Admission,
-    ) -> Result<RequestStream, RequestError> {
-        self.call_for_stream(RequestId([0; 16]), owner, Operation::Join(idempotency), None, admission).await
-    }
-
-    async fn open_stream(
-        &self,
-        owner: Owner,
-        id: RequestId,
-        starting_after: Option<u32>,
-        admission: Admission,
-    ) -> Result<RequestStream, RequestError> {
-        self.call_for_stream(id, owner, Operation::Open, starting_after, admission).await
-    }
-
-    async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
-        self.call_for_snapshot(id, owner, Operation::Get).await
-    }
-
-    async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
-        self.call_for_snapshot(id, owner, Operation::Cancel).await
-    }
-
-    fn may_lack_writes(&self) -> bool {
-        self.shared.may_lack_writes.load(Ordering::Relaxed)
-    }
-
-    fn get_outage_duration(&self) -> Duration {
-        self.shared.lock_node().node.clients.get_outage_duration(self.shared.started_at.elapsed())
-    }
-
-    async fn list_usage(&self, filter: UsageFilter) -> Result<Vec<Usage>, RequestError> {
-        let operation = Operation::ListUsage(filter);
-        let (call, _) = self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
-        self.shared.lock_node().node.clients.take_usage(call.call_id).ok_or(RequestError::Unavailable)
-    }
-
-    async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError> {
-        let (filter, mut after, mut listings) = (Arc::new(filter), None, Vec::new());
-        loop {
-            let operation = Operation::List { filter: Arc::clone(&filter), after };
-            let (call, _) =
-                self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
-            let page = self.shared.lock_node().node.clients.take_page(call.call_id);
-            let page = page.ok_or(RequestError::Unavailable)?;
-            listings.extend(page.listings);
-            after = page.continues_after;
-            if after.is_none() {
-                filter.attribute_gateway_requests(self, &mut listings).await?;
-                listings.sort_by_key(|listing| std::cmp::Reverse(listing.order));
-                return Ok(listings);
-            }
-        }
-    }
-
-    async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError> {
-        let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
-        let Ok(Ok(StoreReply::Records(records))) = timeout(REPLY_TIMEOUT, self.execute_store_command(command)).await
-        else {
-            return Err(RequestError::Unavailable);
-        };
-        let fields = records.first().and_then(|record| match &record.body {
-            Some(body) => Some((body.request.owner.0, body.order)),
-            None => record.state.header.as_ref().map(|header| (header.account.owner_hash, header.order)),
-        });
-        Ok(fields
-            .filter(|&(owner_hash, _)| owner_hash == owner.0)
-            .map(|(_, order)| (order.epoch_counter, order.sequence)))
-    }
-
-    async fn run_in_background(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
-        self.call_for_snapshot(id, owner, Operation::RunInBackground).await
-    }
-
-    async fn save_resuming_key(&self, owner: Owner, id: RequestId, key: ResumingKey) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::SaveResumingKey(key), None, Admission::Open).await.map(drop)
-    }
-
-    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError> {
-        let operation = Operation::DeleteTombstones(Arc::new(filter));
-        self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
-    }
-
-    async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::Prefill(token_ids), None, Admission::Open).await.map(drop)
-    }
-
-    async fn interrupt_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::Interrupt, None, Admission::Open).await.map(drop)
-    }
-
-    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await.map(drop)
-    }
-}
-
-/// Closes the call when it is dropped.
-struct OpenCall {
-    shared: Arc<Shared>,
-    call_id: CallId,
-    /// Set during an outage.
-    grace_timer: Option<Pin<Box<Sleep>>>,
-    is_ended: bool,
-}
-
-impl Stream for OpenCall {
-    type Item = StreamEvent;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<StreamEvent>> {
-        if self.is_ended {
-            return Poll::Ready(None);
-        }
-        let now = self.shared.started_at.elapsed();
-        let (poll, grace_deadline, has_call) = {
-            let clients = &mut self.shared.lock_node().node.clients;
-            (
-                clients.poll_event(self.call_id, now, context.waker()),
-                clients.get_grace_deadline(),
-                !clients.outbox.is_empty(),
-            )
-        };
-        if has_call {
-            self.shared.update_node(|_| {});
-        }
-        self.is_ended = matches!(poll, Poll::Ready(StreamEvent::Finished { .. } | StreamEvent::Error { .. }));
-        let remaining: Option<Duration> = grace_deadline.map(|deadline| deadline.saturating_sub(now));
-        self.grace_timer = remaining.map(|remaining| Box::pin(tokio::time::sleep(remaining)));
-        if self.grace_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready()) {
-            context.waker().wake_by_ref();
-        }
-        poll.map(Some)
-    }
-}
-
-impl Drop for OpenCall {
-    fn drop(&mut self) {
-        self.shared.update_node(|node| node.clients.close_call(self.call_id));
     }
 }
