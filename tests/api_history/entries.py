@@ -92,7 +92,8 @@ class Call:
 
 @dataclass
 class Fault:
-    action: Literal["kill", "terminate", "pause", "cut"]
+    # "handover" is SIGTERM in a group that can serve without the node.
+    action: Literal["kill", "terminate", "pause", "cut", "drain", "handover"]
     ranks: list[int]
     started_at: float
     healed_at: float = 0.0
@@ -115,7 +116,8 @@ class EpochSample:
 class Command:
     """An operator's command. One that fails is repeated, and its entry spans all attempts."""
 
-    # drain, cancel_drain, create_key, list_keys, revoke_owner, revoke_old_key, list_revoked, usage or reference.
+    # drain, cancel_drain, cancel_node_drain, create_key, list_keys, revoke_owner, revoke_old_key, list_revoked, usage
+    # or reference.
     purpose: str
     owner: str
     started_at: float

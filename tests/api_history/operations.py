@@ -90,11 +90,58 @@ class Operator:
     async def terminate_node(self) -> None:
         rank = self.generator.choice(RANKS)
         with self.record_fault(Fault("terminate", [rank], time.monotonic())) as fault:
-            self.group.processes[rank].terminate()
             fault.injected_at = time.monotonic()
-            await asyncio.to_thread(self.group.processes[rank].wait, RECOVERY_TIMEOUT_S)
-            await self.group.kill_nodes([rank])
+            await self.stop_node(rank)
         self.group.start_nodes([rank])
+
+    async def stop_node(self, rank: int) -> None:
+        self.group.processes[rank].terminate()
+        await asyncio.to_thread(self.group.processes[rank].wait, RECOVERY_TIMEOUT_S)
+        await self.group.kill_nodes([rank])
+
+    async def restart_two_nodes_by_sigterm(self) -> None:
+        """The leader and a worker get the signal together, so one of them must wait for the other's return."""
+
+        async def restart_node(rank: int) -> None:
+            await self.stop_node(rank)
+            self.group.start_nodes([rank])
+
+        ranks = [0, self.generator.choice(RANKS[1:])]
+        with self.record_fault(Fault("handover", ranks, time.monotonic())):
+            await asyncio.gather(*map(restart_node, ranks))
+
+    async def start_node_drain(self, rank: int) -> None:
+        """Returns when the node refuses calls. The command is killed, and its drain continues."""
+        arguments = ["drain", f"--node=node-{rank}", f"--config={self.group.directory}/node-{rank}.toml"]
+        client = Client(self.group, self.recorder.history_file)
+        process = await asyncio.create_subprocess_exec(self.group.binary, *arguments, stdout=subprocess.DEVNULL)
+        async with limit_time(f"rank {rank} hands over"):
+            while await client.is_healthy(rank):
+                await asyncio.sleep(0.01)
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+
+    async def cancel_node_drain(self, rank: int) -> None:
+        await self.run_command("cancel_node_drain", "", "drain", f"--node=node-{rank}", "--cancel")
+
+    async def drain_node_and_cancel(self) -> None:
+        rank = self.generator.choice(RANKS)
+        with self.record_fault(Fault("drain", [rank], time.monotonic())):
+            await self.start_node_drain(rank)
+            await asyncio.sleep(self.generator.choice([0, 0.2, 1.0]))
+        await self.cancel_node_drain(rank)
+
+    async def kill_node_during_drain(self) -> None:
+        """Kills the drained node or another one, during the handover or the relay."""
+        rank, other_rank = self.generator.sample(RANKS, 2)
+        # A drained node replaces a member that fails, which takes longer than a failover. So the restart is immediate.
+        self.faults.append(fault := Fault("drain", [rank], time.monotonic()))
+        await self.start_node_drain(rank)
+        await asyncio.sleep(self.generator.choice([0, 0.3]))
+        await self.restart_nodes([self.generator.choice([rank, other_rank])], 0)
+        await self.cancel_node_drain(rank)
+        fault.healed_at = time.monotonic()
 
     async def pause_node(self) -> None:
         rank = self.generator.choice(RANKS)

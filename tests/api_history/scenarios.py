@@ -50,6 +50,10 @@ SCENARIOS = {
             Operator.erase_one_disk,
         ],
     ),
+    "maintenance": Scenario(
+        Settings(max_missing_nodes=1),
+        [Operator.restart_two_nodes_by_sigterm, Operator.drain_node_and_cancel, Operator.kill_node_during_drain],
+    ),
     "expiry": Scenario(
         Settings(request_retention_s=3),
         [Operator.save_leader_disk, Operator.pause_node, Operator.restore_leader_disk, Operator.kill_all],

@@ -140,9 +140,11 @@ def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
     )
 
 
-def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
+def write_nginx_config(directory: Path, port: int, upstream_urls: Sequence[str]) -> Path:
     """nginx cannot create temporary files, so a request fails if nginx buffers it on disk."""
-    [location] = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
+    upstream, location = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
+    [server] = re.findall(r"server .*?;", upstream)
+    servers = [server.replace("127.0.0.1:8080", url.removeprefix("http://")) for url in upstream_urls]
     temporary_path = directory / "not-a-directory"
     temporary_path.touch()
     modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
@@ -150,17 +152,17 @@ def write_nginx_config(directory: Path, port: int, upstream_url: str) -> Path:
     path = directory / "nginx.conf"
     path.write_text(
         f"user {directory.owner()} {directory.group()}; daemon off; master_process off; pid nginx.pid; events {{}}"
-        f"http {{ access_log off; {temporary_paths}"
-        f"server {{ listen 127.0.0.1:{port}; {location.replace('http://127.0.0.1:8080', upstream_url)} }} }}"
+        f"http {{ access_log off; {temporary_paths} {upstream.replace(server, ' '.join(servers))}"
+        f"server {{ listen 127.0.0.1:{port}; {location} }} }}"
     )
     return path
 
 
 @contextlib.contextmanager
-def start_nginx(directory: Path, upstream_url: str) -> Iterator[str]:
+def start_nginx(directory: Path, *upstream_urls: str) -> Iterator[str]:
     """Yields the URL of a proxy with the settings of docs/api.md."""
     port = reserve_port()
-    config_path, url = write_nginx_config(directory, port, upstream_url), f"http://127.0.0.1:{port}"
+    config_path, url = write_nginx_config(directory, port, upstream_urls), f"http://127.0.0.1:{port}"
     with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]) as process:
         wait_until(lambda: process.poll() is not None or fetch_status_code(f"{url}/health") == 200, "nginx serves")
         assert process.poll() is None, "nginx exited"

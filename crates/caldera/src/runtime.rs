@@ -1,5 +1,7 @@
 //! Process-wide set-up: the async runtime, signals and core dumps.
 
+use std::io::IsTerminal;
+
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,19 +18,41 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     result
 }
 
-/// Returns a token that SIGINT or SIGTERM cancels. From this call on, neither ends the process by itself.
-pub fn watch_termination() -> Result<CancellationToken> {
+pub struct StopSignals {
+    /// Cancelled by SIGTERM, and together with `immediate`.
+    pub requested: CancellationToken,
+    /// Cancelled by SIGINT, and by SIGHUP if the process writes to a terminal.
+    pub immediate: CancellationToken,
+}
+
+/// From this call on, SIGINT, SIGTERM and SIGHUP do not end the process by themselves.
+pub fn watch_stop_signals() -> Result<StopSignals> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let token = CancellationToken::new();
-    let guard = token.clone().drop_guard();
+    let mut hangup = signal(SignalKind::hangup())?;
+    // Never true under `nohup` or a service manager.
+    let has_terminal = std::io::stdout().is_terminal() || std::io::stderr().is_terminal();
+    let immediate = CancellationToken::new();
+    let signals = StopSignals { requested: immediate.child_token(), immediate };
+    let (requested, immediate_guard) = (signals.requested.clone(), signals.immediate.clone().drop_guard());
     tokio::spawn(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+        loop {
+            tokio::select! {
+                _ = interrupt.recv() => break,
+                Some(()) = terminate.recv() => requested.cancel(),
+                Some(()) = hangup.recv() => match has_terminal {
+                    true => break tracing::warn!("stopping after SIGHUP, since this process runs in a terminal"),
+                    false => tracing::warn!("SIGHUP has no effect: it reloads no setting, and SIGTERM stops this process"),
+                },
+            }
         }
-        drop(guard);
+        drop(immediate_guard);
     });
-    Ok(token)
+    Ok(signals)
+}
+
+/// Returns `StopSignals::requested`.
+pub fn watch_termination() -> Result<CancellationToken> {
+    Ok(watch_stop_signals()?.requested)
 }
 
 /// The usual soft limit of 1,024 or 256 descriptors would cap a node's connections, and the parts of a model.

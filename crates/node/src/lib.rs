@@ -136,6 +136,10 @@ impl Node {
                 vocabulary_size: model_config.vocabulary_size,
             };
             observer.set_requests(requests.clone());
+            let weak_membership = Arc::downgrade(&membership);
+            requests.set_planned_change_probe(move || {
+                weak_membership.upgrade().is_some_and(|membership| membership.has_recent_planned_end())
+            });
 
             let disk_monitor = monitor_disk_space(
                 config.get_data_directory(rank),

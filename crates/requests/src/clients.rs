@@ -233,6 +233,14 @@ impl Clients {
         client.unread_reply.take().map_or(Poll::Pending, Poll::Ready)
     }
 
+    /// The call may still reach the leader, as after a timeout.
+    pub fn refuse_unanswered_call(&mut self, call_id: CallId) {
+        if let Some(client) = self.clients.get_mut(&call_id).filter(|client| client.is_awaiting_reply) {
+            client.set_reply(Err(RequestError::Unavailable));
+            self.due_wakers.extend(client.waker.take());
+        }
+    }
+
     /// Returns the result of a `ListUsage` call that has its reply.
     pub fn take_usage(&mut self, call_id: CallId) -> Option<Vec<Usage>> {
         self.clients.get_mut(&call_id)?.unread_usage.take()

@@ -28,7 +28,7 @@ use caldera_requests::RequestBackend;
 use caldera_text::TextModel;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 pub use crate::access::key_ring::KeyRing;
 pub use crate::access::keys::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord};
@@ -57,10 +57,25 @@ pub enum ServeError {
     Start(io::Error),
 }
 
+/// How a node treats new calls about requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeMode {
+    Normal,
+    /// They wait, since the epoch has ended as planned and the next one is forming.
+    ChangingEpoch,
+    /// They are refused, since the others serve without this node. Its open streams continue through a member.
+    Relaying,
+    /// They are refused, since this node is drained or stopping. Its open streams continue.
+    Departing,
+}
+
 /// The state of the group, as this node sees it.
 pub trait GroupView: Send + Sync {
     fn get_status(&self) -> ClusterStatus;
     fn is_serving(&self) -> bool;
+    fn get_node_mode(&self) -> NodeMode {
+        NodeMode::Normal
+    }
     /// Saved requests continue, and new ones are refused.
     fn is_draining(&self) -> bool;
     /// Returns the name of a node whose disk is too full for new requests.
@@ -86,6 +101,8 @@ pub struct Server {
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     keys: Arc<KeyRing>,
+    open_responses: TaskTracker,
+    listener_closed: CancellationToken,
 }
 
 impl Server {
@@ -99,11 +116,23 @@ impl Server {
         let listener = TcpListener::bind(address).map_err(|cause| ServeError::Bind { address, cause })?;
         listener.set_nonblocking(true).map_err(ServeError::Start)?;
         options.address = listener.local_addr().map_err(ServeError::Start)?;
-        Ok(Self { options, listener, tls, keys })
+        Ok(Self {
+            options,
+            listener,
+            tls,
+            keys,
+            open_responses: TaskTracker::new(),
+            listener_closed: CancellationToken::new(),
+        })
     }
 
     pub fn get_address(&self) -> SocketAddr {
         self.options.address
+    }
+
+    /// Cancelling the result closes the listening socket, so that clients connect to another node. Open connections continue.
+    pub fn get_listener_token(&self) -> CancellationToken {
+        self.listener_closed.clone()
     }
 
     /// Returns once `shutdown` is cancelled and the open responses have ended, or 2 s have passed.
@@ -121,7 +150,9 @@ impl Server {
         let _key_file_poller = start_key_file_poller(Arc::clone(&state.access.keys)).map_err(ServeError::Start)?;
         let _revocations = AbortOnDropHandle::new(tokio::spawn(enforce_revocations(Arc::clone(&state))));
         let connection_limit = self.options.connection_limit;
-        listener::accept_connections(listener, self.tls, routes::create_router(state), connection_limit, shutdown)
+        let lifetime =
+            listener::Lifetime { listener_closed: self.listener_closed, shutdown, open_responses: self.open_responses };
+        listener::accept_connections(listener, self.tls, routes::create_router(state), connection_limit, lifetime)
             .await;
         Ok(())
     }

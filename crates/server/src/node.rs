@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-use crate::{GroupView, KeyRing, ServeError, Server, Services};
+use crate::{GroupView, KeyRing, NodeMode, ServeError, Server, Services};
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +33,18 @@ impl GroupView for NodeView {
         self.node.get().is_some_and(Node::is_serving)
     }
 
+    fn get_node_mode(&self) -> NodeMode {
+        if self.membership.is_departing() {
+            NodeMode::Departing
+        } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
+            NodeMode::Relaying
+        } else if self.membership.has_recent_planned_end() && !self.is_serving() {
+            NodeMode::ChangingEpoch
+        } else {
+            NodeMode::Normal
+        }
+    }
+
     fn is_draining(&self) -> bool {
         self.membership.is_draining()
     }
@@ -45,11 +57,12 @@ impl GroupView for NodeView {
 impl Server {
     /// Like `serve`, with the services of `started_node` once it arrives. Also keeps the API keys equal on all nodes.
     pub async fn serve_node(
-        self,
+        mut self,
         membership: Arc<Membership>,
         started_node: oneshot::Receiver<Node>,
         shutdown: CancellationToken,
     ) -> Result<(), ServeError> {
+        self.open_responses = membership.get_open_responses();
         self.keys.set_membership(Arc::clone(&membership));
         self.keys.set_stale(membership.get_peer_count() > 0);
         let replication = tokio::spawn(replicate_keys(Arc::clone(&membership), Arc::clone(&self.keys)));

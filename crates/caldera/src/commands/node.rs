@@ -14,10 +14,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ERROR_PREFIX;
 use crate::log_queue::{flush_queue, queue_line};
-use crate::runtime::{block_on, watch_termination};
+use crate::runtime::{StopSignals, block_on, watch_stop_signals};
 
 /// Above the shutdown timeouts of the node and the server together.
 const FORCED_EXIT_DELAY: Duration = Duration::from_secs(5);
+/// Also the value of `packaging/caldera@.service`.
+const DEFAULT_STOP_TIMEOUT_S: u64 = 300;
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -27,6 +29,9 @@ pub struct NodeArguments {
     /// This node's name in the cluster file
     #[arg(long)]
     name: String,
+    /// After SIGTERM, the longest wait for the handover and for open responses [default: 300 with max_missing_nodes, else 0]
+    #[arg(long, value_name = "SECONDS", env = "CALDERA_STOP_TIMEOUT_S")]
+    stop_timeout_s: Option<u64>,
     /// Exit when the parent process does. The parent must hold the other end of standard input
     #[arg(long, hide = true)]
     exit_with_parent: bool,
@@ -53,8 +58,10 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
     let mut config = ClusterConfig::load(&arguments.config)?;
     let rank = config.get_rank(&arguments.name)?;
     KeyFile::new(&config.get_data_directory(rank)).flag_legacy_list()?;
+    let default_stop_timeout_s = if config.get_max_missing_count() > 0 { DEFAULT_STOP_TIMEOUT_S } else { 0 };
+    let stop_timeout = Duration::from_secs(arguments.stop_timeout_s.unwrap_or(default_stop_timeout_s));
     block_on(async {
-        let termination = watch_termination()?;
+        let StopSignals { requested: termination, immediate: immediate_stop } = watch_stop_signals()?;
         let options = ServerOptions::from_config(&config, rank)?;
         let (uses_tls, server) = (options.tls.is_some(), Server::bind(options)?);
         if uses_tls && let Err(error) = OwnCertificate::new(&config, rank).update_copy() {
@@ -67,6 +74,15 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
         let Some((membership, startup)) = termination.run_until_cancelled(start).await.transpose()? else {
             return Ok(());
         };
+        let (listener_token, stopping_membership) = (server.get_listener_token(), membership.clone());
+        let prepare_stop = async {
+            termination.cancelled().await;
+            tracing::info!("this node is stopping");
+            if !stop_timeout.is_zero() {
+                listener_token.cancel();
+                immediate_stop.run_until_cancelled(stopping_membership.prepare_stop(stop_timeout)).await;
+            }
+        };
         let server_shutdown = CancellationToken::new();
         let (node_sender, started_node) = tokio::sync::oneshot::channel();
         let run_node = async {
@@ -74,7 +90,7 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
             let Some(node) = termination.run_until_cancelled(startup).await.transpose()? else { return Ok(()) };
             let _ = node_sender.send(node.clone());
             let outcome = tokio::select! {
-                () = termination.cancelled() => Ok(()),
+                () = prepare_stop => Ok(()),
                 error = node.wait_for_failure() => {
                     schedule_forced_exit(&error);
                     Err(error)
@@ -88,7 +104,7 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
             // The server has its own runtime, so that no amount of client work delays a heartbeat.
             let serve_node = server.serve_node(membership, started_node, server_shutdown.clone());
             let served = tokio::task::spawn_blocking(|| block_on(async { Ok(serve_node.await?) })).await;
-            termination.cancel();
+            immediate_stop.cancel();
             served?
         };
         let (outcome, served) = tokio::join!(run_node, serve);

@@ -220,8 +220,8 @@ impl Supervisor {
 }
 
 async fn terminate_child(child: &mut Child, process_id: Pid) -> std::io::Result<ExitStatus> {
-    // SIGCONT lets a stopped process handle the SIGTERM.
-    for signal in [Signal::TERM, Signal::CONT] {
+    // SIGINT skips the handover, but a starting process may inherit it as ignored. SIGCONT wakes a stopped process.
+    for signal in [Signal::INT, Signal::TERM, Signal::CONT] {
         let _ = kill_process(process_id, signal);
     }
     if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {

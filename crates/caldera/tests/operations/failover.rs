@@ -265,8 +265,13 @@ fn open_stream_on_excluded_machine() -> (Site, Stream) {
 
 #[test]
 fn stream_on_an_excluded_machine_continues_without_a_resume() {
-    let (_site, mut stream) = open_stream_on_excluded_machine();
-    stream.read_tokens(20_000).expect("the stream ended within outage_grace_s");
+    let (site, mut stream) = open_stream_on_excluded_machine();
+    // Without a relay, the stream ends after 10 s.
+    let start = std::time::Instant::now();
+    while start.elapsed().as_secs() < 13 {
+        stream.read_tokens(stream.token_ids.len() + 1).expect("the stream ended within outage_grace_s");
+    }
+    assert_eq!(site.get_status(0).excluded_rank, Some(1));
 }
 
 #[test]

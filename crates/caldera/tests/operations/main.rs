@@ -11,6 +11,7 @@ mod failover;
 mod faults;
 mod hung_disks;
 mod keys;
+mod maintenance;
 mod memory;
 mod memory_errors;
 mod model_text;

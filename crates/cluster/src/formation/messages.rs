@@ -5,6 +5,8 @@ use std::hash::{Hash, Hasher};
 use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
+use super::Departure;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ChannelKind {
     /// One for each pair of nodes.
@@ -110,6 +112,8 @@ pub enum EndCause {
     StoreTooSlow,
     SpaceCheckStalled,
     Shutdown,
+    /// The node has withdrawn for maintenance.
+    Handover,
     /// The leader ended a reduced epoch, so that the excluded node can join the next.
     Readmitting {
         peer_rank: usize,
@@ -125,6 +129,11 @@ pub enum EndCause {
 }
 
 impl EndCause {
+    /// Returns whether the next epoch was ready to form when this one ended.
+    pub fn is_planned(&self) -> bool {
+        matches!(self, Self::Readmitting { .. } | Self::Handover)
+    }
+
     /// Of several observations about one epoch, the one with the highest value is nearest to the fault.
     pub(super) fn get_specificity(&self) -> u8 {
         match self {
@@ -136,6 +145,7 @@ impl EndCause {
             | Self::StoreTooSlow
             | Self::SpaceCheckStalled
             | Self::Shutdown
+            | Self::Handover
             | Self::Readmitting { .. }
             | Self::Failed(_)
             | Self::Paused { .. } => 4,
@@ -155,8 +165,7 @@ pub struct EndReason {
 /// than a log message.
 impl Hash for EndReason {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let is_readmission = matches!(self.cause, EndCause::Readmitting { .. });
-        (self.epoch_counter, self.cause.get_specificity(), is_readmission).hash(state);
+        (self.epoch_counter, self.cause.get_specificity(), self.cause.is_planned()).hash(state);
     }
 }
 
@@ -172,6 +181,9 @@ pub struct Announcement {
     pub last_epoch_counter: u64,
     /// False while the node loads, and while the work of its last epoch is overdue.
     pub is_available: bool,
+    pub departure: Option<Departure>,
+    /// The node has left the group to the others, because of its `departure`.
+    pub is_withdrawn: bool,
     /// The peers with an equal identity whose control channel and cable, if there is one, work in both directions.
     pub connected_peers: NodeSet,
     /// The peers whose cable or control channel has recently ended an epoch, with the counter of that epoch.

@@ -6,6 +6,7 @@
 //! clock, and are never compared between nodes.
 
 mod channel;
+mod departure;
 mod member_choice;
 mod messages;
 mod readmission;
@@ -18,6 +19,7 @@ use std::ops::Range;
 
 pub use caldera_requests::StoreState;
 use caldera_system::{NodeId, NodeSet};
+pub use departure::Departure;
 pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
 pub use stall::{Activity, StallDetector};
@@ -438,6 +440,9 @@ impl Formation {
         if announcement.superseded_peers.contains(self.node) && self.own.is_caught_up {
             (self.own.is_caught_up, self.is_superseded) = (false, true);
         }
+        if announcement.is_withdrawn {
+            self.readmission.record_handover(peer);
+        }
         if self.own.epoch.as_ref().is_some_and(|epoch| self.is_obsolete(epoch)) {
             let reason = self.create_end_reason(EndCause::PeerLeft { peer_rank: peer }, now_ns);
             self.leave_epoch(reason, now_ns);
@@ -539,9 +544,9 @@ impl Formation {
         self.update_readmission(now_ns);
         self.own.is_available = match self.own.stage {
             Stage::Loading => false,
-            _ if now_ns < self.suspension_end_ns => false,
+            _ if now_ns < self.suspension_end_ns || self.own.is_withdrawn => false,
             Stage::Stopping => match self.own.last_end.as_ref().map(|end| &end.cause) {
-                Some(EndCause::Readmitting { .. }) => now_ns - self.last_end_ns < READMISSION_STOPPING_TIMEOUT_NS,
+                Some(cause) if cause.is_planned() => now_ns - self.last_end_ns < READMISSION_STOPPING_TIMEOUT_NS,
                 _ => now_ns - self.last_end_ns < STOPPING_TIMEOUT_NS,
             },
             Stage::Waiting | Stage::Joining | Stage::Serving => self.own.identity.is_some(),

@@ -47,6 +47,13 @@ impl Readmission {
         self.members = self.members | members;
     }
 
+    /// The planned absence of a member is no failure.
+    pub fn record_handover(&mut self, node: NodeId) {
+        if self.members.contains(node) {
+            (self.members, self.histories[node].exclusion_count) = (self.members.without(node), 0);
+        }
+    }
+
     pub fn record_readiness(&mut self, is_ready: bool, now_ns: u64) {
         self.ready_since_ns = is_ready.then(|| self.ready_since_ns.unwrap_or(now_ns));
     }

@@ -116,6 +116,9 @@ async fn handle_connection(
         Purpose::SetDraining(command) => {
             write_message(&mut stream, &membership.handle_drain_command(command).await).await?
         }
+        Purpose::DrainNode { is_draining } => {
+            write_message(&mut stream, &membership.set_node_draining(is_draining)).await?
+        }
         Purpose::GetConfirmedApiKeys => {
             write_message(&mut stream, &membership.get_confirmed_api_key_digest().await).await?
         }
@@ -145,8 +148,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
             return Ok(());
         }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
-        Purpose::Slices => return Ok(()),
-        Purpose::Relay => return Ok(()),
+        Purpose::Slices | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
     };

@@ -19,6 +19,7 @@ use super::api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 use super::channel::{ChannelHandle, run_dialer};
 use super::link_quality::LinkQuality;
 use super::links::LinkInbox;
+use super::maintenance::Maintenance;
 use super::problem::describe_end;
 use super::stall_watch::{StallWatch, TickView};
 use super::straggler::StragglerDetector;
@@ -122,6 +123,7 @@ pub(super) struct State {
     /// By rank: whether that node has ever had an API key. A peer's value stays when its channels close.
     pub has_api_keys: Vec<bool>,
     pub straggler_detector: StragglerDetector,
+    pub maintenance: Maintenance,
     is_shutting_down: bool,
     /// The ticks until the end of the last epoch is logged. Its reason can become more specific meanwhile.
     end_log_tick_count: Option<u32>,
@@ -196,6 +198,7 @@ impl Membership {
             api_key_frames: Vec::new(),
             has_api_keys: (0..rank_count).map(|node| node == rank && has_key_file).collect(),
             straggler_detector: StragglerDetector::default(),
+            maintenance: Maintenance::default(),
             is_shutting_down: false,
             end_log_tick_count: None,
             ticks_without_epoch: 0,
@@ -486,6 +489,7 @@ impl Membership {
         let is_stalled = state.stall_watch.is_stalled();
         self.apply_event(&mut state, |formation, now_ns| formation.handle_stall_state(is_stalled, now_ns));
         state.update_straggler();
+        self.update_withdrawal(&mut state);
         self.update_drain_state(&mut state);
         match &mut state.end_log_tick_count {
             Some(tick_count @ 1..) => *tick_count -= 1,

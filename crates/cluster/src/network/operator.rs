@@ -14,6 +14,7 @@ use tokio::time::timeout;
 pub use super::acceptor::describe_file_mismatch;
 use super::api_keys::ConfirmedDigest;
 use super::drain::{DrainCommand, DrainReply};
+use super::maintenance::NodeDrainState;
 use super::membership::Membership;
 use super::saved_requests::send_query;
 pub use super::status_view::describe_identity_mismatch;
@@ -105,6 +106,10 @@ impl OperatorClient {
 
     pub async fn set_draining(&self, rank: usize, command: DrainCommand) -> Result<DrainReply> {
         self.send_request(rank, Purpose::SetDraining(command), STATUS_TIMEOUT).await
+    }
+
+    pub async fn set_node_draining(&self, rank: usize, is_draining: bool) -> Result<NodeDrainState> {
+        self.send_request(rank, Purpose::DrainNode { is_draining }, STATUS_TIMEOUT).await
     }
 
     /// Returns the digest of the API keys that all members of the group of `rank` have saved.

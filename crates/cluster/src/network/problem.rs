@@ -86,6 +86,12 @@ impl Membership {
         let refusal = nodes.iter().find(|node| node.state == NodeState::Refused).and_then(|node| node.problem.clone());
         refusal
             .or_else(|| describe_faulty_memory(nodes))
+            .or_else(|| {
+                let is_drained = |node: &&NodeStatus| {
+                    state.formation.get_announcement(node.rank).is_some_and(|node| node.is_withdrawn)
+                };
+                join_names("drained", nodes.iter().filter(is_drained).map(|node| node.name.clone()).collect())
+            })
             .or_else(|| describe_nodes(NodeState::Missing))
             .or_else(|| describe_slice_problem(nodes))
             .or_else(|| [NodeState::Loading, NodeState::Stopping].into_iter().find_map(describe_nodes))
@@ -219,6 +225,7 @@ pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
         EndCause::StoreStalled => "saw no progress in a write to its request store".to_owned(),
         EndCause::StoreTooSlow => "left, because only its request store keeps stalling".to_owned(),
         EndCause::Paused { duration_ms } => format!("did not run for {duration_ms} ms"),
+        EndCause::Handover => "handed over its work".to_owned(),
         EndCause::Shutdown => "shut down".to_owned(),
         EndCause::Readmitting { peer_rank } => format!("readmitted {}", describe_node(*peer_rank)),
         EndCause::LinkFailed(message) | EndCause::Failed(message) => format!("failed: {message}"),

@@ -44,6 +44,10 @@ pub enum Purpose {
     GetStatus,
     /// Answered with a `DrainReply`.
     SetDraining(DrainCommand),
+    /// Answered with a `NodeDrainState`.
+    DrainNode {
+        is_draining: bool,
+    },
     /// Answered with a `Diagnosis`.
     Diagnose,
     /// Continues as `saved_requests` defines.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::RequestService;
@@ -39,6 +40,8 @@ impl RequestService {
             let call_id = router
                 .update_clients(|clients, _| clients.start_call(id, owner, operation, starting_after, admission))?;
             let call = OpenCall::new(Arc::clone(router), call_id);
+            let mut stall_monitor = JoinSet::new();
+            stall_monitor.spawn(Arc::clone(router).refuse_call_if_queue_stalls(call_id));
             match timeout(reply_timeout, call.wait_for_reply()).await.map_err(|_| RequestError::Unavailable)? {
                 Err(RequestError::Unavailable) if is_repeatable && router.has_planned_change_failed_call().await => {
                     is_repeatable = false;

@@ -415,7 +415,7 @@ impl RequestService {
                 Some(step_events) = async { events.as_mut()?.recv().await } => {
                     shared.update_node(|node| node.handle_generation_events(step_events));
                 }
-                Some(message) = route.leader_messages.recv() => shared.update_node(|node| node.send_to_leader(message)),
+                Some(message) = route.receive_message() => shared.update_node(|node| node.send_to_leader(message)),
                 Some((source_rank, bytes)) = receiver.recv() => {
                     match postcard::from_bytes_exact::<(u64, Message)>(&bytes) {
                         Ok((message_counter, message)) if message_counter == counter && source_rank < rank_count => {

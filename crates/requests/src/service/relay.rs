@@ -87,7 +87,7 @@ impl RequestService {
         router.deliver_message(route.id, Message::Serve);
         loop {
             tokio::select! {
-                message = route.leader_messages.recv() => match message {
+                message = route.receive_message() => match message {
                     Some(message) => drop(sender.send(encode_value(&message))),
                     None => return RelayEnd::EpochChanged,
                 },

@@ -4,6 +4,7 @@
 //! waits for the lock of the `RequestNode`.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::task::Waker;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::epoch::MAX_HOLD_DURATION;
 use crate::message::{Call, CallId, Message, Operation, SessionIndex, add_session_index, split_call_id};
 
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A closed data link can end a node's epoch before the announcement with the cause arrives.
 const END_CAUSE_DELAY: Duration = Duration::from_millis(20);
 
@@ -39,6 +41,8 @@ struct OpenRoute {
     id: RouteId,
     route: Route,
     leader_sender: UnboundedSender<Message>,
+    /// The length of that queue.
+    queued_count: Arc<AtomicUsize>,
     /// To each node that relays through this one.
     session_senders: BTreeMap<SessionIndex, UnboundedSender<Message>>,
     last_session_index: SessionIndex,
@@ -48,6 +52,8 @@ struct RouterState {
     clients: Clients,
     open_route: Option<OpenRoute>,
     last_route_id: RouteId,
+    /// When a route was last closed.
+    closed_at: Duration,
     /// Of the latest route.
     may_lack_writes: bool,
 }
@@ -55,6 +61,7 @@ struct RouterState {
 impl RouterState {
     fn close_route_if(&mut self, now: Duration, predicate: impl FnOnce(&mut OpenRoute) -> bool) {
         if self.open_route.take_if(predicate).is_some() {
+            self.closed_at = now;
             self.clients.stop_serving(now);
         }
     }
@@ -69,7 +76,13 @@ pub struct CallRouter {
 
 impl CallRouter {
     pub fn new(clients: Clients) -> Self {
-        let state = RouterState { clients, open_route: None, last_route_id: 0, may_lack_writes: false };
+        let state = RouterState {
+            clients,
+            open_route: None,
+            last_route_id: 0,
+            closed_at: Duration::ZERO,
+            may_lack_writes: false,
+        };
         Self { state: Mutex::new(state), started_at: Instant::now(), planned_change_probe: OnceLock::new() }
     }
 
@@ -95,17 +108,24 @@ impl CallRouter {
 
     /// Returns `None` for a relayed route while another route is open. A local one replaces any other.
     pub fn open_route(&self, route: Route) -> Option<RouteGuard<'_>> {
-        let (leader_sender, leader_messages) = unbounded_channel();
+        let ((leader_sender, leader_messages), queued_count) = (unbounded_channel(), Arc::default());
         let id = self.update_state(|state, now| {
             state.close_route_if(now, |open| !route.is_relayed || open.route.ended.is_cancelled());
             state.open_route.is_none().then(|| {
                 let (id, session_senders) = (state.last_route_id + 1, BTreeMap::new());
                 (state.last_route_id, state.may_lack_writes) = (id, route.may_lack_writes);
-                state.open_route = Some(OpenRoute { id, route, leader_sender, session_senders, last_session_index: 0 });
+                state.open_route = Some(OpenRoute {
+                    id,
+                    route,
+                    leader_sender,
+                    queued_count: Arc::clone(&queued_count),
+                    session_senders,
+                    last_session_index: 0,
+                });
                 id
             })
         })?;
-        Some(RouteGuard { router: self, id, leader_messages })
+        Some(RouteGuard { router: self, id, leader_messages, queued_count })
     }
 
     pub fn close_route(&self, id: RouteId) {
@@ -144,9 +164,26 @@ impl CallRouter {
         Ok(())
     }
 
+    /// Refuses the call if the lease ends while calls are still queued, as when the thread that forwards them hangs.
+    pub async fn refuse_call_if_queue_stalls(self: Arc<Self>, call_id: CallId) {
+        let has_queued_calls = |state: &mut RouterState, _| {
+            state.open_route.as_ref().is_some_and(|open| open.queued_count.load(Ordering::Relaxed) > 0)
+        };
+        loop {
+            sleep(LEASE_POLL_INTERVAL).await;
+            if !self.update_state(has_queued_calls) {
+                return;
+            }
+            if self.get_usable_route().is_none() {
+                return self.update_clients(|clients, _| clients.refuse_unanswered_call(call_id));
+            }
+        }
+    }
+
     /// Returns whether a call that has just got `RequestError::Unavailable` was in flight at a planned end of the epoch.
     pub async fn has_planned_change_failed_call(&self) -> bool {
-        if self.planned_change_probe.get().is_some_and(|probe| !probe()) {
+        let has_just_closed = self.update_state(|state, now| now < state.closed_at + END_CAUSE_DELAY);
+        if has_just_closed && self.planned_change_probe.get().is_some_and(|probe| !probe()) {
             sleep(END_CAUSE_DELAY).await;
         }
         self.has_recent_planned_change()
@@ -177,6 +214,7 @@ impl CallRouter {
 
 impl OpenRoute {
     fn send_to_leader(&self, message: Message) {
+        self.queued_count.fetch_add(1, Ordering::Relaxed);
         // The receiver outlives the route.
         let _ = self.leader_sender.send(message);
     }
@@ -223,8 +261,15 @@ impl OpenRoute {
 pub struct RouteGuard<'a> {
     router: &'a CallRouter,
     pub id: RouteId,
-    /// It ends when the route is closed.
-    pub leader_messages: UnboundedReceiver<Message>,
+    leader_messages: UnboundedReceiver<Message>,
+    queued_count: Arc<AtomicUsize>,
+}
+
+impl RouteGuard<'_> {
+    /// Returns the next message for the leader, or `None` once the route is closed.
+    pub async fn receive_message(&mut self) -> Option<Message> {
+        self.leader_messages.recv().await.inspect(|_| _ = self.queued_count.fetch_sub(1, Ordering::Relaxed))
+    }
 }
 
 impl Drop for RouteGuard<'_> {

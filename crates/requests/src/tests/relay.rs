@@ -68,7 +68,7 @@ async fn node_that_was_in_no_epoch_makes_every_kind_of_call_through_a_member() {
     read_tokens(&mut stream, &mut tokens, 300).await;
     assert!(outside.get_request(OWNER, id).await.unwrap().tokens.starts_with(&tokens));
     assert_eq!(outside.list_requests(RequestFilter::default()).await.unwrap()[0].id, id);
-    assert_eq!(outside.list_usage(UsageFilter::default()).await.unwrap().len(), 1);
+    assert_eq!(outside.list_usage(UsageFilter { owner: None, days: 0..=UnixDay::MAX }).await.unwrap().len(), 1);
 
     // A cut link interrupts nothing, and leaves no subscriber that would prevent a later interruption.
     relay.shutdown().await;

@@ -1,19 +1,22 @@
 //! Applies the access policy to every path, and finishes every response.
 
+use std::time::Duration;
+
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{CACHE_CONTROL, CONNECTION, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use caldera_requests::RequestError;
+use caldera_requests::{MAX_HOLD_DURATION, RequestError};
 
 use super::{AccessPolicy, Caller, extract_key};
+use crate::NodeMode;
 use crate::codec::render_anthropic_error;
 use crate::delivery::resume::ResumeCall;
 use crate::error::ApiError;
 use crate::http::body::discard_request;
 use crate::http::pages::is_public_page;
-use crate::http::routes::{HEALTH_PATH, SharedState};
+use crate::http::routes::{HEALTH_PATH, ServerState, SharedState};
 use crate::parse::Endpoint;
 
 /// These answer without a group, and hold no client data. A monitoring key may use only them.
@@ -32,6 +35,10 @@ const STATUS_ROUTES: [&str; 10] = [
 const UNKNOWN_ROUTE: &str = "other";
 const UNCONFIRMED_KEYS_MESSAGE: &str = "this node is in no serving group, and too few peers confirm its API keys; retry \
     later or on another node. `caldera status` names the cause";
+const DEPARTURE_MESSAGE: &str = "this node is drained or stopping; retry, or resume a saved request, on another node";
+/// The official SDKs prefer this header to `Retry-After`. Another node can take the call at once.
+const DEPARTURE_RETRY_HEADER: (&str, &str) = ("retry-after-ms", "100");
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 fn create_unconfirmed_keys_error() -> ApiError {
     ApiError { message: UNCONFIRMED_KEYS_MESSAGE.into(), ..RequestError::Unavailable.into() }
@@ -75,6 +82,25 @@ async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap
     }
 }
 
+/// `authorize_route`, after which it applies the `NodeMode`.
+async fn admit_call(state: &ServerState, route: &str, headers: &HeaderMap) -> Result<Option<Caller>, ApiError> {
+    let needs_group = route == HEALTH_PATH || !STATUS_ROUTES.contains(&route) && !is_public_page(route);
+    let hold_call = async {
+        while needs_group && state.group.get_node_mode() == NodeMode::ChangingEpoch {
+            tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
+        }
+    };
+    let _ = tokio::time::timeout(MAX_HOLD_DURATION, hold_call).await;
+    let caller = authorize_route(&state.access, route, headers).await?;
+    match state.group.get_node_mode() {
+        NodeMode::Departing if needs_group => {
+            Err(ApiError { message: DEPARTURE_MESSAGE.into(), ..RequestError::Unavailable.into() })
+        }
+        NodeMode::Relaying if needs_group && route != HEALTH_PATH => Err(RequestError::Unavailable.into()),
+        _ => Ok(caller),
+    }
+}
+
 pub async fn guard_request(State(state): SharedState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or(UNKNOWN_ROUTE, MatchedPath::as_str);
@@ -83,7 +109,7 @@ pub async fn guard_request(State(state): SharedState, request: Request, next: Ne
     let mut request = Request::from_parts(parts, body);
     state.access.reload_keys().await;
     let were_keys_stale = state.access.keys.is_stale();
-    let mut response = match authorize_route(&state.access, route, request.headers()).await {
+    let mut response = match admit_call(&state, route, request.headers()).await {
         Ok(None) => next.run(request).await,
         Ok(Some(caller @ Caller(None))) if were_keys_stale && STATUS_ROUTES.contains(&route) => {
             request.extensions_mut().insert(caller);
@@ -114,6 +140,11 @@ pub async fn guard_request(State(state): SharedState, request: Request, next: Ne
     {
         *response.body_mut() = render_anthropic_error(&error).to_string().into();
         response.headers_mut().remove(axum::http::header::CONTENT_LENGTH);
+    }
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE && state.group.get_node_mode() == NodeMode::Departing {
+        // A retry on a new connection can reach another node.
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        response.headers_mut().insert(DEPARTURE_RETRY_HEADER.0, HeaderValue::from_static(DEPARTURE_RETRY_HEADER.1));
     }
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

@@ -49,8 +49,8 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
         if limits != generation_limits {
             (generation_limits, remaining_pass_count) = (limits, PASS_COUNT);
         }
-        // A stale list may lack an owner's new key.
-        if remaining_pass_count == 0 || generation_limits.is_empty() || keys.is_stale() {
+        // A stale list may lack an owner's new key, and so may that of a node that relays.
+        if remaining_pass_count == 0 || generation_limits.is_empty() || keys.is_stale() || !state.group.is_serving() {
             continue;
         }
         let Ok(services) = state.get_services() else { continue };

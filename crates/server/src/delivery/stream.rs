@@ -21,6 +21,7 @@ use serde_json::json;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::NodeMode;
 use crate::codec::{Codec, ResumePoint, SseEvent, create_codec, encode_trailer};
 use crate::delivery::output::OutputSummary;
 use crate::delivery::source::{OutputEvent, OutputSource};
@@ -154,7 +155,9 @@ impl EventWriter {
                     let is_due = self.last_write_time.elapsed() >= interval;
                     self.keep_alive_timer.as_mut().reset(if is_due { Instant::now() } else { self.last_write_time } + interval);
                     if is_due {
-                        break StreamPiece::Comment(if self.state.group.is_serving() { "keep-alive" } else { "waiting for the group" }.into());
+                        let is_relayed = matches!(self.state.group.get_node_mode(), NodeMode::Relaying | NodeMode::Departing);
+                        let has_group = is_relayed || self.state.group.is_serving();
+                        break StreamPiece::Comment(if has_group { "keep-alive" } else { "waiting for the group" }.into());
                     }
                 }
             }

@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::http::idle::{ConnectionActivity, IdleConnections, MIN_IDLE_DURATION, TrackedStream};
 use crate::limits::{HEADER_TIMEOUT, MAX_CONNECTION_COUNT, TLS_HANDSHAKE_TIMEOUT};
@@ -31,26 +32,40 @@ const MAX_BUFFER_BYTE_COUNT: usize = 64 << 10;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+pub struct Lifetime {
+    pub listener_closed: CancellationToken,
+    pub shutdown: CancellationToken,
+    /// Has a token from the headers of each request to the end of its response.
+    pub open_responses: TaskTracker,
+}
+
 /// Returns once `shutdown` is cancelled and the open responses have ended.
 pub async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     router: Router,
     connection_limit: usize,
-    shutdown: CancellationToken,
+    Lifetime { listener_closed, shutdown, open_responses }: Lifetime,
 ) {
     let (slots, idle_connections) = (Arc::new(Semaphore::new(connection_limit)), Arc::new(IdleConnections::default()));
     let graceful = GracefulShutdown::new();
     let mut connections = JoinSet::new();
     let accept =
         || async { io::Result::Ok((listener.accept().await?.0, acquire_slot(&slots, &idle_connections).await)) };
-    while let Some(accepted) = shutdown.run_until_cancelled(accept()).await {
+    while let Some(Some(accepted)) = shutdown.run_until_cancelled(listener_closed.run_until_cancelled(accept())).await {
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, slot)) => {
                 let activity = idle_connections.register_connection();
                 let closed = activity.closed.clone();
-                let connection = serve_connection(stream, tls.clone(), router.clone(), graceful.watcher(), activity);
+                let connection = serve_connection(
+                    stream,
+                    tls.clone(),
+                    router.clone(),
+                    graceful.watcher(),
+                    activity,
+                    open_responses.clone(),
+                );
                 connections.spawn(async move {
                     if let Some(Err(error)) = closed.run_until_cancelled(connection).await {
                         tracing::debug!(kind = %error.kind(), "a client connection failed");
@@ -65,6 +80,7 @@ pub async fn accept_connections(
         }
     }
     drop(listener);
+    shutdown.cancelled().await;
     let _ = timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await;
 }
 
@@ -92,15 +108,23 @@ async fn serve_connection(
     router: Router,
     watcher: Watcher,
     activity: Arc<ConnectionActivity>,
+    open_responses: TaskTracker,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     rustix::net::sockopt::set_tcp_user_timeout(&stream, crate::limits::SEND_TIMEOUT.as_millis() as u32)?;
     match tls {
         Some(tls) => {
-            serve_http(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??, router, watcher, activity).await
+            serve_http(
+                timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??,
+                router,
+                watcher,
+                activity,
+                open_responses,
+            )
+            .await
         }
-        None => serve_http(stream, router, watcher, activity).await,
+        None => serve_http(stream, router, watcher, activity, open_responses).await,
     }
 }
 
@@ -109,11 +133,12 @@ async fn serve_http(
     router: Router,
     watcher: Watcher,
     activity: Arc<ConnectionActivity>,
+    open_responses: TaskTracker,
 ) -> io::Result<()> {
     let (router, stream) =
         (TowerToHyperService::new(router), TrackedStream { stream, activity: Arc::clone(&activity) });
     let service = service_fn(move |request| {
-        let guard = activity.start_request();
+        let guard = (activity.start_request(), open_responses.token());
         let keep_guard = move |frame| {
             let _ = &guard;
             frame

@@ -33,7 +33,7 @@ use crate::records::usage::list_usage;
 use crate::submission::submit::create_request;
 use crate::submission::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
 use crate::submission::workers::{FairWorkerPool, Priority, WorkerPool};
-use crate::{GroupView, KeyRing, ServerOptions, Services};
+use crate::{GroupView, KeyRing, NodeMode, ServerOptions, Services};
 
 pub const HEALTH_PATH: &str = "/health";
 /// Bounds the whole outputs that `GET` holds in memory before they are rendered.
@@ -67,7 +67,11 @@ pub type SharedState = State<Arc<ServerState>>;
 impl ServerState {
     /// Returns the nodes that a deletion has not reached. They erase their copies before they serve again.
     pub fn list_absent_nodes(&self) -> Vec<String> {
-        Vec::from_iter(self.group.get_status().get_excluded_name().map(str::to_owned))
+        let status = self.group.get_status();
+        // A call that was in flight at this node's handover has ended through a member.
+        let own_name = (status.epoch.is_none() && self.group.get_node_mode() == NodeMode::Departing)
+            .then_some(&*status.reporting_node);
+        status.get_excluded_name().into_iter().chain(own_name).map(str::to_owned).collect()
     }
 
     pub fn new(
@@ -180,7 +184,13 @@ impl ServerState {
         if self.group.is_draining() && !is_retry {
             return Err(RequestError::Draining);
         }
-        if self.group.is_serving() && !self.access.keys.is_stale() { Ok(()) } else { Err(RequestError::Unavailable) }
+        // The guard has admitted the call before this mode began, and the request service waits for a route.
+        let is_in_transition = matches!(self.group.get_node_mode(), NodeMode::ChangingEpoch | NodeMode::Departing);
+        if (is_in_transition || self.group.is_serving()) && !self.access.keys.is_stale() {
+            Ok(())
+        } else {
+            Err(RequestError::Unavailable)
+        }
     }
 
     fn describe_model(&self) -> Result<Value, ApiError> {

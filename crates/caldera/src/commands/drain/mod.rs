@@ -1,5 +1,7 @@
 //! `caldera drain`: refuses new requests on every node, and waits until the running ones have ended.
 
+mod node;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -17,6 +19,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub struct DrainArguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// Drain only this node: it hands its work to the others, and finishes its open responses
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
     /// Accept new requests again
     #[arg(long)]
     cancel: bool,
@@ -25,8 +30,11 @@ pub struct DrainArguments {
     timeout_s: u64,
 }
 
-pub async fn run(DrainArguments { cluster, cancel, timeout_s }: DrainArguments) -> Result<()> {
+pub async fn run(DrainArguments { cluster, node, cancel, timeout_s }: DrainArguments) -> Result<()> {
     let client = cluster.create_client()?;
+    if let Some(name) = node {
+        return node::drain_node(&client, &name, !cancel, timeout_s).await;
+    }
     let known_sequence = send_command(&client, DrainCommand::default()).await.find_latest_command().sequence;
     // The time orders this command after one that only an unreachable node still holds.
     let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;

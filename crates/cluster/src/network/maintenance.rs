@@ -1,0 +1,252 @@
+//! Takes one node out of a serving group, for `caldera drain --node` and for SIGTERM.
+//!
+//! The node announces its `Departure`, and withdraws once every member has heard of it and the others can continue without
+//! it. Of two members that have heard of each other's departure, the one with the lower ID withdraws first, so both never do.
+
+use std::time::Duration;
+
+use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::TaskTracker;
+
+use super::membership::{Membership, State};
+use crate::formation::{ChannelId, Departure, Obstacle, Stage};
+
+/// A withdrawn node returns if the others have been unable to form a group for this long.
+const RETURN_DELAY_NS: u64 = 1_000_000_000;
+/// A stopping node expects the restart of a peer for this long after that peer was last connected.
+const RESTART_TIMEOUT_NS: u64 = 5_000_000_000;
+/// A stopping node keeps its open responses for this long without a group, unless a node is about to return.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STOP_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Maintenance {
+    /// When this node announced its departure.
+    announced_ns: u64,
+    /// When a group without this node last existed or was able to form.
+    dispensable_ns: u64,
+    /// By node, the latest tick at which it was connected.
+    connected_ns: Vec<Option<u64>>,
+    open_responses: TaskTracker,
+}
+
+/// The answer to `Purpose::DrainNode`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeDrainState {
+    NotDraining,
+    /// The node does not drain, for this reason.
+    Refused(String),
+    /// The node is still needed, for this reason.
+    Waiting(String),
+    /// The others serve without the node. It is drained when the count is 0.
+    HandedOver {
+        open_response_count: usize,
+    },
+}
+
+/// Why a node cannot withdraw.
+enum HandoverObstacle {
+    /// It lasts until the operator changes the configuration.
+    Permanent(String),
+    Temporary(String),
+}
+
+impl Membership {
+    /// The HTTP server holds a token of the result for each open response.
+    pub fn get_open_responses(&self) -> TaskTracker {
+        self.lock_state().maintenance.open_responses.clone()
+    }
+
+    /// Returns whether this node refuses new calls for maintenance.
+    pub fn is_departing(&self) -> bool {
+        let state = self.lock_state();
+        let own = state.formation.get_own_announcement();
+        own.is_withdrawn || own.departure == Some(Departure::Stop)
+    }
+
+    pub fn has_recent_planned_end(&self) -> bool {
+        self.lock_state().formation.has_recent_planned_end(get_monotonic_ns())
+    }
+
+    /// The drain lasts until this process exits, or until a call without `is_draining`.
+    pub(super) fn set_node_draining(&self, is_draining: bool) -> NodeDrainState {
+        let mut state = self.lock_state();
+        let departure = state.formation.get_own_announcement().departure;
+        match self.check_handover(&state) {
+            Err(HandoverObstacle::Permanent(reason)) if is_draining => return NodeDrainState::Refused(reason),
+            _ if departure == Some(Departure::Stop) && !is_draining => {
+                return NodeDrainState::Refused("it is stopping".into());
+            }
+            _ if departure.is_some() != is_draining => {
+                tracing::info!(is_draining, "the operator changed the drain state of this node");
+                self.announce_departure(&mut state, is_draining.then_some(Departure::Drain));
+            }
+            _ => {}
+        }
+        self.update_withdrawal(&mut state);
+        self.get_node_drain_state(&state)
+    }
+
+    /// Refuses new calls, hands over if that is possible, and returns when the open responses have ended. It returns
+    /// earlier if no group can continue them, and at the latest after `stop_timeout`.
+    pub async fn prepare_stop(&self, stop_timeout: Duration) {
+        self.announce_departure(&mut self.lock_state(), Some(Departure::Stop));
+        let (start, mut served_at, mut logged_at) = (Instant::now(), Instant::now(), Instant::now());
+        loop {
+            {
+                let mut state = self.lock_state();
+                let (formation, now_ns) = (&state.formation, get_monotonic_ns());
+                let mut announcements = (0..state.reports.len()).filter_map(|node| formation.get_announcement(node));
+                if announcements.all(|node| node.departure == Some(Departure::Stop)) {
+                    return;
+                }
+                let is_excluded = formation.find_epoch_without_self().is_some();
+                let is_member = !is_excluded && (state.epoch.is_some() || formation.has_recent_planned_end(now_ns));
+                let expects_all_nodes = self.expects_all_nodes(&state);
+                if is_excluded || is_member || expects_all_nodes {
+                    served_at = Instant::now();
+                }
+                let is_handover_possible = !matches!(self.check_handover(&state), Err(HandoverObstacle::Permanent(_)));
+                let awaits_handover = is_member
+                    && expects_all_nodes
+                    && is_handover_possible
+                    && !self.find_drain_command(&state).is_draining;
+                let open_response_count = state.maintenance.open_responses.len();
+                if !awaits_handover && (open_response_count == 0 || served_at.elapsed() >= OUTAGE_TIMEOUT) {
+                    return;
+                }
+                self.update_withdrawal(&mut state);
+                let reason = match self.get_node_drain_state(&state) {
+                    NodeDrainState::Waiting(reason) if awaits_handover => reason,
+                    _ => format!("{open_response_count} responses are open"),
+                };
+                if start.elapsed() >= stop_timeout {
+                    return tracing::warn!("this node stops after {stop_timeout:?}, although {reason}");
+                }
+                if logged_at.elapsed() >= STOP_LOG_INTERVAL {
+                    logged_at = Instant::now();
+                    tracing::info!("this node does not stop yet, because {reason}; SIGINT stops it at once");
+                }
+            }
+            sleep(STOP_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Must be called at each tick.
+    pub(super) fn update_withdrawal(&self, state: &mut State) {
+        let now_ns = get_monotonic_ns();
+        state.maintenance.connected_ns.resize(state.reports.len(), None);
+        for (report, connected_ns) in state.reports.iter().zip(&mut state.maintenance.connected_ns) {
+            *connected_ns = report.as_ref().map(|_| now_ns).or(*connected_ns);
+        }
+        let own = state.formation.get_own_announcement();
+        let is_withdrawn = own.departure.is_some() && {
+            let is_dispensable = match own.is_withdrawn {
+                true => {
+                    state.formation.find_epoch_without_self().is_some()
+                        || state.formation.check_group_without(self.rank).is_ok()
+                }
+                false => self.check_handover(state).is_ok(),
+            };
+            if is_dispensable {
+                state.maintenance.dispensable_ns = now_ns;
+            }
+            is_dispensable || own.is_withdrawn && now_ns - state.maintenance.dispensable_ns < RETURN_DELAY_NS
+        };
+        if is_withdrawn != own.is_withdrawn {
+            if is_withdrawn {
+                tracing::info!("this node hands its work over to the others");
+            } else if own.departure.is_some() {
+                tracing::warn!("this node resumes its work, because the others can no longer serve without it");
+            }
+            self.apply_event(state, |formation, now_ns| formation.handle_withdrawal(is_withdrawn, now_ns));
+        }
+    }
+
+    fn announce_departure(&self, state: &mut State, departure: Option<Departure>) {
+        state.maintenance.announced_ns = get_monotonic_ns();
+        self.apply_event(state, |formation, now_ns| formation.handle_departure(departure, now_ns));
+    }
+
+    fn get_node_drain_state(&self, state: &State) -> NodeDrainState {
+        let own = state.formation.get_own_announcement();
+        match self.check_handover(state) {
+            _ if own.departure.is_none() => NodeDrainState::NotDraining,
+            Err(HandoverObstacle::Permanent(reason) | HandoverObstacle::Temporary(reason)) if !own.is_withdrawn => {
+                NodeDrainState::Waiting(reason)
+            }
+            Ok(()) if own.is_withdrawn => {
+                NodeDrainState::HandedOver { open_response_count: state.maintenance.open_responses.len() }
+            }
+            _ => NodeDrainState::Waiting("the others are forming a group".into()),
+        }
+    }
+
+    /// Returns whether each node is compatible and connected, or has just exited and may be restarting.
+    fn expects_all_nodes(&self, state: &State) -> bool {
+        let (own_identity, now_ns) = (state.formation.get_own_announcement().identity, get_monotonic_ns());
+        state.maintenance.connected_ns.iter().enumerate().all(|(node, connected_ns)| {
+            match state.formation.get_announcement(node) {
+                Some(node) => node.identity.is_none() || node.identity == own_identity,
+                None => connected_ns.is_some_and(|time_ns| now_ns - time_ns < RESTART_TIMEOUT_NS),
+            }
+        })
+    }
+
+    fn check_handover(&self, state: &State) -> Result<(), HandoverObstacle> {
+        use HandoverObstacle::{Permanent, Temporary};
+        let (formation, get_name) = (&state.formation, |node: NodeId| &self.config.nodes[node].name);
+        if formation.find_epoch_without_self().is_some() {
+            return Ok(());
+        }
+        if self.config.get_max_missing_count() == 0 {
+            return Err(Permanent(
+                "max_missing_nodes is 0, so the group needs every node; set it to 1, or drain the whole group".into(),
+            ));
+        }
+        if !formation.is_serving(get_monotonic_ns()) {
+            return Err(Temporary(format!("no group serves: {}", self.describe_problem(state))));
+        }
+        let members = formation.get_members();
+        if let Err(obstacle) = formation.check_group_without(self.rank) {
+            let lacks_copies = |node: NodeId| {
+                let statistics = state.reports[node].as_ref().and_then(|report| report.statistics.as_ref());
+                statistics.is_some_and(|statistics| statistics.standby.byte_count == 0)
+            };
+            return Err(match (obstacle, (NodeSet::from_count(state.reports.len()) - members).first()) {
+                (_, Some(absent_node)) => Temporary(format!("{} has not rejoined", get_name(absent_node))),
+                (Obstacle::NoMajority, _) => Permanent("the other nodes are no majority".into()),
+                (Obstacle::NoCablePath, _) => Permanent("no path of cables joins the other nodes".into()),
+                (Obstacle::NotCovering(node), _) if lacks_copies(node) => {
+                    Permanent(format!("{} has no standby copies", get_name(node)))
+                }
+                (Obstacle::NotCovering(node), _) => {
+                    Temporary(format!("{} is loading its standby copies", get_name(node)))
+                }
+                _ => Temporary("the other nodes are not ready to form a group".into()),
+            });
+        }
+        for peer in members.without(self.rank) {
+            let has_heard =
+                formation.get_echoed_ns(ChannelId::for_control(peer)) >= Some(state.maintenance.announced_ns);
+            let announcement =
+                formation.get_announcement(peer).filter(|peer| has_heard && peer.stage == Stage::Serving);
+            let announcement =
+                announcement.ok_or_else(|| Temporary("not all members have confirmed the handover".into()))?;
+            if announcement.departure.is_some() && peer < self.rank && formation.check_group_without(peer).is_ok() {
+                return Err(Temporary(format!("{} hands over first", get_name(peer))));
+            }
+        }
+        // Without this node, a page that another member lacks might have to be computed again.
+        let mut schedulers =
+            members.iter().filter_map(|node| state.reports[node].as_ref()?.statistics.as_ref()?.scheduler.as_ref());
+        if schedulers.any(|scheduler| scheduler.incomplete_page_count > 0 && scheduler.excluded_node != Some(self.rank))
+        {
+            return Err(Temporary("a member still lacks KV pages".into()));
+        }
+        Ok(())
+    }
+}
