@@ -62,7 +62,10 @@ async fn node_that_was_in_no_epoch_makes_every_kind_of_call_through_a_member() {
     let (epoch, outside) = (RunningEpoch::start(&services[..2]).await, &services[2]);
     assert_eq!(outside.submit(create_request(1, 1), Admission::Open).await.err(), Some(RequestError::Unavailable));
     let mut relay = start_relay(outside, &services[1]).await;
-    let mut stream = outside.submit(create_request(1, 50_000), Admission::Open).await.unwrap();
+    let mut request = create_request(1, 50_000);
+    // Usage omits a request without a creation time.
+    request.metadata.created_unix_s = 86_400;
+    let mut stream = outside.submit(request, Admission::Open).await.unwrap();
     let (id, mut tokens) = (stream.info.id, Vec::new());
     let get_status = async || services[0].get_request(OWNER, id).await.unwrap().status;
     read_tokens(&mut stream, &mut tokens, 300).await;
