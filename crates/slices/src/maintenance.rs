@@ -15,6 +15,7 @@ use crate::protocol::{Offer, Query};
 use crate::provider::ModelProvider;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// For each tick. A pass over 140 GB takes 70 minutes.
 const SCRUB_BYTE_COUNT: u64 = 32 << 20;
 /// A node with a weight cache never reads its slices, so without scrubbing both copies of one could decay unnoticed.
@@ -47,8 +48,10 @@ pub fn spawn_maintenance(provider: Arc<ModelProvider>, source: Option<Arc<Checkp
             next_scrubbed_slice: 0,
             scrub_start: Instant::now(),
         };
-        if source.is_none() {
-            reporter.sleep_unless_stopped(TICK_INTERVAL)?;
+        // A source cuts its own slices in the scan that its peers start, so it waits longer than they do.
+        let deadline = Instant::now() + if source.is_some() { 3 * TICK_INTERVAL } else { TICK_INTERVAL };
+        while Instant::now() < deadline && !maintenance.slices.is_scanning() {
+            reporter.sleep_unless_stopped(SCAN_POLL_INTERVAL)?;
         }
         loop {
             match maintenance.run_tick(&reporter) {

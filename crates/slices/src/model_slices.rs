@@ -70,6 +70,10 @@ impl ModelSlices {
         self.scan.is_some()
     }
 
+    pub fn is_scanning(&self) -> bool {
+        self.scan.as_ref().is_some_and(SourceScan::is_running)
+    }
+
     /// Replaces the shares whose slices the node must have.
     pub fn set_shares(&self, shares: &[Share]) -> Result<()> {
         let mut current = lock_mutex(&self.shares);

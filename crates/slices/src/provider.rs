@@ -93,7 +93,7 @@ impl ModelProvider {
 
     /// Deletes the slices of a source, until a node without the files asks for an offer.
     pub(crate) fn delete_source_slices(&self, slices: &ModelSlices) -> Result<()> {
-        std::fs::remove_file(self.options.get_manifest_path())?;
+        self.options.delete_manifest()?;
         slices.set_shares(&[])?;
         slices.delete_unused_slices()?;
         lock_mutex(&self.state).is_requested = false;

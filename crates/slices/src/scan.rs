@@ -60,6 +60,10 @@ impl SourceScan {
         receiver
     }
 
+    pub fn is_running(&self) -> bool {
+        lock_mutex(&self.state).thread_count > 0
+    }
+
     fn run_jobs(&self) {
         let mut buffers = ReadBuffers::default();
         while let Some((slices, recipients)) = self.take_job() {
