@@ -7,6 +7,7 @@ use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use caldera_system::SystemThread;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,7 @@ pub trait Peers: Send + Sync {
     fn find_next_hop(&self, name: &str) -> String;
     /// Returns a value that changes when the node restarts, or `None` unless it is connected and has hashed its model.
     fn get_process_id(&self, name: &str) -> Option<u64>;
+    fn is_serving(&self) -> bool;
     /// Returns whether all nodes serve together, and each has all its slices.
     fn is_group_complete(&self) -> bool;
     fn is_stopped(&self) -> bool;
@@ -60,6 +62,8 @@ impl SliceStatus {
 
 pub struct NodeContext {
     pub peers: Arc<dyn Peers>,
+    /// Those of the process, before the loaded rank restricts the other threads to the service cores.
+    cores: Vec<usize>,
     counters: Mutex<SliceStatus>,
     /// What each waiting thread has reported last.
     problems: Mutex<Vec<(ThreadId, String)>>,
@@ -74,7 +78,12 @@ pub struct ProblemReporter<'a> {
 
 impl NodeContext {
     pub fn new(peers: Arc<dyn Peers>) -> Self {
-        Self { peers, counters: Mutex::default(), problems: Mutex::default() }
+        Self {
+            peers,
+            cores: SystemThread::CURRENT.list_allowed_cores(),
+            counters: Mutex::default(),
+            problems: Mutex::default(),
+        }
     }
 
     pub fn get_status(&self) -> SliceStatus {
@@ -88,6 +97,13 @@ impl NodeContext {
 
     pub fn create_reporter(&self) -> ProblemReporter<'_> {
         ProblemReporter { context: self, thread_id: std::thread::current().id(), last_log: None }
+    }
+
+    /// Lets the calling thread use the compute cores if they are idle.
+    pub fn claim_idle_cores(&self) {
+        if !self.peers.is_serving() {
+            SystemThread::CURRENT.set_allowed_cores(&self.cores);
+        }
     }
 
     pub fn check_running(&self) -> Result<()> {

@@ -165,6 +165,7 @@ impl ModelSlices {
         let mut is_connected = true;
         let result = self.read_local_slices(slices, is_urgent, &mut |run| {
             self.context.check_running()?;
+            self.context.claim_idle_cores();
             let result = write_message(connection, &TransferMessage::Run(run.slices.clone()));
             result.and_then(|()| Ok(connection.write_all(&run.records)?)).inspect_err(|_| is_connected = false)?;
             self.context.update_counters(|counters| counters.sent_byte_count += run.records.len() as u64);

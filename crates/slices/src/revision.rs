@@ -100,7 +100,11 @@ impl ModelOptions {
     pub(crate) fn delete_manifest(&self) -> std::io::Result<()> {
         let directory = self.list_directories()[0].join(TOKENIZER_DIRECTORY_NAME);
         let results = [fs::remove_dir_all(directory), fs::remove_file(self.get_manifest_path())];
-        results.into_iter().filter_map(Result::err).find(|error| error.kind() != std::io::ErrorKind::NotFound).map_or(Ok(()), Err)
+        results
+            .into_iter()
+            .filter_map(Result::err)
+            .find(|error| error.kind() != std::io::ErrorKind::NotFound)
+            .map_or(Ok(()), Err)
     }
 
     pub(crate) fn open_manifest(&self, manifest: &Manifest) -> Result<Checkpoint> {

@@ -67,6 +67,7 @@ impl SourceScan {
     fn run_jobs(&self) {
         let mut buffers = ReadBuffers::default();
         while let Some((slices, recipients)) = self.take_job() {
+            self.context.claim_idle_cores();
             let (first, last) = (self.grid.locate_slice(slices.start), self.grid.locate_slice(slices.end - 1));
             let tensor = self.tensors[first.tensor_index].select_rows(first.rows.start..last.rows.end);
             let rows = tensor.convert_rows(0..tensor.column_count, &mut buffers);

@@ -76,10 +76,8 @@ fn print_group(status: &ClusterStatus) {
     let epoch = status.epoch.map(|epoch| format!(", epoch {epoch}")).unwrap_or_default();
     let node_count = status.nodes.len();
     let members = status.excluded_rank.map(|_| format!("{} of ", node_count - 1)).unwrap_or_default();
-    println!(
-        "{}: {model} ({weight_type}) on {members}{node_count} nodes{epoch} (as seen by {reporting_node})",
-        state.get_name()
-    );
+    let model = if model.is_empty() { "no model yet".to_owned() } else { format!("{model} ({weight_type})") };
+    println!("{}: {model} on {members}{node_count} nodes{epoch} (as seen by {reporting_node})", state.get_name());
     if let Some(warning) = &status.warning {
         println!("warning: {warning}");
     } else if status.max_missing_nodes > 0 && *state != GroupState::Forming && status.covered_ranks.len() < node_count {

@@ -114,7 +114,7 @@ fn wait_for_report(site: &Site, expected_warning: &str, expected_metric: &str) {
 }
 
 /// A call in flight gets 503 when the epoch ends. With its `Idempotency-Key`, each retry joins the same request.
-fn send_until_acknowledged(site: &Site, index: usize, body: &Value) -> Response {
+pub fn send_until_acknowledged(site: &Site, index: usize, body: &Value) -> Response {
     let (mut response, key) = (None, body["seed"].to_string());
     wait_until(TIMEOUT, "the request is acknowledged", || {
         let call = site.http.post(site.get_url(index, "/v1/completions")).header("Idempotency-Key", &key).json(body);

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use caldera_cluster::SliceStatus;
 use rustix::process::Signal;
 
+use crate::memory_errors::{NodeMemory, send_until_acknowledged};
 use crate::site::*;
 
 const SOURCE_INDEX: usize = 1;
@@ -83,6 +84,22 @@ fn eight_nodes_start_from_one_copy_and_rebuild_an_empty_disk_without_it() {
     assert_eq!(site.get_status(5).system_fingerprint, fingerprint);
     run_request(&mut site);
     site.verify_outputs();
+}
+
+#[test]
+fn memory_error_is_repaired_from_the_peers_if_the_slices_on_disk_are_damaged() {
+    let mut site = start_with_one_copy("tiny", 3, "mesh", false);
+    let Some(memory) = NodeMemory::open(&site, 2) else { return };
+    for path in list_slice_files(&site, 2) {
+        fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    // The prompt starts with this token.
+    memory.flip_bits(memory.find_embedding(&site, 300) + 5, 1);
+    let stream = site.submit_stream(100, 20, |body| send_until_acknowledged(&site, 0, body));
+    site.finish_stream(stream);
+    site.verify_outputs();
+    let log = fs::read_to_string(site.get_path("ws2.log")).unwrap();
+    assert!(log.contains("repaired a memory error") && log.contains("slices on disk are damaged"), "{log}");
 }
 
 #[test]

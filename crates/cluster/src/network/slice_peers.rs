@@ -85,6 +85,10 @@ impl Peers for SlicePeers {
         })
     }
 
+    fn is_serving(&self) -> bool {
+        self.read_membership(Membership::is_serving)
+    }
+
     fn is_group_complete(&self) -> bool {
         self.read_membership(|membership| {
             let state = membership.lock_state();

@@ -82,6 +82,10 @@ impl Peers for TestPeers {
         lock_mutex(&self.network.services).get(&name.parse().ok()?).map(|(service, _)| Arc::as_ptr(service) as u64)
     }
 
+    fn is_serving(&self) -> bool {
+        false
+    }
+
     fn is_group_complete(&self) -> bool {
         self.network.is_complete.load(SeqCst)
     }
