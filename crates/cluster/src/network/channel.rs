@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::bulk_window::BulkWindow;
+use super::heartbeat_delta::HeartbeatBaseline;
 use super::membership::Membership;
 use super::tls::{ConnectError, DialRoute};
 use super::wire::{ChannelMessage, Purpose, encode_frame, read_message};
@@ -118,6 +119,7 @@ fn register_channel(membership: &Membership, id: ChannelId, peer_incarnation: u6
         handle.send_bulk(frame.clone());
     }
     state.channels.insert(id, handle);
+    state.heartbeat_baselines.remove(&id);
     state.dial_errors.remove(&id);
     state.refusals[id.peer_rank] = None;
     membership.apply_event(&mut state, |formation, now_ns| formation.handle_connected(id, peer_incarnation, now_ns))
@@ -157,6 +159,7 @@ async fn read_frames(
     closed: &CancellationToken,
 ) -> Result<()> {
     let (mut partial_message, mut partial_api_keys) = (Vec::new(), Vec::new());
+    let mut baseline = HeartbeatBaseline::default();
     loop {
         let message = read_message(&mut reader).await?;
         let mut state = membership.lock_state();
@@ -164,9 +167,10 @@ async fn read_frames(
             return Ok(());
         }
         match message {
-            ChannelMessage::Heartbeat { heartbeat, report, is_tick, has_api_keys } => {
+            ChannelMessage::Heartbeat { mut heartbeat, report, is_tick, has_api_keys } => {
                 state.has_api_keys[id.peer_rank] = has_api_keys;
-                if let Some(report) = report {
+                if let Some(mut report) = report {
+                    baseline.restore_known_parts(&mut heartbeat, &mut report);
                     // The request store may have opened since the `Hello`.
                     if let Err(reason) = membership.check_upgrade_state(&mut state, &report.upgrade_state) {
                         drop(state);

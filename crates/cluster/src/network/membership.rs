@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::acceptor::{bind_listener, run_acceptor};
 use super::api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 use super::channel::{ChannelHandle, run_dialer};
+use super::heartbeat_delta::HeartbeatBaseline;
 use super::link_quality::LinkQuality;
 use super::links::LinkInbox;
 use super::maintenance::Maintenance;
@@ -108,6 +109,8 @@ pub(super) struct State {
     /// By rank: why the latest connection with that peer was refused, and when.
     pub refusals: Vec<Option<(String, u64)>>,
     pub dial_errors: BTreeMap<ChannelId, String>,
+    /// Of the heartbeats that this node has sent on the latest connection of each control channel.
+    pub heartbeat_baselines: BTreeMap<ChannelId, HeartbeatBaseline>,
     pub ended_epoch_count: u64,
     /// Of the last notice of a divergence.
     pub diverged_ranks: NodeSet,
@@ -189,6 +192,7 @@ impl Membership {
             reports,
             refusals: vec![None; rank_count],
             dial_errors: BTreeMap::new(),
+            heartbeat_baselines: BTreeMap::new(),
             ended_epoch_count: 0,
             diverged_ranks: NodeSet::EMPTY,
             drain_epoch_counter: 0,
@@ -400,9 +404,13 @@ impl Membership {
     fn run_actions(&self, state: &mut State, is_tick: bool) {
         for action in state.formation.take_actions() {
             match action {
-                Action::Send(id, heartbeat) => {
-                    let report =
+                Action::Send(id, mut heartbeat) => {
+                    let mut report =
                         (id.kind == ChannelKind::Control).then(|| Box::new(self.get_own_report(state).clone()));
+                    if let Some(report) = &mut report {
+                        let baseline = state.heartbeat_baselines.entry(id).or_default();
+                        baseline.remove_known_parts(&mut heartbeat, report, id.peer_rank);
+                    }
                     let has_api_keys = state.has_api_keys[self.rank];
                     let message = ChannelMessage::Heartbeat { heartbeat, report, is_tick, has_api_keys };
                     state.channels[&id].send_urgent(encode_frame(&message));
@@ -474,7 +482,8 @@ impl Membership {
         self.update_upgrade_state(&mut state);
         let report = self.get_own_report(&mut state);
         let progress = self.local.update_report(report);
-        report.progress_count = progress.compute.progress_count;
+        let received_byte_count: u64 = report.links.iter().map(|link| link.received_byte_count).sum();
+        report.progress_count = progress.compute.progress_count + received_byte_count;
         let covered_absences = report.covered_absences;
         self.update_link_qualities(&mut state);
         state.formation.handle_tick(get_monotonic_ns());

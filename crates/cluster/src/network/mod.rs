@@ -5,6 +5,7 @@ mod api_keys;
 mod bulk_window;
 mod channel;
 mod drain;
+mod heartbeat_delta;
 mod link_quality;
 mod links;
 mod maintenance;

@@ -110,8 +110,7 @@ impl TickView<'_> {
     }
 
     fn sum_progress(&self, node: NodeId) -> u64 {
-        let received_byte_count: u64 = self.list_links(node).map(|link| link.received_byte_count).sum();
-        received_byte_count + self.get_report(node).map_or(0, |report| report.progress_count)
+        self.get_report(node).map_or(0, |report| report.progress_count)
     }
 
     /// Sums over the peers for which this rank can wait. Nothing connects the steps with a follower that they exclude.

@@ -130,7 +130,7 @@ pub struct NodeReport {
     pub covered_absences: NodeSet,
     /// Why the standby copies failed to load. Only a restart tries again.
     pub standby_problem: Option<String>,
-    /// Increases with each unit of the rank's work.
+    /// Increases with each unit of the rank's work, and with each byte that its links receive.
     pub progress_count: u64,
     pub compute_ms_per_step: Option<f64>,
     pub wait_ms_per_step: Option<f64>,

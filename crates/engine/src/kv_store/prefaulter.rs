@@ -37,17 +37,16 @@ impl KvPrefaulter {
         std::mem::replace(&mut self.was_decoding, is_decoding) && is_chunk || is_decoding
     }
 
-    /// Keeps pages beyond `used_page_count` committed. While requests decode, it starts only when half of the headroom
-    /// is used, and each thread commits one arena per call.
+    /// Keeps pages beyond `used_page_count` committed, and commits at most one headroom per call. While requests decode,
+    /// it starts only when half of the headroom is used, and each thread commits one arena per call.
     pub fn extend_headroom(&mut self, cache: &KvCache, pool: &ThreadPool, used_page_count: usize, is_decoding: bool) {
         if self.next_arena == 0 {
             let min_headroom = if is_decoding { self.headroom_page_count / 2 } else { self.headroom_page_count };
             if self.committed_page_count >= (used_page_count + min_headroom).min(cache.get_page_count()) {
                 return;
             }
-            // A restarted node lacks all used pages. Committing them at once would stall the streams for seconds.
-            let base_page_count = if is_decoding { self.committed_page_count } else { used_page_count };
-            self.target_page_count = base_page_count.min(used_page_count) + self.headroom_page_count;
+            // A restarted node lacks all used pages. Committing them at once would take seconds, and count as a hang.
+            self.target_page_count = self.committed_page_count.min(used_page_count) + self.headroom_page_count;
         }
         let (committer, thread_count) = (cache.get_committer(), pool.get_thread_count());
         let arena_count = committer.get_arena_count();
@@ -74,7 +73,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_restarted_node_commits_the_used_pages_gradually_while_streams_wait() {
+    fn a_restarted_node_commits_the_used_pages_gradually() {
         let layers = vec![KvLayer::Grouped { head_size: 32 }];
         let cache = KvCache::new(KvShape { kv_type: KvType::K12V8, kv_head_count: 1, layers }, 4000).unwrap();
         let pool = ThreadPool::new(&PoolOptions::with_parked_threads(1));
@@ -85,6 +84,6 @@ mod tests {
                 prefaulter.committed_page_count
             },
         );
-        assert_eq!(page_counts, [1024, 1536, 2012, 2012, 3512]);
+        assert_eq!(page_counts, [1024, 1536, 2012, 2012, 2524]);
     }
 }
