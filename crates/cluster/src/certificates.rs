@@ -17,6 +17,7 @@ use rcgen::{
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 use x509_parser::oid_registry::OID_X509_EXT_NAME_CONSTRAINTS;
 
@@ -25,9 +26,10 @@ use crate::durable_file::replace_file;
 /// Of the common name of an API authority that this program has created.
 const API_AUTHORITY_PREFIX: &str = "Caldera api authority ";
 
+const ID_NAME_SUFFIX: &str = ".id.caldera.internal";
 const CROSS_CERTIFICATES_EXTENSION: &str = "cross.crt";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CertificateUse {
     /// Mutual TLS on control connections and cables.
     Cluster,
@@ -44,7 +46,12 @@ pub struct CertificatePaths {
 }
 
 impl CertificatePaths {
-    /// Returns the file with one certificate for `key` and each name of `Authority::list_added_names`.
+    /// Returns the file with the cluster authorities that running nodes may still have after a rotation.
+    pub fn get_previous_authorities_path(&self) -> PathBuf {
+        self.authority.with_extension("previous.crt")
+    }
+
+    /// Returns the file with the further certificates for `key`, from `Authority::issue_added_certificates`.
     pub fn get_added_certificates_path(&self) -> PathBuf {
         self.certificate.with_extension("added.crt")
     }
@@ -56,6 +63,8 @@ impl CertificatePaths {
 }
 
 impl CertificateUse {
+    pub const ALL: [Self; 2] = [Self::Cluster, Self::Api];
+
     fn get_name(self) -> &'static str {
         match self {
             Self::Cluster => "cluster",
@@ -88,6 +97,19 @@ pub(crate) fn get_tls_name(node_name: &str) -> String {
     format!("{node_name}.caldera.internal")
 }
 
+/// Returns the DNS name by which a cluster certificate has `NodeConfig::id`.
+pub fn format_id_name(id: u32) -> String {
+    format!("{id}{ID_NAME_SUFFIX}")
+}
+
+pub(crate) fn read_node_id(certificate: &CertificateDer<'_>) -> Option<u32> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    certificate.subject_alternative_name().ok()??.value.general_names.iter().find_map(|name| match name {
+        GeneralName::DNSName(name) => name.strip_suffix(ID_NAME_SUFFIX)?.parse().ok(),
+        _ => None,
+    })
+}
+
 pub struct Authority {
     certificate_use: CertificateUse,
     certificate_pem: String,
@@ -99,8 +121,7 @@ pub struct Authority {
 impl Authority {
     /// Returns a new authority whose key exists only in memory.
     pub fn generate(certificate_use: CertificateUse) -> Result<Self> {
-        let common_name = format!("Caldera {} authority {:08x}", certificate_use.get_name(), rand::random::<u32>());
-        let parameters = create_authority_parameters(common_name);
+        let parameters = create_authority_parameters(generate_common_name(certificate_use));
         let key = KeyPair::generate()?;
         let certificate_pem = parameters.self_signed(&key)?.pem();
         Ok(Self {
@@ -139,6 +160,24 @@ impl Authority {
         let cross_path = certificate_path.with_extension(CROSS_CERTIFICATES_EXTENSION);
         let cross_certificates_pem = if cross_path.exists() { read_file(&cross_path)? } else { String::new() };
         Ok(Self { certificate_use, certificate_pem, cross_certificates_pem, issuer })
+    }
+
+    /// Replaces the cluster authority in `directory`. The previous one signs the new one, so that running nodes accept
+    /// `caldera apply`. Nodes with the new authority accept no earlier certificate.
+    pub fn rotate_cluster_authority(directory: &Path) -> Result<Self> {
+        let Ok(mut authority) = Self::load_or_create(CertificateUse::Cluster, directory) else {
+            return Self::create_files(CertificateUse::Cluster, directory);
+        };
+        // `caldera apply` removes this file once all members have the current authority.
+        let path = CertificateUse::Cluster.get_paths(directory, "").get_previous_authorities_path();
+        let earlier_pem = if path.exists() { read_file(&path)? } else { String::new() };
+        if earlier_pem.is_empty() {
+            authority.cross_certificates_pem.clear();
+        }
+        replace_file(&path, &(earlier_pem + &authority.certificate_pem), 0o644)?;
+        let mut parameters = create_authority_parameters(generate_common_name(CertificateUse::Cluster));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        authority.save_new_key(directory, parameters.clone(), parameters).map(|()| authority)
     }
 
     /// Writes a new authority to `directory`, in place of any earlier one.
@@ -195,10 +234,19 @@ impl Authority {
     /// Gives this API authority a new key, so that its new certificate in `directory` validates no earlier server. The
     /// previous key signs the new one, so that an earlier certificate validates the new servers.
     pub fn replace_key(&mut self, directory: &Path, host_names: &[String], added_names: &[String]) -> Result<()> {
-        let (parameters, key) = (self.create_constrained_parameters(host_names, added_names)?, KeyPair::generate()?);
         // The subject stays, since a self-issued certificate does not count against the path length (RFC 5280, 6.1.4).
         // The constraints of an earlier certificate would not permit the added names.
-        let mut cross_parameters = self.create_constrained_parameters(host_names, &[])?;
+        let cross_parameters = self.create_constrained_parameters(host_names, &[])?;
+        self.save_new_key(directory, self.create_constrained_parameters(host_names, added_names)?, cross_parameters)
+    }
+
+    fn save_new_key(
+        &mut self,
+        directory: &Path,
+        parameters: CertificateParams,
+        mut cross_parameters: CertificateParams,
+    ) -> Result<()> {
+        let key = KeyPair::generate()?;
         cross_parameters.use_authority_key_identifier_extension = true;
         self.cross_certificates_pem.insert_str(0, &cross_parameters.signed_by(&key, &self.issuer)?.pem());
         self.certificate_pem = parameters.self_signed(&key)?.pem();
@@ -224,7 +272,7 @@ impl Authority {
     }
 
     /// Writes a new key and certificate for the node, and this authority's certificate, to `directory`.
-    /// `host_names` are the DNS names and IP addresses that clients use. A cluster certificate needs none.
+    /// `host_names` are the DNS names and IP addresses that clients use. A cluster certificate has only `format_id_name`.
     pub fn issue_certificate(&self, directory: &Path, node_name: &str, host_names: &[String]) -> Result<()> {
         let (key, paths) = (KeyPair::generate()?, self.certificate_use.get_paths(directory, node_name));
         create_private_directory(directory)?;
@@ -234,12 +282,26 @@ impl Authority {
         write_file(&paths.key, &key.serialize_pem(), 0o600)
     }
 
-    /// Writes one certificate for each of `added_names`, with the key that `issue_certificate` wrote.
-    pub fn issue_added_certificates(&self, directory: &Path, node_name: &str, added_names: &[String]) -> Result<()> {
+    /// Writes one certificate for each of `added_names`, with the key that `issue_certificate` wrote. If there are
+    /// `original_names`, a certificate with only those precedes the main one, which older clients refuse for an added name.
+    pub fn issue_added_certificates(
+        &self,
+        directory: &Path,
+        node_name: &str,
+        original_names: &[String],
+        added_names: &[String],
+    ) -> Result<()> {
         let paths = self.certificate_use.get_paths(directory, node_name);
-        let key = KeyPair::from_pem(&read_file(&paths.key)?)?;
-        let certificates = added_names.chunks(1).map(|names| self.sign_key(&key, node_name, names));
-        write_file(&paths.get_added_certificates_path(), &certificates.collect::<Result<String>>()?, 0o644)
+        let (key, mut text) = (KeyPair::from_pem(&read_file(&paths.key)?)?, String::new());
+        if !original_names.is_empty() {
+            let chain = read_file(&paths.certificate)?;
+            text = self.sign_key(&key, node_name, original_names)?
+                + &chain[..chain.len() - self.cross_certificates_pem.len()];
+        }
+        for names in added_names.chunks(1) {
+            text += &self.sign_key(&key, node_name, names)?;
+        }
+        write_file(&paths.get_added_certificates_path(), &text, 0o644)
     }
 
     fn sign_key(&self, key: &KeyPair, node_name: &str, host_names: &[String]) -> Result<String> {
@@ -268,6 +330,10 @@ fn get_constraint_name(host_name: &str) -> String {
     host_name
         .parse::<IpAddr>()
         .map_or_else(|_| host_name.trim_start_matches("*.").to_ascii_lowercase(), |ip| ip.to_string())
+}
+
+fn generate_common_name(certificate_use: CertificateUse) -> String {
+    format!("Caldera {} authority {:08x}", certificate_use.get_name(), rand::random::<u32>())
 }
 
 fn create_authority_parameters(common_name: String) -> CertificateParams {

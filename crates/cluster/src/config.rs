@@ -1,5 +1,6 @@
 //! The cluster file: nodes, cables and settings.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
+use crate::certificates::CertificateUse;
+use crate::configuration::NodeIdentity;
 use crate::formation::GroupRules;
 use crate::settings::{REMOVED_SETTINGS, Settings};
 
@@ -41,12 +44,20 @@ pub struct ClusterConfig {
     /// The settings in the file that this version ignores.
     #[serde(skip)]
     pub removed_settings: Vec<&'static str>,
+    /// See `ConfigurationRecord::version`.
+    #[serde(skip)]
+    pub applied_version: u64,
+    /// By rank and use, the certificates from `caldera apply` that supersede those in `certificate_directory`.
+    #[serde(skip)]
+    pub applied_certificate_directories: BTreeMap<(usize, CertificateUse), PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub name: String,
+    /// Distinguishes this machine from earlier ones with its name. Its cluster certificate must have the ID.
+    pub id: Option<u32>,
     /// The listen address for other nodes and for the operator's commands.
     pub control: SocketAddr,
     /// The address that others dial to reach `control`, if a proxy or NAT is in between.
@@ -158,15 +169,29 @@ impl ClusterConfig {
     /// Validates the configuration and writes it to `cluster.toml` in `directory`. Returns the path.
     pub fn save(&self, directory: &Path) -> Result<PathBuf> {
         self.validate()?;
+        let path = directory.join(CLUSTER_FILE_NAME);
+        crate::durable_file::replace_file(&path, &self.format_text()?, 0o644)?;
+        Ok(path)
+    }
+
+    /// Returns the cluster file in one form, whatever its comments and layout were.
+    pub fn format_text(&self) -> Result<String> {
         let without_cables = Self { cables: Vec::new(), ..self.clone() };
         let mut text = toml::to_string(&without_cables)?;
         for cable in &self.cables {
             let (a, b) = (toml::Value::try_from(&cable.a)?, toml::Value::try_from(&cable.b)?);
             text += &format!("\n[[cable]]\na = {a}\nb = {b}\n");
         }
-        let path = directory.join(CLUSTER_FILE_NAME);
-        crate::durable_file::replace_file(&path, &text, 0o644)?;
-        Ok(path)
+        Ok(text)
+    }
+
+    /// Returns an argument for `load`.
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.join(&self.custom_file_name)
+    }
+
+    pub fn find_node(&self, identity: &NodeIdentity) -> Option<usize> {
+        self.nodes.iter().position(|node| node.name == identity.name && node.id == identity.id)
     }
 
     pub fn get_rank(&self, name: &str) -> Result<usize> {
@@ -215,7 +240,22 @@ impl ClusterConfig {
         configured.unwrap_or_else(|| self.get_data_directory(rank).join("cache"))
     }
 
+    /// Returns the directory of the cluster certificate that is in effect.
     pub fn get_certificate_directory(&self, rank: usize) -> PathBuf {
+        self.get_directory_for_use(rank, CertificateUse::Cluster)
+    }
+
+    pub fn get_directory_for_use(&self, rank: usize, certificate_use: CertificateUse) -> PathBuf {
+        let applied = self.applied_certificate_directories.get(&(rank, certificate_use)).cloned();
+        applied.unwrap_or_else(|| self.get_installed_certificate_directory(rank))
+    }
+
+    /// Returns whether this machine has the cluster key of the node `rank`.
+    pub fn has_node_key(&self, rank: usize) -> bool {
+        CertificateUse::Cluster.get_paths(&self.get_certificate_directory(rank), &self.nodes[rank].name).key.exists()
+    }
+
+    pub fn get_installed_certificate_directory(&self, rank: usize) -> PathBuf {
         let configured = self.find_path(rank, |settings| &settings.certificate_directory);
         configured.unwrap_or_else(|| self.directory.join("certificates"))
     }
@@ -258,7 +298,8 @@ impl ClusterConfig {
         let describe_node = |(rank, node): (usize, &NodeConfig)| {
             let work_share = self.get_settings(rank).work_share.filter(|&work_share| work_share != 1);
             let suffix = work_share.map_or(String::new(), |work_share| format!(" with work_share {work_share}"));
-            format!("rank {rank} = {} at {}{suffix}", node.name, node.control)
+            let id = node.id.map_or(String::new(), |id| format!(" (ID {id})"));
+            format!("rank {rank} = {}{id} at {}{suffix}", node.name, node.control)
         };
         let describe_cable = |cable: &CableConfig| {
             let mut ends = [&cable.a, &cable.b].map(|end| format!("{} at {}", end.node, end.address));
@@ -308,7 +349,7 @@ impl ClusterConfig {
     }
 
     fn validate_node(&self, rank: usize) -> Result<(), String> {
-        let NodeConfig { name, control, control_dial, api, settings } = &self.nodes[rank];
+        let NodeConfig { name, control, control_dial, api, settings, .. } = &self.nodes[rank];
         let is_label = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-');
         if !is_label || !(1..=MAX_NAME_LENGTH).contains(&name.len()) || name.starts_with('-') || name.ends_with('-') {
             return Err(format!(

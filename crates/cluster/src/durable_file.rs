@@ -19,3 +19,11 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     };
     write_text().with_context(|| format!("cannot write {}", path.display()))
 }
+
+/// A missing file is no error.
+pub fn remove_optional_file(path: &Path) -> Result<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}

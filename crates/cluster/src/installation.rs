@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificates::{CertificateUse, read_api_authority_name};
 use crate::config::ClusterConfig;
-use crate::durable_file::replace_file;
+use crate::durable_file::{remove_optional_file, replace_file};
 
-const HISTORY_FILE_NAME: &str = "history.toml";
+pub(crate) const HISTORY_FILE_NAME: &str = "history.toml";
 const AUTHORITY_ID_FILE_NAME: &str = "authority-id";
 const STORE_FILE_NAME: &str = "requests.sqlite3";
 const ID_DIGIT_COUNT: usize = 64;
@@ -126,11 +126,7 @@ pub(crate) fn describe_legacy_directory(name: &str, data_directory: &Path, confi
 
 /// Makes `check_data_directory` accept `data_directory` with any cluster authority.
 pub fn remove_authority_ids(data_directory: &Path) -> Result<()> {
-    let path = data_directory.join(AUTHORITY_ID_FILE_NAME);
-    match std::fs::remove_file(&path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot remove {}", path.display())),
-    }
+    remove_optional_file(&data_directory.join(AUTHORITY_ID_FILE_NAME))
 }
 
 /// Returns an error if the node `rank` must not start on its data directory.
@@ -158,7 +154,7 @@ pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
          or {}",
         directory.display(),
         path.display(),
-        describe_import(&directory, &config.directory.join(&config.custom_file_name))
+        describe_import(&directory, &config.get_path())
     );
     Ok(())
 }

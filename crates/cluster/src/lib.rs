@@ -2,6 +2,7 @@
 
 mod certificates;
 mod config;
+pub mod configuration;
 mod durable_file;
 pub mod formation;
 mod installation;
@@ -15,12 +16,12 @@ mod settings;
 mod status;
 
 use caldera_system::panic_guard;
-pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory};
+pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory, format_id_name};
 pub use config::{
     CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, MIN_FAILOVER_NODE_COUNT, NodeConfig,
     is_model_path, normalize_name,
 };
-pub use durable_file::replace_file;
+pub use durable_file::{remove_optional_file, replace_file};
 pub use installation::{InstallationHistory, check_data_directory, claim_data_directory, remove_authority_ids};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use own_certificate::OwnCertificate;

@@ -13,6 +13,7 @@ use caldera_system::WaitPolicy;
 
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
+use crate::configuration::SavedConfiguration;
 use crate::installation::{describe_legacy_directory, remove_authority_ids};
 use crate::port::PortReservation;
 use crate::resources::{
@@ -123,11 +124,12 @@ pub fn write_local_cluster(
     let authority = Authority::generate(CertificateUse::Cluster)?;
     for (rank, name) in names.into_iter().enumerate().take(rank_count) {
         authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
-        // Each start has a new authority.
+        // Each start has a new authority and a new cluster file.
+        SavedConfiguration::remove_file(&directory.join(&name))?;
         remove_authority_ids(&directory.join(&name))?;
         let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
         let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-        nodes.push(NodeConfig { name, control, control_dial: None, api, settings: Settings::default() });
+        nodes.push(NodeConfig { name, id: None, control, control_dial: None, api, settings: Settings::default() });
     }
     let get_end = |rank: usize| CableEnd { node: nodes[rank].name.clone(), address: nodes[rank].control, dial: None };
     let cables = cables.iter().map(|&(a, b)| CableConfig { a: get_end(a), b: get_end(b) }).collect();

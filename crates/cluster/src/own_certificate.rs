@@ -19,7 +19,7 @@ impl OwnCertificate {
     pub fn new(config: &ClusterConfig, rank: usize) -> Self {
         let (name, data_directory) = (&config.nodes[rank].name, config.get_data_directory(rank));
         Self {
-            installed: CertificateUse::Api.get_paths(&config.get_certificate_directory(rank), name),
+            installed: CertificateUse::Api.get_paths(&config.get_directory_for_use(rank, CertificateUse::Api), name),
             copy_path: data_directory.join(format!("{name}.own-api.pem")),
             data_directory,
         }

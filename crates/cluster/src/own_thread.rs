@@ -8,7 +8,10 @@ use crate::panic_guard::exit_on_panic;
 /// Runs `task` on a new thread with its own runtime. Dropping the returned future cancels it.
 ///
 /// One busy worker can delay every timer and socket of its runtime, even while the other workers are idle.
-pub async fn run_on_own_thread(name: &str, task: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+pub async fn run_on_own_thread<T: Send + 'static>(
+    name: &str,
+    task: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
     let (mut sender, receiver) = oneshot::channel();
     let run_task = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
         Ok(runtime) => {

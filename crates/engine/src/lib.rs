@@ -37,7 +37,7 @@ pub use protocol::{
     OwnerId, RequestTag,
 };
 pub use rank::{
-    BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, Rank, RankOptions, StandbyLoader,
+    BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, Rank, RankOptions, RetiredRank, StandbyLoader,
     StepBenchmark, StepSeries, StepShape,
 };
 pub use reference::{RecordedGeneration, Reference, ReferenceMemory, StreamingProgress, StreamingReference};

@@ -47,7 +47,7 @@ impl EpochRunner {
     /// Returns `Ok` after a shutdown, and an error if this process cannot continue.
     pub async fn run_epochs(
         &self,
-        mut rank_thread: RankThread,
+        rank_thread: &mut RankThread,
         mut sessions: mpsc::UnboundedReceiver<EpochSession>,
     ) -> Result<()> {
         let stopped = self.membership.get_stop_token();
@@ -76,7 +76,7 @@ impl EpochRunner {
                 return Ok(());
             };
             let start = Instant::now();
-            let has_store_failed = self.run_epoch(&rank_thread, session).await?;
+            let has_store_failed = self.run_epoch(rank_thread, session).await?;
             if has_store_failed && self.config.get_max_missing_count() > 0 {
                 sleep(STORE_FAILURE_DELAY).await;
             }

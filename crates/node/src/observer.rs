@@ -4,13 +4,15 @@ use std::net::TcpStream;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use caldera_cluster::formation::Activity;
-use caldera_cluster::network::{LocalNode, LocalProgress, NodeReport};
+use caldera_cluster::network::{Configurator, LocalNode, LocalProgress, NodeReport};
 use caldera_collective::LinkMonitor;
-use caldera_engine::{RankMonitor, RankOptions, RankStatistics};
+use caldera_engine::{RankOptions, RankStatistics};
 use caldera_requests::RequestService;
 use caldera_slices::SliceService;
+use tokio::sync::watch;
 
 use crate::plan::NodePlan;
+use crate::rank_thread::RankState;
 use crate::thread_probe::ThreadProbe;
 
 /// The weight that the step averages keep at each heartbeat with new steps: a time constant of about one second.
@@ -36,9 +38,9 @@ struct StepAverages {
 
 #[derive(Default)]
 struct Sources {
-    load_progress: f64,
-    standby_problem: Option<String>,
-    rank_monitor: Option<Arc<RankMonitor>>,
+    /// With the name of the main weight type.
+    plan: Option<(Arc<NodePlan>, &'static str)>,
+    rank_state: Option<watch::Receiver<RankState>>,
     requests: Option<RequestService>,
     links: Option<EpochLinks>,
     averages: StepAverages,
@@ -48,31 +50,28 @@ struct Sources {
 #[derive(Default)]
 pub struct Observer {
     pub epoch_loop_probe: Arc<ThreadProbe>,
-    /// With the name of the main weight type.
-    plan: OnceLock<(Arc<NodePlan>, &'static str)>,
+    configurator: Option<Arc<Configurator>>,
     slice_service: OnceLock<Arc<SliceService>>,
     sources: Mutex<Sources>,
 }
 
 impl Observer {
+    pub fn new(configurator: Arc<Configurator>) -> Self {
+        Self { configurator: Some(configurator), ..Self::default() }
+    }
+
     pub fn set_plan(&self, plan: &Arc<NodePlan>) {
-        self.plan.get_or_init(|| (Arc::clone(plan), plan.checkpoint.get_tensors().find_main_weight_type().get_name()));
+        self.lock_sources().plan =
+            Some((Arc::clone(plan), plan.checkpoint.get_tensors().find_main_weight_type().get_name()));
+    }
+
+    pub fn set_rank(&self, plan: &Arc<NodePlan>, state: watch::Receiver<RankState>) {
+        self.set_plan(plan);
+        self.lock_sources().rank_state = Some(state);
     }
 
     pub fn set_slice_service(&self, service: Arc<SliceService>) {
         self.slice_service.get_or_init(|| service);
-    }
-
-    pub fn set_load_progress(&self, loaded_byte_count: u64, total_byte_count: u64) {
-        self.lock_sources().load_progress = loaded_byte_count as f64 / total_byte_count.max(1) as f64;
-    }
-
-    pub fn set_rank_monitor(&self, monitor: Arc<RankMonitor>) {
-        self.lock_sources().rank_monitor = Some(monitor);
-    }
-
-    pub fn set_standby_problem(&self, problem: String) {
-        self.lock_sources().standby_problem = Some(problem);
     }
 
     pub fn set_requests(&self, requests: RequestService) {
@@ -99,11 +98,15 @@ impl Observer {
 
 impl LocalNode for Observer {
     fn get_weight_type(&self) -> &'static str {
-        self.plan.get().map_or("", |&(_, weight_type)| weight_type)
+        self.lock_sources().plan.as_ref().map_or("", |&(_, weight_type)| weight_type)
     }
 
     fn get_model_name(&self) -> Option<String> {
-        self.plan.get().map(|(plan, _)| plan.checkpoint.get_name().to_owned())
+        self.lock_sources().plan.as_ref().map(|(plan, _)| plan.checkpoint.get_name().to_owned())
+    }
+
+    fn get_configurator(&self) -> Option<Arc<Configurator>> {
+        self.configurator.clone()
     }
 
     fn get_slice_service(&self) -> Option<Arc<SliceService>> {
@@ -115,10 +118,10 @@ impl LocalNode for Observer {
     }
 
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
-        let Sources { load_progress, standby_problem, rank_monitor, requests, links, averages, network_poll_count } =
-            &mut *self.lock_sources();
+        let Sources { plan, rank_state, requests, links, averages, network_poll_count } = &mut *self.lock_sources();
         report.slices = self.slice_service.get().and_then(|service| service.get_status());
-        let Some((plan, _)) = self.plan.get() else { return LocalProgress::default() };
+        let Some((plan, _)) = plan else { return LocalProgress::default() };
+        let rank_state = rank_state.as_ref().map(|state| state.borrow().clone()).unwrap_or_default();
         let RankOptions { kernels, pool, .. } = &plan.rank_options;
         kernels.get_name().clone_into(&mut report.kernels);
         report.thread_count = pool.thread_count;
@@ -126,15 +129,15 @@ impl LocalNode for Observer {
             Some(slices) => slices.stored_byte_count as f64 / slices.required_byte_count.max(1) as f64,
             None => plan.checkpoint.get_hash_progress(),
         };
-        report.load_progress = source_progress.midpoint(*load_progress);
-        report.standby_problem.clone_from(standby_problem);
+        report.load_progress = source_progress.midpoint(rank_state.load_progress);
+        report.standby_problem = rank_state.standby_result.and_then(Result::err);
         report.epoch_id = links.as_ref().map(|links| links.epoch_id);
         let mut progress = LocalProgress::default();
         if let Some(links) = links {
             links.update_report(report);
             progress.compute.is_busy = links.is_rank_joining;
         }
-        if let Some(monitor) = rank_monitor {
+        if let Some(monitor) = rank_state.monitor {
             progress.compute.is_busy |= monitor.is_in_step();
             progress.compute.progress_count = monitor.get_progress_count();
             progress.network_poll_count = monitor.get_network_poll_count();

@@ -31,6 +31,7 @@ const EXPERT_BUFFER_BYTE_COUNT_PER_HIDDEN_CHANNEL: usize = 55 << 10;
 /// The longest context that counts for the KV of the peak.
 const PEAK_CONTEXT_LENGTH: usize = 1 << 16;
 
+#[derive(Clone)]
 pub struct NodePlan {
     pub settings: Settings,
     pub models: NodeModels,
@@ -45,6 +46,8 @@ pub struct NodePlan {
     /// The draft model or MTP layer, with its KV.
     pub draft_byte_count: usize,
     memory_check: Option<MemoryCheck>,
+    /// The default of `memory_limit`: what was available before this process loaded any weight.
+    default_memory_limit: ByteSize,
 }
 
 impl NodePlan {
@@ -79,7 +82,16 @@ impl NodePlan {
     }
 
     pub fn with_models(config: &ClusterConfig, rank: usize, models: NodeModels) -> Result<Self> {
-        Self::with_memory_planner(config, rank, models, |demand, _| demand.plan_memory())
+        Self::with_memory_planner(config, rank, models, ByteSize(get_available_memory()), |demand, _| {
+            demand.plan_memory()
+        })
+    }
+
+    /// Returns the plan of this running node for another configuration.
+    pub(crate) fn plan_again(&self, config: &ClusterConfig, rank: usize) -> Result<Self> {
+        Self::with_memory_planner(config, rank, self.models.clone(), self.default_memory_limit, |demand, _| {
+            demand.plan_memory()
+        })
     }
 
     /// Like `with_models`, but if a predicted peak does not fit, it builds and returns the tokenizer, and plans with the measured
@@ -91,14 +103,16 @@ impl NodePlan {
         models: NodeModels,
     ) -> Result<(Self, Option<TextModel>)> {
         let mut text_model = None;
-        let plan = Self::with_memory_planner(config, rank, models, |demand, settings| {
-            let memory = demand.plan_memory()?;
-            if memory.check.is_none() {
-                return Ok(memory);
-            }
-            text_model = Some(load_text_model(settings, demand.checkpoint)?);
-            ProcessMemory::measure_process().map_or(Ok(memory), |measurement| demand.plan_measured_memory(measurement))
-        })?;
+        let plan =
+            Self::with_memory_planner(config, rank, models, ByteSize(get_available_memory()), |demand, settings| {
+                let memory = demand.plan_memory()?;
+                if memory.check.is_none() {
+                    return Ok(memory);
+                }
+                text_model = Some(load_text_model(settings, demand.checkpoint)?);
+                ProcessMemory::measure_process()
+                    .map_or(Ok(memory), |measurement| demand.plan_measured_memory(measurement))
+            })?;
         Ok((plan, text_model))
     }
 
@@ -106,13 +120,14 @@ impl NodePlan {
         config: &ClusterConfig,
         rank: usize,
         models: NodeModels,
+        default_memory_limit: ByteSize,
         plan_memory: impl FnOnce(&MemoryDemand, &Settings) -> Result<MemoryPlan>,
     ) -> Result<Self> {
         let (mut settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
         let checkpoint = Arc::clone(&models.model);
         let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares, Default::default())?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
-        let available_memory = settings.memory_limit.unwrap_or_else(|| ByteSize(get_available_memory()));
+        let available_memory = settings.memory_limit.unwrap_or(default_memory_limit);
         let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config());
         let defaults = SchedulerOptions::default();
         let mut scheduler = SchedulerOptions {
@@ -178,6 +193,7 @@ impl NodePlan {
             queue_byte_count: memory.queue_byte_count,
             draft_byte_count,
             memory_check: memory.check,
+            default_memory_limit,
         })
     }
 

@@ -3,24 +3,37 @@
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use caldera_collective::Communicator;
-use caldera_engine::{EpochControl, EpochError, KvDisk, LoadError, Rank, RepairError, StandbyLoader};
+use caldera_engine::{
+    EpochControl, EpochError, KvDisk, LoadError, Rank, RankMonitor, RepairError, RetiredRank, StandbyLoader,
+};
 use caldera_requests::LeaderScheduler;
 use caldera_system::NodeSet;
 use caldera_system::panic_guard::PanicGuard;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
-use crate::observer::Observer;
 use crate::plan::NodePlan;
 
-/// Standby copies load with one thread for this many compute threads.
+/// Weights that load while the node serves do so with one thread for this many compute threads.
 const THREADS_PER_STANDBY_THREAD: usize = 16;
 
 enum Job {
     RunEpoch(Box<EpochJob>),
     HandleDivergence(NodeSet),
     RepairMemory(oneshot::Sender<Result<(), RepairError>>),
+    Call(Box<dyn FnOnce(&mut Rank) + Send>),
+    Retire(mpsc::Sender<RetiredRank>),
+}
+
+/// How far a rank has loaded.
+#[derive(Clone, Default)]
+pub struct RankState {
+    pub load_progress: f64,
+    pub monitor: Option<Arc<RankMonitor>>,
+    load_error: Option<String>,
+    /// Also `Ok` for a rank without standby copies.
+    pub standby_result: Option<Result<(), String>>,
 }
 
 struct EpochJob {
@@ -34,55 +47,105 @@ struct EpochJob {
 /// The thread ends when this is dropped and its epoch has ended.
 pub struct RankThread {
     jobs: mpsc::Sender<Job>,
-    loaded: oneshot::Receiver<Result<(), LoadError>>,
+    state: watch::Receiver<RankState>,
 }
 
 impl RankThread {
     /// The rank runs no epoch before `kv_disk` has its value, which depends on the model's hash.
-    pub fn spawn(
+    pub fn spawn(plan: Arc<NodePlan>, kv_disk: oneshot::Receiver<std::io::Result<Option<KvDisk>>>) -> Result<Self> {
+        Self::spawn_with_threads(plan.rank_options.pool.thread_count, plan, kv_disk)
+    }
+
+    /// Returns an argument for `replace_rank`.
+    pub fn spawn_successor(plan: Arc<NodePlan>, is_in_background: bool) -> Result<Self> {
+        let divisor = if is_in_background { THREADS_PER_STANDBY_THREAD } else { 1 };
+        let (_, kv_disk) = oneshot::channel();
+        Self::spawn_with_threads(plan.rank_options.pool.thread_count.div_ceil(divisor), plan, kv_disk)
+    }
+
+    fn spawn_with_threads(
+        load_thread_count: usize,
         plan: Arc<NodePlan>,
-        observer: Arc<Observer>,
         kv_disk: oneshot::Receiver<std::io::Result<Option<KvDisk>>>,
     ) -> Result<Self> {
-        let ((jobs, job_receiver), (loaded_sender, loaded)) = (mpsc::channel(), oneshot::channel());
-        let standby_sender = spawn_standby_thread(Arc::clone(&plan), Arc::clone(&observer))?;
+        let ((jobs, job_receiver), (state_sender, state)) = (mpsc::channel(), watch::channel(RankState::default()));
+        let standby_sender = spawn_standby_thread(Arc::clone(&plan), state_sender.clone())?;
         let run = move || {
             let _guard = PanicGuard::new();
-            let record_progress = |loaded_count, total_count| observer.set_load_progress(loaded_count, total_count);
+            let record_progress = |loaded_count: u64, total_count: u64| {
+                state_sender.send_modify(|state| state.load_progress = loaded_count as f64 / total_count.max(1) as f64);
+            };
             let add_kv_disk = |mut rank: Rank| {
                 rank.set_kv_disk(kv_disk.blocking_recv().unwrap_or(Ok(None)).map_err(LoadError::KvDisk)?);
                 Ok(rank)
             };
-            match Rank::load(&plan.checkpoint, plan.rank_options.clone(), &record_progress).and_then(add_kv_disk) {
-                Ok(mut rank) => {
+            let result = Rank::load_with_threads(
+                &plan.checkpoint,
+                plan.rank_options.clone(),
+                load_thread_count,
+                &record_progress,
+            );
+            match result.and_then(add_kv_disk) {
+                // The change that needed this rank has been abandoned.
+                Ok(_) if state_sender.is_closed() => {}
+                Ok(rank) => {
                     // Loading reuses large blocks, which the default thresholds keep mapped.
                     caldera_system::fix_allocator_thresholds();
                     caldera_system::release_free_memory();
                     if let Some(cores) = &plan.settings.service_cores {
                         caldera_system::restrict_unpinned_threads(std::process::id(), cores);
                     }
-                    observer.set_rank_monitor(rank.get_monitor());
-                    let _ = loaded_sender.send(Ok(()));
+                    state_sender.send_modify(|state| state.monitor = Some(rank.get_monitor()));
                     let _ = standby_sender.send(rank.create_standby_loader());
-                    job_receiver.into_iter().for_each(|job| {
-                        match job {
-                            Job::RunEpoch(job) => run_job(&mut rank, *job),
-                            Job::HandleDivergence(ranks) => rank.handle_divergence(ranks),
-                            Job::RepairMemory(result) => drop(result.send(rank.repair_memory(&plan.checkpoint))),
-                        }
-                        // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
-                        caldera_system::release_free_memory();
-                    });
+                    run_jobs(rank, &plan, job_receiver);
                 }
-                Err(error) => drop(loaded_sender.send(Err(error))),
+                Err(error) => {
+                    state_sender.send_modify(|state| state.load_error = Some(format!("{:#}", anyhow!(error))))
+                }
             }
+            caldera_system::release_free_memory();
         };
         std::thread::Builder::new().name("rank".to_owned()).spawn(run).context("cannot spawn the rank thread")?;
-        Ok(Self { jobs, loaded })
+        Ok(Self { jobs, state })
+    }
+
+    pub fn get_state(&self) -> watch::Receiver<RankState> {
+        self.state.clone()
     }
 
     pub async fn wait_until_loaded(&mut self) -> Result<()> {
-        Ok((&mut self.loaded).await??)
+        let state = self.state.wait_for(|state| state.monitor.is_some() || state.load_error.is_some()).await?;
+        state.load_error.clone().map_or(Ok(()), |message| Err(anyhow!(message)))
+    }
+
+    pub async fn wait_for_standby_copies(&mut self) -> Result<()> {
+        self.wait_until_loaded().await?;
+        let state = self.state.wait_for(|state| state.standby_result.is_some()).await?;
+        state
+            .standby_result
+            .clone()
+            .unwrap_or(Ok(()))
+            .map_err(|message| anyhow!("cannot load the standby copies: {message}"))
+    }
+
+    /// Ends this thread, and passes its KV to `successor` once that has loaded. See `Rank::inherit_kv`.
+    pub fn replace_rank(&mut self, successor: Self, may_keep_page_count: bool) {
+        let (sender, receiver) = mpsc::channel();
+        let _ = std::mem::replace(self, successor).jobs.send(Job::Retire(sender));
+        drop(self.call_rank(move |rank| {
+            let has_kept_memory = receiver.recv().is_ok_and(|previous| rank.inherit_kv(previous, may_keep_page_count));
+            tracing::info!(has_kept_memory, "the new rank has taken over the KV");
+        }));
+    }
+
+    /// Runs `function` after the earlier jobs, and returns the receiver of its result.
+    pub fn call_rank<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Rank) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.jobs.send(Job::Call(Box::new(|rank| drop(sender.send(function(rank))))));
+        receiver
     }
 
     /// Returns two receivers: of the leader's scheduler (`None` on followers) once the ranks have joined, and of the
@@ -115,23 +178,40 @@ impl RankThread {
 }
 
 /// Returns the sender of the rank's loader. The rank's own thread cannot spawn this one, which would inherit its core.
-fn spawn_standby_thread(plan: Arc<NodePlan>, observer: Arc<Observer>) -> Result<mpsc::Sender<Option<StandbyLoader>>> {
+fn spawn_standby_thread(
+    plan: Arc<NodePlan>,
+    state: watch::Sender<RankState>,
+) -> Result<mpsc::Sender<Option<StandbyLoader>>> {
     let (sender, receiver) = mpsc::channel::<Option<StandbyLoader>>();
     let run = move || {
-        let Ok(Some(loader)) = receiver.recv() else { return };
+        let set_result = |result| state.send_modify(|state| state.standby_result = Some(result));
+        let Ok(Some(loader)) = receiver.recv() else { return set_result(Ok(())) };
         caldera_system::lower_thread_priority();
         let (thread_count, start) =
             (plan.rank_options.pool.thread_count.div_ceil(THREADS_PER_STANDBY_THREAD), Instant::now());
-        match loader.load_copies(&plan.checkpoint, thread_count) {
+        let result = loader.load_copies(&plan.checkpoint, thread_count).map_err(|error| error.to_string());
+        match &result {
             Ok(()) => tracing::info!(load_ms = start.elapsed().as_millis(), "the standby copies are loaded"),
-            Err(error) => {
-                tracing::error!("this node does without standby copies: {error}");
-                observer.set_standby_problem(error.to_string());
-            }
+            Err(error) => tracing::error!("this node does without standby copies: {error}"),
         }
+        set_result(result);
     };
     std::thread::Builder::new().name("standby".to_owned()).spawn(run).context("cannot spawn the standby thread")?;
     Ok(sender)
+}
+
+fn run_jobs(mut rank: Rank, plan: &NodePlan, jobs: mpsc::Receiver<Job>) {
+    for job in jobs {
+        match job {
+            Job::RunEpoch(job) => run_job(&mut rank, *job),
+            Job::HandleDivergence(ranks) => rank.handle_divergence(ranks),
+            Job::RepairMemory(result) => drop(result.send(rank.repair_memory(&plan.checkpoint))),
+            Job::Call(function) => function(&mut rank),
+            Job::Retire(successor) => return rank.retire_rank(|retired| drop(successor.send(retired))),
+        }
+        // Each epoch's link buffers take other addresses, so the heap's resident size would creep upwards.
+        caldera_system::release_free_memory();
+    }
 }
 
 /// The receivers are closed only during shutdown, which also aborts `communicator`.

@@ -13,9 +13,10 @@ use crate::models::{ModelEntries, NodeModels, create_share};
 use crate::observer::Observer;
 use crate::plan::NodePlan;
 
-/// The failure of a node that runs on slices, when a peer has a later version of the model.
+/// The failure of a node that runs on slices, when a peer has a later version of the model. Also that of a node that
+/// has missed `caldera apply`, and cannot make the change while it runs.
 #[derive(Debug, thiserror::Error)]
-#[error("the model has changed, so this node must restart")]
+#[error("the model or the configuration has changed, so this node must restart")]
 pub struct ModelReplaced;
 
 /// The tokenizer is present if planning has built it.

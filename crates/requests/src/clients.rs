@@ -163,6 +163,10 @@ impl Clients {
         }
     }
 
+    pub fn set_grace_period(&mut self, grace_period: Duration) {
+        self.grace_period = grace_period;
+    }
+
     pub fn is_serving(&self) -> bool {
         self.outage_started_at.is_none() && !self.is_shut_down
     }

@@ -75,6 +75,10 @@ impl RequestNode {
         }
     }
 
+    pub fn set_options(&mut self, options: crate::RequestOptions) {
+        Arc::make_mut(&mut self.settings).options = options;
+    }
+
     pub fn set_time(&mut self, now: Duration) {
         self.now = now;
         if let Some(leader) = &mut self.leader {

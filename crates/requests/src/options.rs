@@ -55,12 +55,13 @@ pub(crate) fn contain_panics(detect: impl FnMut(u32, bool) -> bool + Send + 'sta
 }
 
 /// Takes `NewRequest::output_options_json`, and returns `None` if the request has no stop string.
-pub(crate) type StopDetectorFactory = Box<dyn Fn(&str) -> Option<StopDetector> + Send + Sync>;
+pub(crate) type StopDetectorFactory = Arc<dyn Fn(&str) -> Option<StopDetector> + Send + Sync>;
 
 /// With 20 log-probabilities per token, one window has about 50 KiB.
 pub(crate) const WINDOW_TOKEN_COUNT: u32 = 256;
 
-/// What stays the same for the life of a node process.
+/// What stays the same during an epoch.
+#[derive(Clone)]
 pub(crate) struct ServiceSettings {
     pub options: RequestOptions,
     pub fingerprint: Fingerprint,

@@ -26,6 +26,7 @@ use caldera_cluster::ClusterStatus;
 use caldera_grammar::GrammarCompiler;
 use caldera_requests::RequestBackend;
 use caldera_text::TextModel;
+use tokio::sync::{mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
@@ -95,6 +96,13 @@ pub struct Services {
     pub vocabulary_size: usize,
 }
 
+/// A new configuration for the calls that start later.
+struct ServerUpdate {
+    options: ServerOptions,
+    tls: Option<TlsAcceptor>,
+    services: Services,
+}
+
 /// A bound socket with valid options.
 pub struct Server {
     options: ServerOptions,
@@ -103,15 +111,12 @@ pub struct Server {
     keys: Arc<KeyRing>,
     open_responses: TaskTracker,
     listener_closed: CancellationToken,
+    updates: mpsc::UnboundedReceiver<ServerUpdate>,
 }
 
 impl Server {
     pub fn bind(mut options: ServerOptions) -> Result<Self, ServeError> {
-        let address = options.address;
-        if options.tls.is_none() && !address.ip().is_loopback() {
-            return Err(ServeError::TlsRequired(address));
-        }
-        let tls = options.tls.as_ref().map(TlsFiles::create_acceptor).transpose()?;
+        let (address, tls) = (options.address, options.create_tls_acceptor()?);
         let keys = Arc::new(KeyRing::open(KeyFile::new(&options.data_directory))?);
         let listener = TcpListener::bind(address).map_err(|cause| ServeError::Bind { address, cause })?;
         listener.set_nonblocking(true).map_err(ServeError::Start)?;
@@ -123,6 +128,7 @@ impl Server {
             keys,
             open_responses: TaskTracker::new(),
             listener_closed: CancellationToken::new(),
+            updates: mpsc::unbounded_channel().1,
         })
     }
 
@@ -152,8 +158,16 @@ impl Server {
         let connection_limit = self.options.connection_limit;
         let lifetime =
             listener::Lifetime { listener_closed: self.listener_closed, shutdown, open_responses: self.open_responses };
-        listener::accept_connections(listener, self.tls, routes::create_router(state), connection_limit, lifetime)
-            .await;
+        let (address, router) = (self.options.address, routes::create_router(Arc::clone(&state)));
+        let ((frontend_sender, frontends), mut updates) =
+            (watch::channel(listener::Frontend { address, tls: self.tls, router }), self.updates);
+        let _updater = AbortOnDropHandle::new(tokio::spawn(async move {
+            while let Some(ServerUpdate { options, tls, services }) = updates.recv().await {
+                let router = routes::create_router(Arc::new(state.create_successor(&options, services)));
+                frontend_sender.send_replace(listener::Frontend { address: options.address, tls, router });
+            }
+        }));
+        listener::accept_connections(listener, frontends, connection_limit, lifetime).await;
         Ok(())
     }
 }

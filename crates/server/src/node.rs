@@ -8,11 +8,11 @@ use caldera_cluster::ClusterStatus;
 use caldera_cluster::network::Membership;
 use caldera_node::Node;
 use caldera_system::release_free_memory;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-use crate::{GroupView, KeyRing, NodeMode, ServeError, Server, Services};
+use crate::{GroupView, KeyRing, NodeMode, ServeError, Server, ServerOptions, ServerUpdate, Services};
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ struct NodeView {
 
 impl GroupView for NodeView {
     fn get_status(&self) -> ClusterStatus {
-        self.membership.get_status()
+        self.membership.get_current().get_status()
     }
 
     fn is_serving(&self) -> bool {
@@ -34,11 +34,11 @@ impl GroupView for NodeView {
     }
 
     fn get_node_mode(&self) -> NodeMode {
-        if self.membership.is_departing() {
+        if self.membership.get_current().is_departing() {
             NodeMode::Departing
         } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
             NodeMode::Relaying
-        } else if self.membership.has_recent_planned_end() && !self.is_serving() {
+        } else if self.membership.get_current().has_recent_planned_end() && !self.is_serving() {
             NodeMode::ChangingEpoch
         } else {
             NodeMode::Normal
@@ -46,11 +46,11 @@ impl GroupView for NodeView {
     }
 
     fn is_draining(&self) -> bool {
-        self.membership.is_draining()
+        self.membership.get_current().is_draining()
     }
 
     fn find_full_node(&self) -> Option<String> {
-        self.membership.find_full_node()
+        self.membership.get_current().find_full_node()
     }
 }
 
@@ -67,7 +67,10 @@ impl Server {
         self.keys.set_stale(membership.get_peer_count() > 0);
         let replication = tokio::spawn(replicate_keys(Arc::clone(&membership), Arc::clone(&self.keys)));
         let (view, services) = (Arc::new(NodeView { membership, node: OnceLock::new() }), Arc::new(OnceLock::new()));
-        let attachment = tokio::spawn(attach_node(started_node, Arc::clone(&view), Arc::clone(&services)));
+        let (update_sender, updates) = mpsc::unbounded_channel();
+        self.updates = updates;
+        let attachment =
+            tokio::spawn(attach_node(started_node, Arc::clone(&view), Arc::clone(&services), update_sender));
         let result = self.serve(view, services, shutdown).await;
         replication.abort();
         attachment.abort();
@@ -75,7 +78,13 @@ impl Server {
     }
 }
 
-async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>, services: Arc<OnceLock<Services>>) {
+/// Sets `services`, and then sends an update for each new configuration of the node.
+async fn attach_node(
+    started_node: oneshot::Receiver<Node>,
+    view: Arc<NodeView>,
+    services: Arc<OnceLock<Services>>,
+    updates: mpsc::UnboundedSender<ServerUpdate>,
+) {
     let Ok(node) = started_node.await else { return };
     // This runs while the weights load. Otherwise the first constrained request would wait for it, as would the running
     // ones when this node becomes the leader. Its temporary memory is released before a prompt allocates its buffers.
@@ -85,8 +94,27 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
         release_free_memory();
     })
     .await;
+    services.get_or_init(|| create_services(&node, &view));
+    let (node, mut version) = (view.node.get_or_init(|| node), view.membership.get_config().applied_version);
+    while let Some((config, rank)) = node.wait_for_config(version).await {
+        version = config.applied_version;
+        let load_options = move || {
+            let options = ServerOptions::from_config(&config, rank)?;
+            options.create_tls_acceptor().map(|tls| (options, tls))
+        };
+        match spawn_blocking(load_options).await {
+            Ok(Ok((options, tls))) => {
+                _ = updates.send(ServerUpdate { options, tls, services: create_services(node, &view) })
+            }
+            Ok(Err(error)) => tracing::error!("the HTTP server keeps its previous configuration: {error}"),
+            Err(_) => return,
+        }
+    }
+}
+
+fn create_services(node: &Node, view: &NodeView) -> Services {
     let (model, status) = (node.get_model_info(), view.get_status());
-    services.get_or_init(|| Services {
+    Services {
         backend: Arc::new(node.get_requests()),
         text: node.get_text_model(),
         grammars: node.get_requests().get_grammars(),
@@ -95,18 +123,25 @@ async fn attach_node(started_node: oneshot::Receiver<Node>, view: Arc<NodeView>,
         weight_type: status.weight_type,
         context_length: model.context_length,
         vocabulary_size: model.vocabulary_size,
-    });
-    view.node.get_or_init(|| node);
+    }
 }
 
-async fn replicate_keys(membership: Arc<Membership>, ring: Arc<KeyRing>) {
-    membership.wait_for_admission().await;
-    tokio::join!(
-        merge_peer_keys(&membership, &ring),
-        publish_keys(&membership, &ring),
-        save_keys(&membership, &ring),
-        retry_unreadable_files(&ring)
-    );
+async fn replicate_keys(mut membership: Arc<Membership>, ring: Arc<KeyRing>) {
+    loop {
+        let replicate = async {
+            membership.wait_for_admission().await;
+            tokio::join!(
+                merge_peer_keys(&membership, &ring),
+                publish_keys(&membership, &ring),
+                save_keys(&membership, &ring),
+                retry_unreadable_files(&ring)
+            );
+        };
+        membership = tokio::select! {
+            () = replicate => return,
+            successor = membership.wait_for_successor() => successor,
+        };
+    }
 }
 
 /// Backs off exponentially, since each read of a bad sector can stall the disk.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
 pub use caldera_node::DEFAULT_MAX_OUTPUT_TOKEN_COUNT;
 use serde::Deserialize;
+use tokio_rustls::TlsAcceptor;
 
 use crate::http::listener::compute_connection_limit;
 use crate::http::tls::TlsFiles;
@@ -70,6 +71,14 @@ impl ServerOptions {
             max_output_token_count: DEFAULT_MAX_OUTPUT_TOKEN_COUNT,
             model_name: None,
         }
+    }
+
+    /// Returns `None` for a loopback address without TLS.
+    pub fn create_tls_acceptor(&self) -> Result<Option<TlsAcceptor>, ServeError> {
+        if self.tls.is_none() && !self.address.ip().is_loopback() {
+            return Err(ServeError::TlsRequired(self.address));
+        }
+        self.tls.as_ref().map(TlsFiles::create_acceptor).transpose()
     }
 
     pub fn from_config(config: &ClusterConfig, rank: usize) -> Result<Self, ServeError> {

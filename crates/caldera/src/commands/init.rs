@@ -9,16 +9,17 @@ use caldera_checkpoint::GeneratedModel;
 use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
     Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, InstallationHistory,
-    NodeConfig, Settings, create_private_directory, normalize_name, replace_file,
+    NodeConfig, Settings, create_private_directory, format_id_name, normalize_name, replace_file,
 };
 use caldera_collective::TopologyKind;
 use caldera_server::ServerOptions;
-use clap::Args;
+use clap::{ArgGroup, Args};
 use rustls_pki_types::ServerName;
 
 use crate::table::format_table;
 use crate::text_file::read_text_file;
 
+pub const AUTHORITY_DIRECTORY_NAME: &str = "authority";
 const API_NAMES_FILE_NAME: &str = "api-names.txt";
 /// Where the unit expects the bundle.
 const BUNDLE_DIRECTORY: &str = "/etc/caldera";
@@ -28,6 +29,7 @@ const SERVICE_FILE: &str = include_str!("../../../../packaging/caldera@.service"
 const CABLE_PREFIX_LENGTH: u32 = 30;
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("new_nodes").args(["nodes", "add"]))]
 pub struct InitArguments {
     /// The directory for the cluster file, the certificate authorities and the bundles. Keep it private
     #[arg(long, value_name = "DIR")]
@@ -45,10 +47,10 @@ pub struct InitArguments {
     #[arg(long, value_name = "mesh|cliques|cube|ring", default_value = "mesh", requires = "nodes")]
     topology: TopologyKind,
     /// The start of the range from which each cable gets a /30 subnet
-    #[arg(long, value_name = "IP", default_value = "10.90.0.0", requires = "nodes")]
+    #[arg(long, value_name = "IP", default_value = "10.90.0.0", requires = "new_nodes")]
     cable_network: Ipv4Addr,
     /// A cable with given addresses, in place of --topology. Repeat it for each cable
-    #[arg(long = "cable", value_name = "NAME=IP,NAME=IP", value_parser = parse_cable, requires = "nodes")]
+    #[arg(long = "cable", value_name = "NAME=IP,NAME=IP", value_parser = parse_cable, requires = "new_nodes")]
     #[arg(conflicts_with_all = ["topology", "cable_network"])]
     cables: Vec<[(String, IpAddr); 2]>,
     /// The machines have no cables of their own: send tensors to the --node addresses
@@ -70,6 +72,12 @@ pub struct InitArguments {
     /// the names, unless they give others
     #[arg(long = "api-name", value_name = "HOST", value_parser = parse_host_name)]
     api_names: Vec<String>,
+    /// Add a machine to the cluster file. Without --cable, it gets a cable to every other machine
+    #[arg(long, value_name = "NAME=IP", value_parser = parse_assignment::<IpAddr>)]
+    add: Vec<(String, IpAddr)>,
+    /// Give a machine's name to a new machine. Once that is applied, the nodes refuse the old one
+    #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
+    replace: Vec<String>,
     /// Remove a machine and its cables from the cluster file
     #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
     remove: Vec<String>,
@@ -98,7 +106,7 @@ fn parse_cable(text: &str) -> Result<[(String, IpAddr); 2], String> {
 }
 
 pub fn run(arguments: InitArguments) -> Result<()> {
-    let InitArguments { output, remove, rotate, api_names, .. } = &arguments;
+    let InitArguments { output, add, replace, remove, rotate, api_names, .. } = &arguments;
     let config_path = output.join(CLUSTER_FILE_NAME);
     if !arguments.nodes.is_empty() {
         ensure!(
@@ -120,15 +128,23 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     ServerOptions::from_config(&config, 0).with_context(|| config_path.display().to_string())?;
     check_nodes_stopped(&config)?;
     let max_missing_nodes = arguments.max_missing_nodes.or(config.settings.max_missing_nodes);
-    if !remove.is_empty() || max_missing_nodes != config.settings.max_missing_nodes {
+    if add.len() + replace.len() + remove.len() > 0 || max_missing_nodes != config.settings.max_missing_nodes {
         config.settings.max_missing_nodes = max_missing_nodes;
         for name in remove {
             let node = config.nodes.remove(config.get_rank(name)?);
             config.cables.retain(|cable| cable.a.node != node.name && cable.b.node != node.name);
         }
+        for name in replace {
+            let rank = config.get_rank(name)?;
+            config.nodes[rank].id = Some(rand::random());
+        }
+        add.iter().try_for_each(|node| add_node(&mut config, node, &arguments))?;
+        for [a, b] in arguments.cables.iter().filter(|_| !add.is_empty()) {
+            config.cables.push(CableConfig { a: create_cable_end(&config, a)?, b: create_cable_end(&config, b)? });
+        }
         config.save(output)?;
     }
-    let authority_directory = output.join("authority");
+    let authority_directory = output.join(AUTHORITY_DIRECTORY_NAME);
     let record_bundles = || InstallationHistory::record_bundles(&config, &authority_directory, &output.join("bundles"));
     record_bundles()?;
     write_bundles(&config, output, &authority_directory, &list_api_names(output, api_names)?, *rotate)?;
@@ -136,13 +152,70 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     config
         .nodes
         .iter()
-        .try_for_each(|node| history.save_file(&output.join(format!("bundles/{}/certificates", node.name))))?;
+        .try_for_each(|node| history.save_file(&get_bundle_certificate_directory(output, &node.name)))?;
 
     println!("{}", format_cabling_list(&config));
     println!("Copy {}/NAME/ to {BUNDLE_DIRECTORY}/ on each machine.", output.join("bundles").display());
+    if arguments.nodes.is_empty() {
+        println!(
+            "If the group runs, do that only on new machines, start them, and run `caldera apply {}`.",
+            config_path.display()
+        );
+    }
     println!("Give {} to clients.", CertificateUse::Api.get_authority_path(&authority_directory).display());
     println!("Keep {} private: its keys can admit a machine to the group.", authority_directory.display());
     Ok(())
+}
+
+pub fn get_bundle_certificate_directory(output: &Path, node_name: &str) -> PathBuf {
+    output.join(format!("bundles/{node_name}/certificates"))
+}
+
+/// Appends a node with the ports of the last one, so that no rank changes.
+fn add_node(config: &mut ClusterConfig, (name, ip): &(String, IpAddr), arguments: &InitArguments) -> Result<()> {
+    ensure!(config.get_rank(name).is_err(), "the cluster file already has {name}; use --replace, or another name");
+    let peers = config.nodes.clone();
+    let last = peers.last().context("no machine would remain")?;
+    let data_directory = last.settings.data_directory.as_ref().map(|path| match path.ends_with(&last.name) {
+        true => path.with_file_name(name),
+        false => path.clone(),
+    });
+    config.nodes.push(NodeConfig {
+        name: name.clone(),
+        id: Some(rand::random()),
+        control: SocketAddr::new(*ip, last.control.port()),
+        control_dial: None,
+        api: if last.api.ip().is_unspecified() { last.api } else { SocketAddr::new(*ip, last.api.port()) },
+        settings: Settings { data_directory, ..Settings::default() },
+    });
+    let is_network_shared = uses_only_control_addresses(config);
+    let get_subnet = |ip: Ipv4Addr| ip.to_bits() >> (32 - CABLE_PREFIX_LENGTH);
+    let addresses = (0..config.nodes.len()).flat_map(|rank| config.list_listen_addresses(rank));
+    let used_subnets: BTreeSet<_> = addresses
+        .filter_map(|address| if let IpAddr::V4(ip) = address.ip() { Some(get_subnet(ip)) } else { None })
+        .collect();
+    let mut free_subnets =
+        (get_subnet(arguments.cable_network)..1 << CABLE_PREFIX_LENGTH).filter(|subnet| !used_subnets.contains(subnet));
+    for peer in peers.iter().filter(|_| arguments.cables.is_empty()) {
+        let subnet = free_subnets.next().context("--cable-network has too few free subnets")?;
+        let [peer_ip, own_ip] = match is_network_shared {
+            true => [peer.control.ip(), *ip],
+            false => [1, 2].map(|offset| Ipv4Addr::from_bits((subnet << (32 - CABLE_PREFIX_LENGTH)) + offset).into()),
+        };
+        let a = create_cable_end(config, &(peer.name.clone(), peer_ip))?;
+        config.cables.push(CableConfig { a, b: create_cable_end(config, &(name.clone(), own_ip))? });
+    }
+    Ok(())
+}
+
+fn create_cable_end(config: &ClusterConfig, (name, ip): &(String, IpAddr)) -> Result<CableEnd> {
+    let port = config.nodes[config.get_rank(name)?].control.port();
+    Ok(CableEnd { node: name.clone(), address: SocketAddr::new(*ip, port), dial: None })
+}
+
+fn uses_only_control_addresses(config: &ClusterConfig) -> bool {
+    let is_shared = |end: &CableEnd| config.nodes.iter().any(|node| node.control.ip() == end.address.ip());
+    config.cables.iter().all(|cable| is_shared(&cable.a) && is_shared(&cable.b))
 }
 
 /// Returns an error if a node runs with its data in the output directory, as those of `caldera up` do. A node that was
@@ -171,6 +244,7 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
     }
     let create_node = |(name, ip): &(String, IpAddr)| NodeConfig {
         name: name.clone(),
+        id: None,
         control: SocketAddr::new(*ip, *cluster_port),
         control_dial: None,
         api: SocketAddr::new(*ip, *api_port),
@@ -234,7 +308,7 @@ fn write_bundles(
         );
     }
     let cluster_authority = match is_rotation {
-        true => Authority::create_files(CertificateUse::Cluster, authority_directory)?,
+        true => Authority::rotate_cluster_authority(authority_directory)?,
         false => Authority::load_or_create(CertificateUse::Cluster, authority_directory)?,
     };
     replace_file(&output.join(API_NAMES_FILE_NAME), &api_names.join("\n"), 0o644)?;
@@ -266,10 +340,23 @@ fn write_bundles(
     }
     for (rank, node) in config.nodes.iter().enumerate() {
         let (name, bundle) = (&node.name, bundles_directory.join(&node.name));
-        cluster_authority.issue_certificate(&bundle.join("certificates"), name, &[])?;
+        cluster_authority.issue_certificate(
+            &bundle.join("certificates"),
+            name,
+            node.id.map(format_id_name).as_slice(),
+        )?;
+        let [source, target] = [authority_directory, &bundle.join("certificates")]
+            .map(|directory| CertificateUse::Cluster.get_paths(directory, name).get_previous_authorities_path());
+        if source.exists() {
+            replace_file(&target, &read_text_file(&source)?, 0o644)?;
+        }
         let host_names: Vec<_> = list_host_names(node).into_iter().filter(|name| !added_names.contains(name)).collect();
         api_authority.issue_certificate(&bundle.join("certificates"), name, &host_names)?;
-        api_authority.issue_added_certificates(&bundle.join("certificates"), name, &added_names)?;
+        // As after a change of its address, the node's own names may be added ones.
+        let has_added_name = host_names.iter().any(|name| all_added_names.contains(name));
+        let original_names =
+            Vec::from_iter(host_names.into_iter().filter(|name| has_added_name && !all_added_names.contains(name)));
+        api_authority.issue_added_certificates(&bundle.join("certificates"), name, &original_names, &added_names)?;
         std::fs::copy(output.join(CLUSTER_FILE_NAME), bundle.join(CLUSTER_FILE_NAME))
             .and_then(|_| std::fs::write(bundle.join(SERVICE_FILE_NAME), format_service_file(config, rank)))
             .with_context(|| format!("cannot write the bundle {}", bundle.display()))?;
@@ -305,8 +392,7 @@ fn format_service_file(config: &ClusterConfig, rank: usize) -> String {
 }
 
 fn format_cabling_list(config: &ClusterConfig) -> String {
-    let is_shared = |end: &CableEnd| config.nodes.iter().any(|node| node.control.ip() == end.address.ip());
-    if config.cables.iter().all(|cable| is_shared(&cable.a) && is_shared(&cable.b)) {
+    if uses_only_control_addresses(config) {
         return "There are no cables to plug: all traffic uses the control addresses.\n".to_owned();
     }
     let create_row = |(index, CableConfig { a, b }): (usize, &CableConfig)| {

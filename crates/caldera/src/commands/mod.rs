@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod apply;
 mod bench;
 mod demo;
 mod doctor;
@@ -56,6 +57,10 @@ pub enum Command {
     ///
     /// Without --node, it rebuilds the bundles from the cluster file in --output, which you may have edited.
     Init(init::InitArguments),
+    /// Change the settings, nodes, addresses or certificates of a serving group
+    ///
+    /// It shows the change, and refuses an unsafe one. The nodes load new shares in the background, and streams continue.
+    Apply(apply::ApplyArguments),
     /// Show the group, its nodes, its cables and the straggler. Exits with 1 unless a group serves and its disks have room
     Status(status::StatusArguments),
     /// Check every machine and cable: reachability, latency, bandwidth, versions, model hashes, memory and disk
@@ -98,6 +103,7 @@ impl Command {
             Self::Store(command) => store::run(command),
             Self::Usage(arguments) => block_on(usage::run(arguments)),
             Self::Init(arguments) => init::run(arguments),
+            Self::Apply(arguments) => block_on(apply::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Doctor(arguments) => block_on(doctor::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),

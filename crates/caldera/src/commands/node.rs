@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use caldera_cluster::network::Configurator;
 use caldera_cluster::{ClusterConfig, OwnCertificate};
 use caldera_node::{ModelReplaced, Node, NodeOptions};
 use caldera_server::{KeyFile, Server, ServerOptions};
@@ -55,11 +56,11 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
     if arguments.exit_with_parent {
         watch_parent()?;
     }
-    let mut config = ClusterConfig::load(&arguments.config)?;
-    let rank = config.get_rank(&arguments.name)?;
+    let validate_config =
+        |config: &ClusterConfig, rank| Ok(ServerOptions::from_config(config, rank)?.create_tls_acceptor().map(drop)?);
+    let configurator = Configurator::open(ClusterConfig::load(&arguments.config)?, &arguments.name, validate_config)?;
+    let (mut config, rank) = configurator.resolve_config()?;
     KeyFile::new(&config.get_data_directory(rank)).flag_legacy_list()?;
-    let default_stop_timeout_s = if config.get_max_missing_count() > 0 { DEFAULT_STOP_TIMEOUT_S } else { 0 };
-    let stop_timeout = Duration::from_secs(arguments.stop_timeout_s.unwrap_or(default_stop_timeout_s));
     block_on(async {
         let StopSignals { requested: termination, immediate: immediate_stop } = watch_stop_signals()?;
         let options = ServerOptions::from_config(&config, rank)?;
@@ -70,7 +71,7 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
             );
         }
         config.nodes[rank].api = server.get_address();
-        let start = Node::start(NodeOptions { config, name: arguments.name });
+        let start = Node::start(NodeOptions { config, name: arguments.name, configurator });
         let Some((membership, startup)) = termination.run_until_cancelled(start).await.transpose()? else {
             return Ok(());
         };
@@ -78,6 +79,9 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
         let prepare_stop = async {
             termination.cancelled().await;
             tracing::info!("this node is stopping");
+            let can_hand_over = stopping_membership.get_current().get_config().get_max_missing_count() > 0;
+            let default_stop_timeout_s = if can_hand_over { DEFAULT_STOP_TIMEOUT_S } else { 0 };
+            let stop_timeout = Duration::from_secs(arguments.stop_timeout_s.unwrap_or(default_stop_timeout_s));
             if !stop_timeout.is_zero() {
                 listener_token.cancel();
                 immediate_stop.run_until_cancelled(stopping_membership.prepare_stop(stop_timeout)).await;

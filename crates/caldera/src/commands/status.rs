@@ -1,8 +1,9 @@
 //! `caldera status`: prints one node's view of the group.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use caldera_cluster::configuration::load_applied_config;
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, LinkState, LinkStatus, NodeStatus};
 use caldera_engine::StandbyStatistics;
@@ -41,7 +42,11 @@ pub struct ClusterArguments {
 
 impl ClusterArguments {
     pub fn load_config(&self) -> Result<ClusterConfig> {
-        ClusterConfig::load(&self.config)
+        load_applied_config(&self.config)
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.config
     }
 
     pub fn create_client(&self) -> Result<OperatorClient> {

@@ -193,3 +193,21 @@ fn rotation_of_an_authority_of_version_0_5_0_gives_a_file_that_needs_no_intermed
     assert!(is_trusted(&site, &fs::read(site.get_path(AUTHORITY_PATH)).unwrap(), "ws0"));
     assert!(!is_trusted(&site, &old_authority, "ws0"));
 }
+
+#[test]
+fn changed_address_breaks_no_client_that_uses_a_dns_name() {
+    let mut site = install_tls_site();
+    create_new_api_authority(&site, "init --output site --api-name a.example");
+    let (old_authority, path) = (fs::read(site.get_path(AUTHORITY_PATH)).unwrap(), site.get_path("site/cluster.toml"));
+    let old_ip = site.load_config(0).nodes[0].api.ip().to_string();
+    let new_ip = format!("{old_ip}0");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old_ip, &new_ip)).unwrap();
+    for command in ["init --output site", "init --output site --rotate"] {
+        get_text(site.run_command(command), true);
+        restart_node(&mut site);
+        let list_results =
+            |authority: &[u8]| ["ws0", "a.example", &new_ip].map(|name| is_trusted(&site, authority, name));
+        assert_eq!(list_results(&old_authority), [true, true, false]);
+        assert_eq!(list_results(&fs::read(site.get_path(AUTHORITY_PATH)).unwrap()), [true; 3]);
+    }
+}

@@ -2,6 +2,7 @@
 //! Each machine is a loopback address of its own, which only Linux provides without set-up.
 #![cfg(target_os = "linux")]
 
+mod apply;
 mod certificates;
 mod commands;
 mod divergence;

@@ -114,13 +114,19 @@ impl Site {
         self.create_command(arguments).output().unwrap()
     }
 
+    /// Returns the machine's own copy of its bundle, if it has one.
+    fn find_bundle(&self, index: usize) -> String {
+        let copy = format!("machines/ws{index}");
+        if self.get_path(&copy).exists() { copy } else { format!("site/bundles/ws{index}") }
+    }
+
     /// Runs a command with the bundle of machine `index`.
     pub fn run_on_machine(&self, index: usize, arguments: &str) -> Output {
-        self.run_command(&format!("{arguments} --config site/bundles/ws{index}/cluster.toml"))
+        self.run_command(&format!("{arguments} --config {}/cluster.toml", self.find_bundle(index)))
     }
 
     pub fn load_config(&self, index: usize) -> ClusterConfig {
-        ClusterConfig::load(&self.get_path(&format!("site/bundles/ws{index}"))).unwrap()
+        ClusterConfig::load(&self.get_path(&self.find_bundle(index))).unwrap()
     }
 
     pub fn edit_config(&self, index: usize, edit: impl FnOnce(&mut ClusterConfig)) {
@@ -131,7 +137,8 @@ impl Site {
 
     pub fn start_node(&mut self, index: usize) {
         let mut command = self.create_command(&format!(
-            "node --config site/bundles/ws{index}/cluster.toml --name ws{index} --exit-with-parent"
+            "node --config {}/cluster.toml --name ws{index} --exit-with-parent",
+            self.find_bundle(index)
         ));
         let log =
             std::fs::File::options().create(true).append(true).open(self.get_path(&format!("ws{index}.log"))).unwrap();

@@ -51,6 +51,8 @@ pub struct Epoch {
     pub nonces: Vec<Nonce>,
     /// Too few processes have run since the last group, so an absent node may hold confirmed writes that no member has.
     pub may_lack_writes: bool,
+    /// The epoch does not serve, but completes a change of the configuration.
+    pub has_pending_change: bool,
 }
 
 impl Epoch {
@@ -114,6 +116,8 @@ pub enum EndCause {
     Shutdown,
     /// The node has withdrawn for maintenance.
     Handover,
+    /// The node has adopted a new configuration.
+    Reconfigured,
     /// The leader ended a reduced epoch, so that the excluded node can join the next.
     Readmitting {
         peer_rank: usize,
@@ -131,7 +135,7 @@ pub enum EndCause {
 impl EndCause {
     /// Returns whether the next epoch was ready to form when this one ended.
     pub fn is_planned(&self) -> bool {
-        matches!(self, Self::Readmitting { .. } | Self::Handover)
+        matches!(self, Self::Readmitting { .. } | Self::Reconfigured | Self::Handover)
     }
 
     /// Of several observations about one epoch, the one with the highest value is nearest to the fault.
@@ -145,6 +149,7 @@ impl EndCause {
             | Self::StoreTooSlow
             | Self::SpaceCheckStalled
             | Self::Shutdown
+            | Self::Reconfigured
             | Self::Handover
             | Self::Readmitting { .. }
             | Self::Failed(_)
@@ -196,6 +201,10 @@ pub struct Announcement {
     pub merged_epoch_counter: u64,
     /// This process has joined an epoch with `may_lack_writes`, and has since served in none without it.
     pub has_unproven_merge: bool,
+    /// Of the latest epoch without a pending change in which this process has served.
+    pub served_epoch_counter: u64,
+    /// Of the epoch in which the node has saved a change of the configuration that it has not adopted.
+    pub pending_change_counter: Option<u64>,
     /// See `START_DELAY_NS`.
     pub has_start_delay_ended: bool,
     /// The peers for which `KnownProcesses::is_superseded` holds. Each must withdraw its claim to be caught up.

@@ -10,6 +10,7 @@ mod departure;
 mod member_choice;
 mod messages;
 mod readmission;
+mod reconfiguration;
 mod stall;
 mod store_quorum;
 mod supersession;
@@ -209,7 +210,7 @@ impl Formation {
     }
 
     pub fn is_serving(&self, now_ns: u64) -> bool {
-        self.own.stage == Stage::Serving && self.has_lease(now_ns)
+        self.own.stage == Stage::Serving && self.has_lease(now_ns) && !self.has_pending_change()
     }
 
     /// Returns whether a member has missed a heartbeat. Its timeout then decides about the epoch.
@@ -316,6 +317,9 @@ impl Formation {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
             (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
             self.own.has_unproven_merge = self.may_lack_writes();
+            if !self.has_pending_change() {
+                self.own.served_epoch_counter = self.own.last_epoch_counter;
+            }
             self.readmission.record_serving_epoch(self.get_members(), now_ns);
             self.own.waiver = self.own.waiver.filter(|_| self.get_excluded_node().is_some());
         }
@@ -512,7 +516,14 @@ impl Formation {
             members.iter().map(|node| self.get_announcement(node).filter(is_ready)).collect::<Option<_>>()?;
         let counter = nodes.iter().map(|node| node.last_epoch_counter).max()? + 1;
         let may_lack_writes = self.rules.store_quorum.may_lack_writes(members, &self.list_announcements());
-        Some(Epoch { counter, members, nonces: nodes.iter().map(|node| node.nonce).collect(), may_lack_writes })
+        let has_pending_change = self.find_pending_change_holder(members).is_some();
+        Some(Epoch {
+            has_pending_change,
+            counter,
+            members,
+            nonces: nodes.iter().map(|node| node.nonce).collect(),
+            may_lack_writes,
+        })
     }
 
     /// The leader of a healthy reduced epoch ends it only for a full group that is ready to form.

@@ -13,11 +13,12 @@ use tokio::time::{sleep, timeout};
 use super::channel::run_channel;
 use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
+use super::reconfiguration::{answer_configuration_requests, answer_fenced_node};
 use super::relay::answer_relay;
 use super::saved_requests::{answer_action, answer_usage};
 use super::slice_peers::answer_slice_request;
 use super::store_copy::answer_store_copy;
-use super::tls::{HANDSHAKE_TIMEOUT, unwrap_server_tls};
+use super::tls::{HANDSHAKE_TIMEOUT, get_peer_id, unwrap_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
 use crate::config::NodeConfig;
 use crate::formation::{ChannelId, ChannelKind};
@@ -83,10 +84,13 @@ async fn handle_connection(
     stream: TcpStream,
     permit: OwnedSemaphorePermit,
 ) -> Result<()> {
-    let names: Vec<_> = membership.config.nodes.iter().map(|node| node.name.as_str()).collect();
+    let names = membership.list_known_names();
     let (mut stream, peer_rank, hello) =
         timeout(HANDSHAKE_TIMEOUT, membership.credentials.accept(stream, &names)).await??;
     drop(permit);
+    if membership.config.nodes.get(peer_rank).is_none_or(|node| node.id != get_peer_id(stream.get_ref().1)) {
+        return answer_fenced_node(&membership, stream, &hello.map_err(anyhow::Error::msg)?).await;
+    }
     let hello = match hello {
         Ok(hello) => hello,
         Err(mismatch) => {
@@ -127,6 +131,7 @@ async fn handle_connection(
         }
         Purpose::Slices => answer_slice_request(stream, membership.local.get_slice_service())?,
         Purpose::Relay => run_on_own_thread("relay-member", answer_relay(stream, get_requests())).await?,
+        Purpose::Configuration => answer_configuration_requests(&membership, stream).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
         Purpose::Usage => {
@@ -148,12 +153,18 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
             return Ok(());
         }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
-        Purpose::Slices | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
+        Purpose::Slices | Purpose::Configuration | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
     };
     if let Some(mismatch) = describe_file_mismatch((name, membership_entries), (peer_name, &hello.membership_entries)) {
         return Err(mismatch);
+    }
+    let (version, peer_version) = (config.applied_version, hello.applied_version);
+    if version != peer_version {
+        return Err(format!(
+            "the applied configuration differs: {name} has {version}, and {peer_name} has {peer_version}"
+        ));
     }
     if hello.purpose != Purpose::Probe {
         membership.check_upgrade_state(&mut membership.lock_state(), &hello.upgrade_state)?;

@@ -45,13 +45,11 @@ impl Membership {
         let peer = &self.config.nodes[id.peer_rank];
         match self.config.find_cable(self.rank, id.peer_rank).filter(|_| id.kind == ChannelKind::Cable) {
             Some((own_end, peer_end)) => DialRoute {
-                peer_name: &peer.name,
+                peer,
                 address: peer_end.dial.unwrap_or(peer_end.address),
                 source_ip: Some(own_end.address.ip()),
             },
-            None => {
-                DialRoute { peer_name: &peer.name, address: peer.control_dial.unwrap_or(peer.control), source_ip: None }
-            }
+            None => DialRoute::for_control(peer),
         }
     }
 

@@ -3,6 +3,7 @@
 //! The node announces its `Departure`, and withdraws once every member has heard of it and the others can continue without
 //! it. Of two members that have heard of each other's departure, the one with the lower ID withdraws first, so both never do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
@@ -31,6 +32,14 @@ pub(super) struct Maintenance {
     /// By node, the latest tick at which it was connected.
     connected_ns: Vec<Option<u64>>,
     open_responses: TaskTracker,
+}
+
+impl Maintenance {
+    /// Continues the state of the previous configuration.
+    pub fn inherit_state(&mut self, previous: &Self) {
+        (self.announced_ns, self.dispensable_ns) = (get_monotonic_ns(), get_monotonic_ns());
+        self.open_responses = previous.open_responses.clone();
+    }
 }
 
 /// The answer to `Purpose::DrainNode`.
@@ -92,9 +101,21 @@ impl Membership {
 
     /// Refuses new calls, hands over if that is possible, and returns when the open responses have ended. It returns
     /// earlier if no group can continue them, and at the latest after `stop_timeout`.
-    pub async fn prepare_stop(&self, stop_timeout: Duration) {
+    pub async fn prepare_stop(self: &Arc<Self>, stop_timeout: Duration) {
+        let (start, mut membership) = (Instant::now(), self.get_current());
+        loop {
+            let wait = membership.wait_for_stop(start, stop_timeout);
+            membership.get_stop_token().run_until_cancelled(wait).await;
+            if !membership.is_superseded() {
+                return;
+            }
+            membership = membership.wait_for_successor().await;
+        }
+    }
+
+    async fn wait_for_stop(&self, start: Instant, stop_timeout: Duration) {
         self.announce_departure(&mut self.lock_state(), Some(Departure::Stop));
-        let (start, mut served_at, mut logged_at) = (Instant::now(), Instant::now(), Instant::now());
+        let (mut served_at, mut logged_at) = (Instant::now(), Instant::now());
         loop {
             {
                 let mut state = self.lock_state();

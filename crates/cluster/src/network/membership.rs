@@ -22,6 +22,7 @@ use super::link_quality::LinkQuality;
 use super::links::LinkInbox;
 use super::maintenance::Maintenance;
 use super::problem::describe_end;
+use super::reconfiguration::{Configurator, Reconfiguration};
 use super::stall_watch::{StallWatch, TickView};
 use super::straggler::StragglerDetector;
 use super::tls::Credentials;
@@ -57,6 +58,11 @@ pub trait LocalNode: Send + Sync {
     }
 
     fn get_slice_service(&self) -> Option<Arc<caldera_slices::SliceService>> {
+        None
+    }
+
+    /// Returns `None` if the node always follows its cluster file.
+    fn get_configurator(&self) -> Option<Arc<Configurator>> {
         None
     }
 
@@ -143,6 +149,7 @@ pub struct Membership {
     pub(super) credentials: Credentials,
     pub(super) incarnation: u64,
     pub(super) membership_entries: Vec<String>,
+    pub(super) reconfiguration: Reconfiguration,
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
     pub(super) divergence_notice: Notify,
@@ -160,6 +167,27 @@ impl Membership {
     /// Listens on this node's addresses and starts dialing. Returns the receiver of its epochs.
     /// The node is shown as loading until `report_identity` and `report_prepared`.
     pub async fn start(
+        config: ClusterConfig,
+        rank: usize,
+        credentials: Credentials,
+        model_name: String,
+        local: Arc<dyn LocalNode>,
+    ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<EpochSession>)> {
+        Self::start_after(None, config, rank, credentials, model_name, local).await
+    }
+
+    /// Like `start`, after `stop_for_successor`.
+    pub async fn start_successor(
+        &self,
+        config: ClusterConfig,
+        rank: usize,
+        credentials: Credentials,
+    ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<EpochSession>)> {
+        Self::start_after(Some(self), config, rank, credentials, self.model_name.clone(), Arc::clone(&self.local)).await
+    }
+
+    async fn start_after(
+        predecessor: Option<&Self>,
         config: ClusterConfig,
         rank: usize,
         credentials: Credentials,
@@ -212,6 +240,7 @@ impl Membership {
         let (sessions, session_receiver) = mpsc::unbounded_channel();
         let membership = Arc::new(Self {
             membership_entries: config.list_membership_entries(),
+            reconfiguration: Reconfiguration::new(&config, rank),
             link_inbox: LinkInbox::new(rank_count),
             leader_tick: Notify::new(),
             divergence_notice: Notify::new(),
@@ -228,6 +257,8 @@ impl Membership {
             local,
             sessions,
         });
+        predecessor.inspect(|predecessor| membership.succeed_membership(predecessor));
+        membership.start_reconfiguration_tasks();
         membership.handle_tick();
         membership.spawn_task(Arc::clone(&membership).run_timer());
         for (address, listener) in listeners {
@@ -263,7 +294,12 @@ impl Membership {
     pub fn report_prepared(&self, store: StoreState) {
         let mut state = self.lock_state();
         self.update_upgrade_state(&mut state);
+        // The latest tick may have observed the rank of the previous configuration.
+        let report = self.get_own_report(&mut state);
+        self.local.update_report(report);
+        let covered_absences = report.covered_absences;
         if !state.is_shutting_down {
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_coverage(covered_absences, now_ns));
             self.apply_event(&mut state, |formation, now_ns| formation.handle_prepared(store, now_ns));
         }
     }
@@ -283,6 +319,7 @@ impl Membership {
         self.update_drain_state(&mut state);
         self.local.update_report(self.get_own_report(&mut state));
         self.apply_event(&mut state, Formation::handle_joined);
+        self.reconfiguration.epoch_joined.notify_one();
     }
 
     /// Ends the epoch `epoch_id` on every node, unless it has already ended.
@@ -355,10 +392,14 @@ impl Membership {
 
     /// Ends the current epoch, closes every connection and returns when the listen addresses are free.
     pub async fn shutdown(&self) {
+        self.stop_tasks(EndCause::Shutdown).await;
+    }
+
+    pub(super) async fn stop_tasks(&self, cause: EndCause) {
         {
             let mut state = self.lock_state();
             state.is_shutting_down = true;
-            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(EndCause::Shutdown, now_ns));
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
             self.log_epoch_end(&mut state);
         }
         sleep(SHUTDOWN_FLUSH_DELAY).await;
@@ -383,7 +424,14 @@ impl Membership {
     pub(super) fn create_hello(&self, purpose: Purpose) -> Hello {
         let (name, membership_entries) = (self.credentials.name.clone(), self.membership_entries.clone());
         let upgrade_state = self.get_own_report(&mut self.lock_state()).upgrade_state.clone();
-        Hello { name, incarnation: self.incarnation, membership_entries, purpose, upgrade_state }
+        Hello {
+            name,
+            incarnation: self.incarnation,
+            membership_entries,
+            applied_version: self.config.applied_version,
+            purpose,
+            upgrade_state,
+        }
     }
 
     pub(super) fn record_refusal(&self, peer_rank: usize, reason: String) {

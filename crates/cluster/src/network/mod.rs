@@ -12,6 +12,7 @@ mod maintenance;
 mod membership;
 pub mod operator;
 mod problem;
+mod reconfiguration;
 mod relay;
 mod saved_requests;
 mod slice_peers;
@@ -29,5 +30,8 @@ pub use drain::{DrainCommand, DrainReply};
 pub use links::DataLink;
 pub use maintenance::NodeDrainState;
 pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
+pub use reconfiguration::{
+    Compatibility, ConfigurationSession, ConfigurationState, Configurator, Preparation, StagedChange,
+};
 pub use tls::Credentials;
 pub use wire::{LinkReport, NodeReport, PROTOCOL_VERSION};

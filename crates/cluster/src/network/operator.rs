@@ -19,8 +19,7 @@ use super::membership::Membership;
 use super::saved_requests::send_query;
 pub use super::status_view::describe_identity_mismatch;
 use super::tls::{Credentials, DialRoute, unwrap_client_tls};
-use super::wire::{Hello, NodeReport, Purpose, read_message};
-use crate::certificates::CertificateUse;
+use super::wire::{NodeReport, Purpose, read_message};
 use crate::config::ClusterConfig;
 use crate::formation::{ChannelId, Waiver};
 use crate::resources::{get_available_disk, get_available_memory, get_core_count};
@@ -66,10 +65,7 @@ pub struct OperatorClient {
 impl OperatorClient {
     /// Uses the certificate of the first node whose key is on this machine.
     pub fn new(config: ClusterConfig) -> Result<Self> {
-        let get_paths = |rank: usize| {
-            CertificateUse::Cluster.get_paths(&config.get_certificate_directory(rank), &config.nodes[rank].name)
-        };
-        let rank = (0..config.nodes.len()).find(|&rank| get_paths(rank).key.exists()).with_context(|| {
+        let rank = (0..config.nodes.len()).find(|&rank| config.has_node_key(rank)).with_context(|| {
             let directory = config.get_certificate_directory(0);
             format!(
                 "{} has no readable node key; run this on a node, as a user who can read its bundle",
@@ -155,16 +151,8 @@ impl OperatorClient {
     }
 
     async fn connect_to_node(&self, rank: usize, purpose: Purpose) -> Result<impl AsyncRead + AsyncWrite + Unpin> {
-        let node = &self.config.nodes[rank];
-        let route =
-            DialRoute { peer_name: &node.name, address: node.control_dial.unwrap_or(node.control), source_ip: None };
-        let hello = Hello {
-            name: self.credentials.name.clone(),
-            incarnation: 0,
-            membership_entries: Vec::new(),
-            purpose,
-            upgrade_state: Default::default(),
-        };
+        let (route, hello) =
+            (DialRoute::for_control(&self.config.nodes[rank]), self.credentials.create_operator_hello(purpose));
         Ok(self.credentials.connect(route, &hello).await?.0)
     }
 }

@@ -33,8 +33,12 @@ impl Membership {
 }
 
 impl SlicePeers {
+    fn get_membership(&self) -> Option<Arc<Membership>> {
+        Some(self.0.upgrade()?.get_current())
+    }
+
     fn read_membership<T: Default>(&self, read: impl FnOnce(&Membership) -> T) -> T {
-        self.0.upgrade().as_deref().map(read).unwrap_or_default()
+        self.get_membership().as_deref().map(read).unwrap_or_default()
     }
 }
 
@@ -48,7 +52,7 @@ impl Peers for SlicePeers {
     }
 
     fn connect(&self, name: &str) -> Result<Box<dyn Connection>> {
-        let membership = self.0.upgrade().context("the node has stopped")?;
+        let membership = self.get_membership().context("the node has stopped")?;
         let (peer_rank, hello) = (membership.config.get_rank(name)?, membership.create_hello(Purpose::Slices));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let connect_by = |kind| {
@@ -100,7 +104,8 @@ impl Peers for SlicePeers {
     }
 
     fn is_stopped(&self) -> bool {
-        self.0.upgrade().is_none_or(|membership| membership.get_stop_token().is_cancelled())
+        self.get_membership()
+            .is_none_or(|membership| membership.get_stop_token().is_cancelled() && !membership.is_superseded())
     }
 }
 

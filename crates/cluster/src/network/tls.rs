@@ -17,8 +17,10 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use super::wire::{Hello, PROTOCOL_VERSION, Welcome, read_message, write_message};
-use crate::certificates::{CertificateUse, get_tls_name};
+use super::wire::{Hello, PROTOCOL_VERSION, Purpose, Welcome, read_message, write_message};
+use crate::certificates::{CertificateUse, get_tls_name, read_node_id};
+use crate::config::{ClusterConfig, NodeConfig};
+use crate::formation::hash_bytes;
 
 /// Below the kernel's first SYN retransmission, so that a repaired path is found by the next attempt.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -32,6 +34,9 @@ pub type ServerStream = server::TlsStream<TcpStream>;
 #[derive(Clone)]
 pub struct Credentials {
     pub(super) name: String,
+    /// See `NodeConfig::id`.
+    pub(crate) id: Option<u32>,
+    pub(super) authority_hash: u64,
     pub(super) protocol_version: u32,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -57,10 +62,16 @@ impl ConnectError {
 /// The route of one outgoing connection.
 #[derive(Clone, Copy)]
 pub struct DialRoute<'a> {
-    pub peer_name: &'a str,
+    pub peer: &'a NodeConfig,
     pub address: SocketAddr,
     /// Selects the interface, so that a cable's traffic never falls back to another path.
     pub source_ip: Option<IpAddr>,
+}
+
+impl<'a> DialRoute<'a> {
+    pub fn for_control(peer: &'a NodeConfig) -> Self {
+        Self { peer, address: peer.control_dial.unwrap_or(peer.control), source_ip: None }
+    }
 }
 
 /// A socket with no TLS record left in either direction, and keys that only its two ends know.
@@ -73,16 +84,36 @@ pub struct KeyedTcpStream {
 impl Credentials {
     /// Loads the cluster certificate of `node_name`, and checks it as a peer would.
     pub fn load(directory: &Path, node_name: &str) -> Result<Self> {
+        Self::with_further_authorities(directory, node_name, None)
+    }
+
+    /// Like `load`, and checks `NodeConfig::id`.
+    pub fn from_config(config: &ClusterConfig, rank: usize) -> Result<Self> {
+        let NodeConfig { name, id, .. } = &config.nodes[rank];
+        let credentials = Self::load(&config.get_certificate_directory(rank), name)?;
+        ensure!(
+            credentials.id == *id,
+            "the certificate of {name} has another id than the cluster file; copy this node's bundle from `caldera init`"
+        );
+        Ok(credentials)
+    }
+
+    /// Like `load`, and also trusts the authorities in the file `further_path`.
+    pub fn with_further_authorities(directory: &Path, node_name: &str, further_path: Option<&Path>) -> Result<Self> {
         let paths = CertificateUse::Cluster.get_paths(directory, node_name);
         let describe_file =
             |path: &Path| format!("cannot load {}; copy this node's bundle from `caldera init`", path.display());
         let authority =
             CertificateDer::from_pem_file(&paths.authority).with_context(|| describe_file(&paths.authority))?;
-        let certificate =
-            CertificateDer::from_pem_file(&paths.certificate).with_context(|| describe_file(&paths.certificate))?;
+        let read_certificates = |path: &Path| -> Result<Vec<_>> {
+            CertificateDer::pem_file_iter(path).and_then(Iterator::collect).with_context(|| describe_file(path))
+        };
+        let (chain, authority_hash) = (read_certificates(&paths.certificate)?, hash_bytes(&authority));
+        let certificate = chain.first().cloned().with_context(|| describe_file(&paths.certificate))?;
         let key = PrivateKeyDer::from_pem_file(&paths.key).with_context(|| describe_file(&paths.key))?;
         let mut roots = RootCertStore::empty();
         roots.add(authority).with_context(|| describe_file(&paths.authority))?;
+        roots.add_parsable_certificates(further_path.map(read_certificates).transpose()?.unwrap_or_default());
         let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
         let verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider)).build()?;
@@ -94,17 +125,19 @@ impl Credentials {
         let mut server_config = ServerConfig::builder_with_provider(Arc::clone(&provider))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())
+            .with_single_cert(chain.clone(), key.clone_key())
             .with_context(|| describe_file(&paths.key))?;
         server_config.send_tls13_tickets = 0;
         let mut client_config = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)?;
+            .with_client_auth_cert(chain, key)?;
         client_config.resumption = Resumption::disabled();
         client_config.enable_sni = false;
         Ok(Self {
             name: node_name.to_owned(),
+            id: read_node_id(&certificate),
+            authority_hash,
             protocol_version: PROTOCOL_VERSION,
             connector: Arc::new(client_config).into(),
             acceptor: Arc::new(server_config).into(),
@@ -116,16 +149,23 @@ impl Credentials {
         Self { protocol_version, ..self }
     }
 
+    /// Returns the first message of a connection that does not depend on the dialer's configuration.
+    pub(super) fn create_operator_hello(&self, purpose: Purpose) -> Hello {
+        let (incarnation, membership_entries, applied_version, upgrade_state) = Default::default();
+        Hello { name: self.name.clone(), incarnation, membership_entries, applied_version, purpose, upgrade_state }
+    }
+
     /// Returns the connection and the peer's incarnation.
     pub(super) async fn connect(
         &self,
         route: DialRoute<'_>,
         hello: &Hello,
     ) -> Result<(ClientStream, u64), ConnectError> {
-        let DialRoute { peer_name, address, .. } = route;
+        let DialRoute { peer: NodeConfig { name: peer_name, id, .. }, address, .. } = route;
         let stream = open_socket(route).await.with_context(|| format!("cannot connect to {address}"))?;
         let handshake = async {
             let mut stream = self.connector.connect(get_server_name(peer_name)?, stream).await?;
+            ensure!(get_peer_id(stream.get_ref().1) == *id, "another machine named {peer_name} has that address");
             let welcome = match self.exchange_versions(&mut stream, peer_name).await? {
                 Some(mismatch) => Err(mismatch),
                 None => {
@@ -145,7 +185,7 @@ impl Credentials {
     pub(super) async fn accept(
         &self,
         stream: TcpStream,
-        names: &[&str],
+        names: &[String],
     ) -> Result<(ServerStream, usize, Result<Hello, String>)> {
         stream.set_nodelay(true)?;
         shorten_retransmission_timeout(&stream);
@@ -153,7 +193,7 @@ impl Credentials {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
         let index = names.iter().position(|name| verify_name(certificate, name).is_ok());
         let index = index.context("the certificate is for a node that is not in the cluster file")?;
-        if let Some(mismatch) = self.exchange_versions(&mut stream, names[index]).await? {
+        if let Some(mismatch) = self.exchange_versions(&mut stream, &names[index]).await? {
             return Ok((stream, index, Err(mismatch)));
         }
         let hello: Hello = read_message(&mut stream).await?;
@@ -197,6 +237,11 @@ async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
         return Err(error);
     }
     timeout(CONNECT_TIMEOUT, socket.connect(route.address)).await.map_err(|_| std::io::ErrorKind::TimedOut)?
+}
+
+/// Returns the `NodeConfig::id` in the peer's certificate.
+pub fn get_peer_id<Side>(connection: &ConnectionCommon<Side>) -> Option<u32> {
+    read_node_id(connection.peer_certificates()?.first()?)
 }
 
 fn get_server_name(node_name: &str) -> Result<ServerName<'static>> {

@@ -31,7 +31,7 @@ pub enum UpgradeState {
 impl UpgradeState {
     pub(super) fn from_data_directory(config: &ClusterConfig, rank: NodeId) -> Self {
         let (name, directory) = (&config.nodes[rank].name, config.get_data_directory(rank));
-        let config_path = config.directory.join(&config.custom_file_name);
+        let config_path = config.get_path();
         match is_unmerged_legacy_store(&directory) {
             true => Self::Legacy { refusal: describe_legacy_directory(name, &directory, &config_path) },
             false => Self::Unknown,

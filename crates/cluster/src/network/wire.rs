@@ -27,6 +27,8 @@ pub struct Hello {
     pub incarnation: u64,
     /// `ClusterConfig::list_membership_entries`.
     pub membership_entries: Vec<String>,
+    /// `ClusterConfig::applied_version`.
+    pub applied_version: u64,
     pub purpose: Purpose,
     pub upgrade_state: UpgradeState,
 }
@@ -60,6 +62,8 @@ pub enum Purpose {
     GetConfirmedApiKeys,
     /// Continues as `store_copy` defines.
     CopyStore,
+    /// Continues as `reconfiguration` defines.
+    Configuration,
     /// Continues as `caldera_slices` defines.
     Slices,
     /// Continues as `relay` defines.

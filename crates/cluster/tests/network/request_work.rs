@@ -219,7 +219,9 @@ async fn start_nodes_with_grace_period(outage_grace_s: Option<u64>) -> (Vec<(Arc
     }
     let mut nodes = Vec::new();
     for name in config.nodes.iter().map(|node| node.name.clone()) {
-        let (membership, startup) = Node::start(NodeOptions { config: config.clone(), name }).await.unwrap();
+        let configurator = caldera_cluster::network::Configurator::open(config.clone(), &name, |_, _| Ok(())).unwrap();
+        let (membership, startup) =
+            Node::start(NodeOptions { config: config.clone(), name, configurator }).await.unwrap();
         membership.publish_api_keys(Vec::new(), 0);
         nodes.push((membership, startup.await.unwrap()));
     }

@@ -82,6 +82,10 @@ impl DiskTier {
         self.disk = disk;
     }
 
+    pub fn into_disk(self) -> Option<KvDisk> {
+        self.disk
+    }
+
     pub fn take_inventory(&mut self) -> Option<DiskInventory> {
         self.loads.0.clear();
         self.disk.as_ref().map(KvDisk::take_inventory)

@@ -47,6 +47,22 @@ impl KvMemory {
         })
     }
 
+    /// Replaces this unused memory by `previous`, if that has the same state groups and its used pages fit.
+    pub fn inherit_pages(&mut self, mut previous: Self, may_keep_page_count: bool) -> bool {
+        let describe_groups =
+            |memory: &Self| (memory.first_group_id, memory.states.get_kv_cache().get_shape().kv_head_count);
+        let page_count = self.table.get_page_count();
+        let is_usable = describe_groups(self) == describe_groups(&previous)
+            && previous.table.find_unused_start() <= page_count
+            && (may_keep_page_count || page_count <= previous.table.get_page_count())
+            && previous.check_integrity().is_ok();
+        if is_usable {
+            previous.table.adopt_limits(&self.table);
+            *self = previous;
+        }
+        is_usable
+    }
+
     pub fn get_table(&self) -> &PageTable {
         &self.table
     }

@@ -48,6 +48,13 @@ impl KvStore {
         self.disk.set_disk(disk);
     }
 
+    /// See `Rank::inherit_kv`.
+    pub fn inherit_pages(&mut self, previous: Self, may_keep_page_count: bool) -> bool {
+        self.disk.set_disk(previous.disk.into_disk());
+        self.has_diverged = previous.has_diverged;
+        self.memory.inherit_pages(previous.memory, may_keep_page_count)
+    }
+
     /// Returns the number of pages without the lookapage parts.
     pub fn get_page_count(&self) -> usize {
         self.memory.get_table().get_page_count() - LOOKAHEAD_PAGE_COUNT

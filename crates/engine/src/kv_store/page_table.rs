@@ -63,6 +63,13 @@ impl PageTable {
         }
     }
 
+    /// Takes the node of `other`, and at most its page count. No page beyond that may be used.
+    pub fn adopt_limits(&mut self, other: &Self) {
+        self.node = other.node;
+        self.pages.truncate(other.pages.len());
+        self.pages_by_hash.retain(|_, page| (*page as usize) < other.pages.len());
+    }
+
     pub fn get_page_count(&self) -> usize {
         self.pages.len()
     }

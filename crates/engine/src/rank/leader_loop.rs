@@ -40,6 +40,12 @@ impl LeaderLoop {
         &self.options
     }
 
+    /// Keeps the row counts.
+    pub fn set_options(&mut self, options: SchedulerOptions) {
+        let SchedulerOptions { max_prefill_row_count, max_step_row_count, .. } = self.options;
+        self.options = SchedulerOptions { max_prefill_row_count, max_step_row_count, ..options };
+    }
+
     /// Executes steps until the epoch ends, and returns the cause.
     pub fn lead_epoch(
         &mut self,

@@ -13,6 +13,7 @@ mod row_sampler;
 mod run_delay;
 mod standby;
 mod step_executor;
+mod succession;
 mod thread_probe;
 
 use std::path::PathBuf;
@@ -35,6 +36,7 @@ use self::model_runner::ModelRunner;
 pub use self::standby::StandbyLoader;
 use self::standby::is_standby_loaded;
 use self::step_executor::StepExecutor;
+pub use self::succession::RetiredRank;
 use crate::api::{GenerationEvent, GroupLimits, SchedulerPort};
 use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
@@ -103,7 +105,18 @@ impl Rank {
     /// `progress` receives the loaded and the total byte count. The calling thread is pinned as thread 0 of the pool.
     pub fn load(
         checkpoint: &Checkpoint,
+        options: RankOptions,
+        progress: &(dyn Fn(u64, u64) + Sync),
+    ) -> Result<Self, LoadError> {
+        let load_thread_count = options.pool.thread_count;
+        Self::load_with_threads(checkpoint, options, load_thread_count, progress)
+    }
+
+    /// Like `load`, but packs the weights with `load_thread_count` threads.
+    pub fn load_with_threads(
+        checkpoint: &Checkpoint,
         mut options: RankOptions,
+        load_thread_count: usize,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, LoadError> {
         // Larger chunks only spread the reads of experts over more rows, so a dense model saves their buffers.
@@ -115,7 +128,8 @@ impl Rank {
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let standby_nodes = options.has_standby_copies.then_some(options.rank).into_iter().collect();
         let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares, standby_nodes)?;
-        let load_options = LoadOptions { cache_directory: options.cache_directory.clone(), thread_count, progress };
+        let load_options =
+            LoadOptions { cache_directory: options.cache_directory.clone(), thread_count: load_thread_count, progress };
         let shard =
             load_shard(checkpoint, &partition, options.rank, (options.kernels, options.numerics), load_options)?;
         let draft_model = load_draft_model(&options, shard.config.vocabulary_size)?;

@@ -68,6 +68,11 @@ impl StepExecutor {
         &mut self.kv_store
     }
 
+    /// Ends the compute threads.
+    pub fn into_parts(self) -> (KvStore, ModelRunner) {
+        (self.kv_store, self.runner)
+    }
+
     pub fn get_control(&self) -> Option<&Arc<EpochControl>> {
         self.control.as_ref()
     }

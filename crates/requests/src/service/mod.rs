@@ -204,7 +204,7 @@ impl RequestService {
         let template_variants =
             [DecodingVersion::default(), DecodingVersion::V1].map(|version| text.list_template_variants(version));
         let grammars = GrammarCompiler::new(Arc::clone(&text));
-        let create_stop_detector = Box::new(move |options_json: &str| {
+        let create_stop_detector = Arc::new(move |options_json: &str| {
             let options: OutputOptions = serde_json::from_str(options_json).ok()?;
             (!options.stop_strings.is_empty()).then(|| {
                 let mut decoder = OutputDecoder::new(&text, &options);
@@ -223,6 +223,12 @@ impl RequestService {
                 window_token_count: WINDOW_TOKEN_COUNT,
             },
         )
+    }
+
+    /// Changes `retention` and `grace_period`. Call it between epochs.
+    pub fn set_options(&self, options: RequestOptions) {
+        self.shared.update_node(|node| node.set_options(options));
+        self.shared.router.update_clients(|clients, _| clients.set_grace_period(options.grace_period));
     }
 
     /// Returns the compiler with which this node, as the leader, computes masks.

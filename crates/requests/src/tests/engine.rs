@@ -65,7 +65,7 @@ pub fn compute_reference(request: &NewRequest) -> Vec<Token> {
 pub const V1_TOKENIZER_FINGERPRINT: [u8; 32] = [0xA1; 32];
 
 pub fn create_settings(options: RequestOptions, fingerprint: Fingerprint) -> ServiceSettings {
-    let create_stop_detector = Box::new(|options: &str| {
+    let create_stop_detector = Arc::new(|options: &str| {
         let mut run_length = 0;
         let detector: StopDetector = Box::new(move |token_id, _| {
             run_length = if token_id % 3 == 0 { run_length + 1 } else { 0 };

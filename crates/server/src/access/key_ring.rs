@@ -89,7 +89,8 @@ impl KeyRing {
     /// Returns whether a key has ever been created, according to this node's list or to a peer whose list it may lack.
     pub fn has_group_had_keys(&self) -> bool {
         // A merge precedes the end of `is_stale`, so the list must be read last.
-        self.is_stale() && self.membership.get().is_some_and(|membership| membership.has_peer_with_api_keys())
+        self.is_stale()
+            && self.membership.get().is_some_and(|membership| membership.get_current().has_peer_with_api_keys())
             || self.get_keys().has_had_keys()
     }
 
@@ -102,13 +103,13 @@ impl KeyRing {
 
     /// Returns whether a group may have revoked a key without this node learning of it.
     pub fn is_isolated(&self) -> bool {
-        self.membership.get().is_some_and(|membership| membership.may_miss_api_keys())
+        self.membership.get().is_some_and(|membership| membership.get_current().may_miss_api_keys())
     }
 
     /// Returns false if a group may have confirmed a key or a revocation that this node still lacks.
     pub async fn wait_for_current_keys(&self) -> bool {
         match self.membership.get() {
-            Some(membership) => membership.wait_for_current_api_keys().await,
+            Some(membership) => membership.get_current().wait_for_current_api_keys().await,
             None => true,
         }
     }

@@ -38,7 +38,7 @@ pub struct AccessPolicy {
     pub peers: Vec<NodeOrigin>,
     pub group_id: String,
     pub keys: Arc<KeyRing>,
-    key_file_reader: WorkerPool,
+    key_file_reader: Arc<WorkerPool>,
 }
 
 /// Who sent a request: a key, or anyone on loopback.
@@ -55,14 +55,22 @@ struct CallerKey {
 
 impl AccessPolicy {
     pub fn new(options: &ServerOptions, keys: Arc<KeyRing>) -> io::Result<Self> {
-        Ok(Self {
+        Ok(Self::with_reader(options, keys, Arc::new(WorkerPool::new("api-keys", 1, Priority::Normal)?)))
+    }
+
+    pub fn create_successor(&self, options: &ServerOptions) -> Self {
+        Self::with_reader(options, Arc::clone(&self.keys), Arc::clone(&self.key_file_reader))
+    }
+
+    fn with_reader(options: &ServerOptions, keys: Arc<KeyRing>, key_file_reader: Arc<WorkerPool>) -> Self {
+        Self {
             is_loopback: options.address.ip().is_loopback(),
             allowed_hosts: options.allowed_hosts.clone(),
             peers: options.peers.clone(),
             group_id: options.group_id.clone(),
             keys,
-            key_file_reader: WorkerPool::new("api-keys", 1, Priority::Normal)?,
-        })
+            key_file_reader,
+        }
     }
 
     /// Makes a change to this node's key file take effect, without blocking the runtime.

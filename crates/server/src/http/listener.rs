@@ -1,6 +1,7 @@
 //! Accepts connections and serves HTTP/1.1 on them, with or without TLS.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -32,6 +33,13 @@ const MAX_BUFFER_BYTE_COUNT: usize = 64 << 10;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// What a new connection or a new call gets.
+pub struct Frontend {
+    pub address: SocketAddr,
+    pub tls: Option<TlsAcceptor>,
+    pub router: Router,
+}
+
 pub struct Lifetime {
     pub listener_closed: CancellationToken,
     pub shutdown: CancellationToken,
@@ -42,30 +50,32 @@ pub struct Lifetime {
 /// Returns once `shutdown` is cancelled and the open responses have ended.
 pub async fn accept_connections(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
-    router: Router,
+    mut frontends: watch::Receiver<Frontend>,
     connection_limit: usize,
     Lifetime { listener_closed, shutdown, open_responses }: Lifetime,
 ) {
     let (slots, idle_connections) = (Arc::new(Semaphore::new(connection_limit)), Arc::new(IdleConnections::default()));
     let graceful = GracefulShutdown::new();
     let mut connections = JoinSet::new();
-    let accept =
-        || async { io::Result::Ok((listener.accept().await?.0, acquire_slot(&slots, &idle_connections).await)) };
-    while let Some(Some(accepted)) = shutdown.run_until_cancelled(listener_closed.run_until_cancelled(accept())).await {
+    let mut listener = Some(listener);
+    loop {
+        let accept = async {
+            io::Result::Ok((
+                accept_stream(&mut listener, &mut frontends).await?,
+                acquire_slot(&slots, &idle_connections).await,
+            ))
+        };
+        let Some(Some(accepted)) = shutdown.run_until_cancelled(listener_closed.run_until_cancelled(accept)).await
+        else {
+            break;
+        };
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, slot)) => {
                 let activity = idle_connections.register_connection();
                 let closed = activity.closed.clone();
-                let connection = serve_connection(
-                    stream,
-                    tls.clone(),
-                    router.clone(),
-                    graceful.watcher(),
-                    activity,
-                    open_responses.clone(),
-                );
+                let connection =
+                    serve_connection(stream, frontends.clone(), graceful.watcher(), activity, open_responses.clone());
                 connections.spawn(async move {
                     if let Some(Err(error)) = closed.run_until_cancelled(connection).await {
                         tracing::debug!(kind = %error.kind(), "a client connection failed");
@@ -82,6 +92,25 @@ pub async fn accept_connections(
     drop(listener);
     shutdown.cancelled().await;
     let _ = timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await;
+}
+
+/// Moves `listener` whenever the address of the frontend changes.
+async fn accept_stream(
+    listener: &mut Option<TcpListener>,
+    frontends: &mut watch::Receiver<Frontend>,
+) -> io::Result<TcpStream> {
+    loop {
+        let address = frontends.borrow_and_update().address;
+        listener.take_if(|listener| listener.local_addr().is_ok_and(|bound_address| bound_address != address));
+        let listener = match listener {
+            Some(listener) => listener,
+            None => listener.insert(TcpListener::bind(address).await?),
+        };
+        tokio::select! {
+            accepted = listener.accept() => return Ok(accepted?.0),
+            Ok(()) = frontends.changed() => {}
+        }
+    }
 }
 
 /// While every slot is taken, closes the connection that has been idle longest.
@@ -104,8 +133,7 @@ pub fn compute_connection_limit() -> usize {
 
 async fn serve_connection(
     stream: TcpStream,
-    tls: Option<TlsAcceptor>,
-    router: Router,
+    frontends: watch::Receiver<Frontend>,
     watcher: Watcher,
     activity: Arc<ConnectionActivity>,
     open_responses: TaskTracker,
@@ -113,36 +141,37 @@ async fn serve_connection(
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     rustix::net::sockopt::set_tcp_user_timeout(&stream, crate::limits::SEND_TIMEOUT.as_millis() as u32)?;
+    let tls = frontends.borrow().tls.clone();
     match tls {
         Some(tls) => {
             serve_http(
                 timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??,
-                router,
+                frontends,
                 watcher,
                 activity,
                 open_responses,
             )
             .await
         }
-        None => serve_http(stream, router, watcher, activity, open_responses).await,
+        None => serve_http(stream, frontends, watcher, activity, open_responses).await,
     }
 }
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    router: Router,
+    frontends: watch::Receiver<Frontend>,
     watcher: Watcher,
     activity: Arc<ConnectionActivity>,
     open_responses: TaskTracker,
 ) -> io::Result<()> {
-    let (router, stream) =
-        (TowerToHyperService::new(router), TrackedStream { stream, activity: Arc::clone(&activity) });
+    let stream = TrackedStream { stream, activity: Arc::clone(&activity) };
     let service = service_fn(move |request| {
         let guard = (activity.start_request(), open_responses.token());
         let keep_guard = move |frame| {
             let _ = &guard;
             frame
         };
+        let router = TowerToHyperService::new(frontends.borrow().router.clone());
         router.call(request).map_ok(|response| response.map(|body| body.map_frame(keep_guard)))
     });
     let connection = http1::Builder::new()

@@ -43,13 +43,29 @@ const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 /// A longer output is rendered at low priority.
 const MAX_SMALL_TOKEN_COUNT: usize = 2048;
 
+/// What a call uses from its start to its end. A new configuration creates a new one.
 pub struct ServerState {
-    pub group: Arc<dyn GroupView>,
+    resources: Arc<ServerResources>,
     services: Arc<OnceLock<Services>>,
-    pub metrics: HttpMetrics,
     pub keep_alive_interval: Duration,
     pub max_header_delay: Duration,
     pub access: AccessPolicy,
+    pub max_output_token_count: u32,
+    served_model_name: Option<String>,
+}
+
+impl std::ops::Deref for ServerState {
+    type Target = ServerResources;
+
+    fn deref(&self) -> &ServerResources {
+        &self.resources
+    }
+}
+
+/// What all configurations of one process share.
+pub struct ServerResources {
+    pub group: Arc<dyn GroupView>,
+    pub metrics: HttpMetrics,
     pub body_budget: Arc<Semaphore>,
     pub snapshot_slots: Semaphore,
     unsent_results: UnsentResults,
@@ -58,8 +74,6 @@ pub struct ServerState {
     /// For calls that compile a grammar, which can take seconds.
     grammar_workers: FairWorkerPool,
     start_unix_s: u64,
-    pub max_output_token_count: u32,
-    served_model_name: Option<String>,
 }
 
 pub type SharedState = State<Arc<ServerState>>;
@@ -80,13 +94,9 @@ impl ServerState {
         group: Arc<dyn GroupView>,
         services: Arc<OnceLock<Services>>,
     ) -> io::Result<Self> {
-        Ok(Self {
+        let resources = ServerResources {
             group,
-            services,
             metrics: HttpMetrics::default(),
-            keep_alive_interval: options.keep_alive_interval,
-            max_header_delay: options.max_header_delay,
-            access: AccessPolicy::new(options, keys)?,
             body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
@@ -95,12 +105,37 @@ impl ServerState {
                 LOW_PRIORITY_THREAD_COUNT,
                 Priority::Low,
             )?),
-            max_output_token_count: options.max_output_token_count,
-            served_model_name: options.model_name.clone(),
             snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
             unsent_results: UnsentResults::new(MAX_UNSENT_BYTE_COUNT),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
-        })
+        };
+        Ok(Self::with_resources(Arc::new(resources), options, AccessPolicy::new(options, keys)?, services))
+    }
+
+    pub fn create_successor(&self, options: &ServerOptions, services: Services) -> Self {
+        Self::with_resources(
+            Arc::clone(&self.resources),
+            options,
+            self.access.create_successor(options),
+            Arc::new(services.into()),
+        )
+    }
+
+    fn with_resources(
+        resources: Arc<ServerResources>,
+        options: &ServerOptions,
+        access: AccessPolicy,
+        services: Arc<OnceLock<Services>>,
+    ) -> Self {
+        Self {
+            resources,
+            services,
+            keep_alive_interval: options.keep_alive_interval,
+            max_header_delay: options.max_header_delay,
+            access,
+            max_output_token_count: options.max_output_token_count,
+            served_model_name: options.model_name.clone(),
+        }
     }
 
     pub fn get_services(&self) -> Result<&Services, ApiError> {

@@ -20,7 +20,7 @@ pub struct TlsFiles {
     pub certificate_chain: PathBuf,
     pub private_key: PathBuf,
     /// Further certificates for `private_key`, from the same issuer. Each is sent only to a client that asks for its
-    /// name, if the chain lacks that name.
+    /// name, if no earlier one has that name. The chain's own certificate is the first, unless this file lists it.
     pub added_certificates: Option<PathBuf>,
 }
 
@@ -29,7 +29,8 @@ impl TlsFiles {
         if let Some(path) = OwnCertificate::new(config, rank).find_active_copy() {
             return Self { certificate_chain: path.clone(), private_key: path, added_certificates: None };
         }
-        let paths = CertificateUse::Api.get_paths(&config.get_certificate_directory(rank), &config.nodes[rank].name);
+        let paths = CertificateUse::Api
+            .get_paths(&config.get_directory_for_use(rank, CertificateUse::Api), &config.nodes[rank].name);
         let added_certificates = Some(paths.get_added_certificates_path())
             .filter(|path| path.exists() && paths.is_issued_by_init().unwrap_or(false));
         Self { certificate_chain: paths.certificate, private_key: paths.key, added_certificates }
@@ -47,16 +48,20 @@ impl TlsFiles {
         let main = CertifiedKey::from_der(chain, key, &provider)
             .map_err(|error| create_error(&self.certificate_chain, &error))?;
         let added = self.added_certificates.as_ref().map(read_certificates).transpose()?.into_iter().flatten();
-        let added = added
+        let mut candidates: Vec<_> = added
             .map(|certificate| {
                 Arc::new(CertifiedKey::new([&[certificate], &main.cert[1..]].concat(), Arc::clone(&main.key)))
             })
             .collect();
+        let main = Arc::new(main);
+        if candidates.iter().all(|key| key.cert[0] != main.cert[0]) {
+            candidates.insert(0, Arc::clone(&main));
+        }
         let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .map_err(|error| create_error(&self.certificate_chain, &error))?
             .with_no_client_auth()
-            .with_cert_resolver(Arc::new(CertificateResolver { main: Arc::new(main), added }));
+            .with_cert_resolver(Arc::new(CertificateResolver { main, candidates }));
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         Ok(Arc::new(config).into())
     }
@@ -65,7 +70,8 @@ impl TlsFiles {
 #[derive(Debug)]
 struct CertificateResolver {
     main: Arc<CertifiedKey>,
-    added: Vec<Arc<CertifiedKey>>,
+    /// For a client that sends a name, in the order of preference.
+    candidates: Vec<Arc<CertifiedKey>>,
 }
 
 impl ResolvesServerCert for CertificateResolver {
@@ -74,8 +80,6 @@ impl ResolvesServerCert for CertificateResolver {
             let name = ServerName::try_from(hello.server_name()?).ok()?;
             verify_server_name(&ParsedCertificate::try_from(&key.cert[0]).ok()?, &name).ok()
         };
-        Some(Arc::clone(
-            [&self.main].into_iter().chain(&self.added).find(|key| verify_name(key).is_some()).unwrap_or(&self.main),
-        ))
+        Some(Arc::clone(self.candidates.iter().find(|key| verify_name(key).is_some()).unwrap_or(&self.main)))
     }
 }

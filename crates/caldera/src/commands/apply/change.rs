@@ -1,0 +1,163 @@
+//! One change of the configuration, from its description to its commit.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use caldera_cluster::ClusterConfig;
+use caldera_cluster::configuration::{
+    CertificateFiles, ConfigurationRecord, check_availability, check_online_change, check_stores, keep_local_settings,
+    list_differences, list_kept_nodes,
+};
+use caldera_cluster::network::operator::describe_file_mismatch;
+use caldera_cluster::network::{Compatibility, ConfigurationSession, ConfigurationState, Credentials, Preparation};
+use caldera_system::{NodeId, NodeSet};
+use futures_util::future::{join_all, try_join_all};
+
+use super::connection::{open_session, read_bundle};
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Change<'a> {
+    credentials: &'a Credentials,
+    old: ClusterConfig,
+    new: &'a ClusterConfig,
+    pub record: ConfigurationRecord,
+    /// Ranks in `old`, as are the keys of `certificates`.
+    leader: NodeId,
+    members: NodeSet,
+    certificates: BTreeMap<NodeId, CertificateFiles>,
+    /// One line for each difference.
+    pub description: Vec<String>,
+}
+
+impl<'a> Change<'a> {
+    /// Compares `new` with what each member runs. `state` is that of any member. No node is changed.
+    pub async fn plan(credentials: &'a Credentials, state: ConfigurationState, new: &'a ClusterConfig) -> Result<Self> {
+        let (old, (leader, members)) =
+            (ClusterConfig::parse(&state.running_text)?, state.group.context("no group serves")?);
+        let get_state = async |rank: NodeId| {
+            let session = open_session(credentials, &old.nodes[rank]).await;
+            session.map(|(_, state)| (rank, state)).with_context(|| format!("{} does not answer", old.nodes[rank].name))
+        };
+        let (mut lines, mut certificates, mut file_texts) =
+            (BTreeMap::<String, NodeSet>::new(), BTreeMap::new(), Vec::new());
+        let mut local_differences = Vec::new();
+        for (rank, state) in try_join_all(members.iter().map(get_state)).await? {
+            let running = ClusterConfig::parse(&state.running_text)?;
+            let local_config = keep_local_settings(new.clone(), &running);
+            local_differences.push(list_differences(&local_config, new)?);
+            let mut differences = list_differences(&running, &local_config)?;
+            if let Some(new_rank) = new.find_node(&(&old.nodes[rank]).into()) {
+                let [running_digest, installed_digest] = state.certificate_digests;
+                let files =
+                    read_bundle(new, &new.nodes[new_rank])?.filter(|files| files.compute_digest() != installed_digest);
+                if files.as_ref().map_or(installed_digest, CertificateFiles::compute_digest) != running_digest {
+                    differences.push("load new certificates".to_owned());
+                }
+                certificates.extend(files.map(|files| (rank, files)));
+            }
+            differences.into_iter().for_each(|line| lines.entry(line).or_default().insert(rank));
+            file_texts.push(state.file_text);
+        }
+        if let Some(line) = local_differences.iter().min_by_key(|lines| lines.len()).and_then(|lines| lines.first()) {
+            bail!("{line}: a node reads this only from its own cluster file, so edit that file and restart the node");
+        }
+        let describe_line =
+            |(line, nodes)| if nodes == members { line } else { format!("{line} (on {})", old.join_names(nodes)) };
+        let description = lines.into_iter().map(describe_line).collect();
+        let record = state.record.create_successor(&old, new, &file_texts)?;
+        Ok(Self { credentials, old, new, record, leader, members, certificates, description })
+    }
+
+    /// Returns an error if the change is unsafe, and otherwise the ranks in `new` that its first group will lack.
+    pub async fn check_safety(&self) -> Result<NodeSet> {
+        check_stores(&self.old, self.new, self.members)?;
+        check_online_change(&self.old, self.new, self.leader)?;
+        self.check_new_nodes(&self.get_new_node_states().await)
+    }
+
+    /// Returns the state of each added or replacing node that runs and has the model, by its rank in `new`.
+    async fn get_new_node_states(&self) -> BTreeMap<NodeId, ConfigurationState> {
+        let kept_nodes = list_kept_nodes(&self.old, self.new, NodeSet::from_count(self.old.nodes.len()));
+        let get_state =
+            async |rank: NodeId| Some((rank, open_session(self.credentials, &self.new.nodes[rank]).await.ok()?.1));
+        let states = join_all((NodeSet::from_count(self.new.nodes.len()) - kept_nodes).iter().map(get_state)).await;
+        states.into_iter().flatten().filter(|(_, state)| state.is_loaded || !state.needs_slices).collect()
+    }
+
+    fn check_new_nodes(&self, states: &BTreeMap<NodeId, ConfigurationState>) -> Result<NodeSet> {
+        let current_nodes = list_kept_nodes(&self.old, self.new, self.members);
+        let ready_nodes = current_nodes | states.keys().copied().collect();
+        check_availability(self.new, ready_nodes, current_nodes)?;
+        Ok(NodeSet::from_count(self.new.nodes.len()) - ready_nodes)
+    }
+
+    /// Returns when every node has loaded what `new` needs, with the sessions that keep the members prepared. The leader's
+    /// is the first.
+    pub async fn prepare_nodes(&self, expected_absent_nodes: NodeSet) -> Result<Vec<ConfigurationSession>> {
+        let ranks = Vec::from_iter([self.leader].into_iter().chain(self.members.without(self.leader)));
+        let stage_change = async |&rank: &NodeId| {
+            let stage = async {
+                let mut session = ConfigurationSession::connect(self.credentials, &self.old.nodes[rank]).await?;
+                session.stage_change(self.record.clone(), self.certificates.get(&rank).cloned()).await.map(|()| session)
+            };
+            stage.await.context(self.old.nodes[rank].name.clone())
+        };
+        let (mut sessions, mut printed_at) = (try_join_all(ranks.iter().map(stage_change)).await?, Instant::now());
+        loop {
+            let states = self.get_new_node_states().await;
+            let lost_nodes = self.check_new_nodes(&states)? - expected_absent_nodes;
+            ensure!(lost_nodes.is_empty(), "{} has stopped, or lacks the model", self.new.join_names(lost_nodes));
+            let mut preparations = Vec::new();
+            for (&rank, result) in
+                ranks.iter().zip(join_all(sessions.iter_mut().map(ConfigurationSession::get_preparation)).await)
+            {
+                let name = &self.old.nodes[rank].name;
+                preparations.push((name, result.context(name.clone())?));
+            }
+            preparations.extend(states.into_iter().map(|(rank, state)| {
+                (
+                    &self.new.nodes[rank].name,
+                    if state.is_loaded { Preparation::Ready(state.compatibility) } else { Preparation::Loading },
+                )
+            }));
+            check_compatibility(&preparations)?;
+            let loading_nodes = preparations.iter().filter(|(_, preparation)| *preparation == Preparation::Loading);
+            let loading_names = Vec::from_iter(loading_nodes.map(|(name, _)| name.as_str()));
+            if loading_names.is_empty() {
+                return Ok(sessions);
+            }
+            if printed_at.elapsed() >= PROGRESS_INTERVAL {
+                println!("The group serves, and the new shares are loading on {}.", loading_names.join(", "));
+                printed_at = Instant::now();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Takes (node name, preparation), and fails if two of the nodes would refuse each other.
+fn check_compatibility(preparations: &[(&String, Preparation)]) -> Result<()> {
+    let mut nodes = preparations.iter().filter_map(|(name, preparation)| match preparation {
+        Preparation::Ready(compatibility) => Some((name, compatibility)),
+        Preparation::Loading | Preparation::Leaving => None,
+    });
+    let Some((first_name, first)) = nodes.next() else { return Ok(()) };
+    for (name, Compatibility { membership_entries, authority_hash, identity }) in nodes {
+        if let Some(mismatch) =
+            describe_file_mismatch((name, membership_entries), (first_name, &first.membership_entries))
+        {
+            bail!("{mismatch}");
+        }
+        ensure!(
+            *authority_hash == first.authority_hash,
+            "{name} and {first_name} would have different cluster authorities; install the latest bundle on both"
+        );
+        if let Some(((key, value), (_, first_value))) = identity.iter().zip(&first.identity).find(|(a, b)| a != b) {
+            bail!("the {key} would differ: {name} has {value}, and {first_name} has {first_value}");
+        }
+    }
+    Ok(())
+}

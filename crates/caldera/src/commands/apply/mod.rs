@@ -1,0 +1,155 @@
+//! `caldera apply`: makes a cluster file the configuration of a serving group.
+
+mod change;
+mod connection;
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use caldera_cluster::configuration::{ConfigurationRecord, load_applied_config};
+use caldera_cluster::network::ConfigurationState;
+use caldera_cluster::{CertificateUse, ClusterConfig, remove_optional_file};
+use caldera_server::ServerOptions;
+use caldera_system::NodeSet;
+use clap::Args;
+
+use self::change::{Change, POLL_INTERVAL};
+use self::connection::Connector;
+use super::init::AUTHORITY_DIRECTORY_NAME;
+use super::status::ClusterArguments;
+
+/// For the first group of the new configuration, and for the new nodes to join it.
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// After a failed commit, the next group completes the change or proves that it has no effect.
+const SETTLING_DELAY: Duration = Duration::from_secs(3);
+const REFUSAL: &str = "nothing has changed";
+
+#[derive(Args)]
+pub struct ApplyArguments {
+    /// The new cluster file. In the --output of `caldera init`, the bundles' certificates apply too [default: --config]
+    #[arg(value_name = "CLUSTER_FILE")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Show and check the change, but do not apply it
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask for confirmation on a terminal
+    #[arg(long, conflicts_with = "dry_run")]
+    yes: bool,
+    /// Print the configuration in effect as a cluster file
+    #[arg(long, conflicts_with_all = ["dry_run", "yes"])]
+    show: bool,
+}
+
+pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArguments) -> Result<()> {
+    let path = file.as_deref().unwrap_or(cluster.get_path());
+    let new = ClusterConfig::load(path)?;
+    ServerOptions::from_config(&new, 0).with_context(|| path.display().to_string())?;
+    let local_paths = [cluster.get_path()].into_iter().chain(file.as_deref());
+    let connector = Connector::new(&new, &Vec::from_iter(local_paths.flat_map(load_applied_config)))?;
+    let (credentials, state) = wait_for_group(&connector).await?;
+    if show {
+        print!("# Applied configuration {}\n{}", state.record.version, state.running_text);
+        return Ok(());
+    }
+    if file.is_none() {
+        check_file_is_recent(&new, &state.record)?;
+    }
+    let change = Change::plan(credentials, state, &new).await.context(REFUSAL)?;
+    if change.description.is_empty() {
+        println!("The group already runs this configuration.");
+        return Ok(());
+    }
+    println!("Changes:\n  {}", change.description.join("\n  "));
+    let absent_nodes = change.check_safety().await.context(REFUSAL)?;
+    if !absent_nodes.is_empty() {
+        println!("warning: the group will serve without {}", new.join_names(absent_nodes));
+    }
+    if dry_run {
+        return Ok(());
+    }
+    ensure!(yes || ask_for_confirmation()?, REFUSAL);
+    let mut sessions = change.prepare_nodes(absent_nodes).await.context(REFUSAL)?;
+    let commit_result = sessions[0].commit_change().await;
+    let expected_members = NodeSet::from_count(new.nodes.len()) - absent_nodes;
+    let members = wait_for_change(&connector, &change.record, expected_members, commit_result).await?;
+    let authority_paths = CertificateUse::Cluster.get_paths(&new.directory.join(AUTHORITY_DIRECTORY_NAME), "");
+    remove_optional_file(&authority_paths.get_previous_authorities_path())?;
+    println!("The group serves with configuration {}.", change.record.version);
+    if !expected_members.is_subset(members) {
+        println!("warning: {} has not joined yet; see `caldera status`", new.join_names(expected_members - members));
+    }
+    Ok(())
+}
+
+/// Tolerates a change of the epoch.
+async fn wait_for_group(connector: &Connector) -> Result<(&caldera_cluster::network::Credentials, ConfigurationState)> {
+    let start = Instant::now();
+    loop {
+        match connector.find_serving_node().await {
+            Err(_) if start.elapsed() < SETTLING_DELAY => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+/// `caldera apply` does not update the nodes' own cluster files, so one of those may lack a node by age alone.
+fn check_file_is_recent(file: &ClusterConfig, record: &ConfigurationRecord) -> Result<()> {
+    if let Some(node) =
+        record.resolve_file(file, None)?.nodes.iter().find(|&node| file.find_node(&node.into()).is_none())
+    {
+        bail!(
+            "this machine's cluster file is from before {} joined, and would remove that node; edit the output of `caldera \
+             apply --show` instead",
+            node.name
+        );
+    }
+    Ok(())
+}
+
+fn ask_for_confirmation() -> Result<bool> {
+    if !std::io::stdin().is_terminal() || !std::io::stdout().is_terminal() {
+        return Ok(true);
+    }
+    print!("Apply them? [y/N] ");
+    std::io::stdout().flush()?;
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    Ok(["y", "yes"].contains(&answer.trim().to_ascii_lowercase().as_str()))
+}
+
+/// Returns the members that serve with `record`. The leader's answer can be lost although it has committed the change.
+async fn wait_for_change(
+    connector: &Connector,
+    record: &ConfigurationRecord,
+    expected_members: NodeSet,
+    commit_result: Result<()>,
+) -> Result<NodeSet> {
+    let start = Instant::now();
+    loop {
+        let is_late = start.elapsed() >= FORMATION_TIMEOUT;
+        match (connector.find_serving_node().await, &commit_result) {
+            (Ok((_, state)), _) if state.record == *record => {
+                let members = state.group.unwrap_or_default().1;
+                if is_late || expected_members.is_subset(members) {
+                    return Ok(members);
+                }
+            }
+            (Ok(_), Err(error)) if start.elapsed() >= SETTLING_DELAY => bail!("{REFUSAL}: {error:#}"),
+            (Ok((_, state)), Ok(())) if is_late => {
+                bail!("the group serves with configuration {}", state.record.version)
+            }
+            (Err(error), Ok(())) if is_late => {
+                return Err(error.context("the change is saved, but no group has confirmed it"));
+            }
+            (Err(error), Err(_)) if is_late => {
+                return Err(error.context("the change was interrupted, and may take effect when a group forms"));
+            }
+            _ => {}
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,233 @@
+//! `caldera apply` on serving groups. Each machine has a copy of its bundle, which `caldera init` does not change.
+
+use std::fs;
+
+use caldera_cluster::{ClusterConfig, GroupState};
+use rustix::process::Signal;
+
+use crate::failover::{wait_until_covered, wait_until_reduced};
+use crate::faults::SLOW_LINKS;
+use crate::site::*;
+
+const APPLY_COMMAND: &str = "apply site/cluster.toml --config site/cluster.toml";
+
+fn copy_directory(site: &Site, source: &str, target: &str) {
+    fs::create_dir_all(site.get_path(target)).unwrap();
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command
+            .arg("-R")
+            .args([format!("{source}/."), target.into()].map(|path| site.get_path(&path)))
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn install_machine(site: &mut Site, index: usize) {
+    copy_directory(site, &format!("site/bundles/ws{index}"), &format!("machines/ws{index}"));
+    site.processes.resize_with(site.processes.len().max(index + 1), || None);
+    site.start_node(index);
+}
+
+fn start_site(machine_count: usize, max_missing_count: usize) -> Site {
+    let mut site =
+        Site::install(machine_count, "mesh", &format!("{SLOW_LINKS}\nmax_missing_nodes = {max_missing_count}"));
+    (0..machine_count).for_each(|index| install_machine(&mut site, index));
+    site.wait_until_serving();
+    (max_missing_count > 0).then(|| wait_until_covered(&site));
+    site
+}
+
+fn edit_site_config(site: &Site, edit: impl FnOnce(&mut ClusterConfig)) {
+    let mut config = ClusterConfig::load(&site.get_path("site")).unwrap();
+    edit(&mut config);
+    config.save(&config.directory).unwrap();
+}
+
+fn run_init(site: &Site, options: &str) {
+    get_text(site.run_command(format!("init --output site {options}").trim()), true);
+}
+
+fn add_machine(site: &Site, index: usize) {
+    let first_ip = site.load_config(0).nodes[0].control.ip().to_string();
+    run_init(
+        site,
+        &format!(
+            "--add ws{index}={}.{} --cable-network {}.128",
+            &first_ip[..first_ip.len() - 2],
+            index + 1,
+            &first_ip[..first_ip.len() - 2]
+        ),
+    );
+}
+
+#[track_caller]
+fn assert_apply(site: &Site, is_success_expected: bool, expected_part: &str) {
+    let text = get_text(site.run_command(APPLY_COMMAND), is_success_expected);
+    assert!(text.contains(expected_part), "{text}");
+}
+
+fn wait_until_full(site: &Site, index: usize, node_count: usize) {
+    wait_until(TIMEOUT, "the full group serves", || {
+        let status = site.is_healthy(index).then(|| site.get_status(index));
+        status.is_some_and(|status| (status.state, status.nodes.len()) == (GroupState::Serving, node_count))
+    });
+}
+
+fn wait_until_fenced(site: &mut Site, index: usize) {
+    wait_until(TIMEOUT, "the node exits", || site.processes[index].as_mut().unwrap().try_wait().unwrap().is_some());
+    site.processes[index] = None;
+    let log = fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
+    assert!(log.lines().last().unwrap().contains("this machine is fenced"), "{log}");
+}
+
+fn read_model_name(site: &Site, index: usize) -> String {
+    site.send_get(index, "/v1/models").unwrap().json::<serde_json::Value>().unwrap()["data"][0]["id"].to_string()
+}
+
+#[test]
+fn settings_change_during_a_stream_and_outlast_older_files_absence_and_an_empty_disk() {
+    let mut site = start_site(4, 1);
+    assert_apply(&site, true, "already runs this configuration");
+    site.stop_node(3, Signal::KILL);
+    wait_until_reduced(&site, 3);
+    let mut stream = site.open_stream(1, 90, 400);
+    stream.read_tokens(5).unwrap();
+    edit_site_config(&site, |config| {
+        (config.settings.request_retention_s, config.settings.time_zone) = (Some(7200), Some("Asia/Tokyo".into()));
+        config.api.insert("model_name".into(), "drafter".into());
+    });
+    let text = get_text(site.run_command(&format!("{APPLY_COMMAND} --dry-run")), true);
+    assert!(
+        text.contains("settings.request_retention_s: default -> 7200") && read_model_name(&site, 1) != "\"drafter\"",
+        "{text}"
+    );
+    assert_apply(&site, true, "serves with configuration 1");
+    site.finish_stream(stream);
+    site.verify_outputs();
+
+    site.start_node(3);
+    wait_until_full(&site, 3, 4);
+    (0..4).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    fs::remove_dir_all(site.get_path("data/ws0")).unwrap();
+    for index in 0..4 {
+        site.edit_config(index, |config| config.settings.threads = Some(2));
+        site.start_node(index);
+    }
+    for index in 0..4 {
+        wait_until_full(&site, index, 4);
+        wait_until(TIMEOUT, "the applied name is in effect", || read_model_name(&site, index) == "\"drafter\"");
+        let node = &site.get_status(index).nodes[index];
+        assert_eq!((node.request_retention_s, node.thread_count), (Some(7200), Some(2)));
+    }
+}
+
+#[test]
+fn stream_continues_while_a_machine_joins_and_the_leader_is_removed() {
+    for max_missing_count in [0, 1] {
+        let mut site = start_site(3, max_missing_count);
+        add_machine(&site, 3);
+        if max_missing_count == 0 {
+            assert_apply(&site, false, "start ws3 first");
+        }
+        install_machine(&mut site, 3);
+        wait_until(TIMEOUT, "ws3 runs", || site.send_get(3, "/health").is_ok());
+        let mut stream = site.open_stream(1, 200, 600);
+        stream.read_tokens(5).unwrap();
+        assert_apply(&site, true, "add node ws3");
+        wait_until_full(&site, 3, 4);
+        assert!(get_text(site.run_on_machine(1, "status"), true).contains("ws3"));
+        assert!(get_text(site.run_on_machine(1, "apply"), false).contains("from before ws3 joined"));
+        run_init(&site, "--remove ws0");
+        assert_apply(&site, true, "remove node ws0");
+        site.finish_stream(stream);
+        site.verify_outputs();
+        wait_until_fenced(&mut site, 0);
+        fs::remove_dir_all(site.get_path("data/ws0")).unwrap();
+        site.start_node(0);
+        wait_until_fenced(&mut site, 0);
+        wait_until_full(&site, 3, 3);
+    }
+}
+
+#[test]
+fn replaced_machine_that_wakes_is_fenced_and_a_rotation_outlasts_restarts() {
+    let mut site = start_site(3, 1);
+    site.send_signal(2, Signal::STOP);
+    wait_until_reduced(&site, 2);
+    run_init(&site, "--replace ws2");
+    assert_apply(&site, true, "replace node ws2");
+    site.send_signal(2, Signal::CONT);
+    wait_until_fenced(&mut site, 2);
+    fs::remove_dir_all(site.get_path("data/ws2")).unwrap();
+    install_machine(&mut site, 2);
+    wait_until_full(&site, 2, 3);
+
+    let mut stream = site.open_stream(1, 20, 300);
+    stream.read_tokens(5).unwrap();
+    (0..2).for_each(|_| run_init(&site, "--rotate"));
+    assert_apply(&site, true, "load new certificates");
+    site.finish_stream(stream);
+    site.verify_outputs();
+    site.stop_node(1, Signal::KILL);
+    site.start_node(1);
+    wait_until_full(&site, 1, 3);
+    get_text(site.run_on_machine(1, "status"), true);
+    // Without its data directory, the machine has only the certificate from before the rotation.
+    site.stop_node(2, Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/ws2")).unwrap();
+    assert!(get_text(site.run_on_machine(2, "status"), false).contains("no node answers"));
+}
+
+#[test]
+fn addresses_move_during_a_stream() {
+    let mut site = start_site(2, 0);
+    let mut stream = site.open_stream(1, 20, 300);
+    stream.read_tokens(5).unwrap();
+    edit_site_config(&site, |config| {
+        let node = &mut config.nodes[1];
+        let ip = format!("{}0", node.control.ip()).parse().unwrap();
+        [&mut node.control, &mut node.api].into_iter().for_each(|address| address.set_ip(ip));
+    });
+    assert_apply(&site, false, "run `caldera init");
+    run_init(&site, "");
+    assert_apply(&site, true, "node.ws1.control");
+    site.finish_stream(stream);
+    site.verify_outputs();
+    wait_until(TIMEOUT, "only the new address answers", || site.is_healthy(19) && !site.is_healthy(1));
+}
+
+#[test]
+fn unsafe_changes_are_refused_with_their_reason() {
+    let mut site = start_site(3, 1);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let (original, epoch) = (ClusterConfig::load(&site.get_path("site")).unwrap(), site.get_status(0).epoch);
+    let assert_refusal = |edit: fn(&mut ClusterConfig), expected_part| {
+        edit_site_config(&site, edit);
+        assert_apply(&site, false, expected_part);
+        original.save(&original.directory).unwrap();
+    };
+    assert_refusal(|config| config.settings.kv_type = Some("k8v8".into()), "kv_type cannot change");
+    assert_refusal(|config| config.settings.max_missing_nodes = None, "would stop without ws2");
+    assert_refusal(|config| config.nodes[1].settings.data_directory = Some("other".into()), "its own cluster file");
+    assert_refusal(|config| config.nodes[1].settings.kernels = Some("unknown".into()), "ws1: ");
+    assert_refusal(|config| config.settings.memory_limit = Some(caldera_cluster::ByteSize::mib(100)), "are available");
+    run_init(&site, "--remove ws1 --max-missing-nodes 0");
+    assert_apply(&site, false, "only ws0 would have the latest requests");
+    assert_eq!(site.get_status(0).epoch, epoch);
+}
+
+#[test]
+fn change_that_one_member_cannot_save_has_no_effect_also_after_a_restart() {
+    let mut site = start_site(2, 0);
+    fs::create_dir(site.get_path("data/ws1/configuration")).unwrap();
+    edit_site_config(&site, |config| config.settings.peak_sessions = Some(3));
+    assert_apply(&site, false, "nothing has changed: ws1 did not save the change");
+    fs::remove_dir(site.get_path("data/ws1/configuration")).unwrap();
+    site.stop_node(0, Signal::KILL);
+    site.start_node(0);
+    site.wait_until_serving();
+    assert_apply(&site, true, "settings.peak_sessions: default -> 3");
+}

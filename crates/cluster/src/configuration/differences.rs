@@ -1,0 +1,122 @@
+//! Compares and merges cluster files. Nodes and cables are matched by name, not by index.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use toml::{Table, Value};
+
+use crate::config::{CableConfig, ClusterConfig};
+use crate::settings::Settings;
+
+/// The keys of the arrays whose elements have names.
+const ARRAY_KEYS: [&str; 2] = ["node", "cable"];
+
+fn get_cable_name(CableConfig { a, b }: &CableConfig) -> String {
+    format!("{} to {}", (&a.node).min(&b.node), (&a.node).max(&b.node))
+}
+
+/// In the order of `ARRAY_KEYS`.
+fn list_names(config: &ClusterConfig) -> [Vec<String>; 2] {
+    [config.nodes.iter().map(|node| node.name.clone()).collect(), config.cables.iter().map(get_cable_name).collect()]
+}
+
+/// Returns `config` with a table in place of each of `ARRAY_KEYS`.
+fn create_tree(config: &ClusterConfig) -> Result<Value> {
+    let mut tree = Table::try_from(config)?;
+    for (key, names) in ARRAY_KEYS.into_iter().zip(list_names(config)) {
+        let elements: Vec<Value> = tree.remove(key).map(Value::try_into).transpose()?.unwrap_or_default();
+        tree.insert(key.to_owned(), Value::Table(names.into_iter().zip(elements).collect()));
+    }
+    Ok(tree.into())
+}
+
+/// Returns the keys of all `values`, or `None` if one is neither absent nor a table.
+fn list_keys<'a>(values: &[Option<&'a Value>]) -> Option<BTreeSet<&'a String>> {
+    let tables: Vec<_> = values.iter().flatten().map(|value| value.as_table()).collect::<Option<_>>()?;
+    Some(tables.into_iter().flat_map(Table::keys).collect())
+}
+
+/// Returns one line for each difference, such as `settings.peak_sessions: 16 -> 24`.
+pub fn list_differences(old: &ClusterConfig, new: &ClusterConfig) -> Result<Vec<String>> {
+    let mut lines = Vec::new();
+    compare_values(&[], [Some(&create_tree(old)?), Some(&create_tree(new)?)], &mut lines);
+    let ([old_names, _], [new_names, _]) = (list_names(old), list_names(new));
+    let is_kept = |name: &&String| old_names.contains(name) && new_names.contains(name);
+    if old_names.iter().filter(is_kept).ne(new_names.iter().filter(is_kept)) {
+        lines.push(format!("order of the nodes: {}", new_names.join(", ")));
+    }
+    Ok(lines)
+}
+
+fn compare_values(path: &[&str], values: [Option<&Value>; 2], lines: &mut Vec<String>) {
+    match (path, values, list_keys(&values)) {
+        (_, [old, new], _) if old == new => {}
+        ([kind, name], [None, _], _) if ARRAY_KEYS.contains(kind) => lines.push(format!("add {kind} {name}")),
+        ([kind, name], [_, None], _) if ARRAY_KEYS.contains(kind) => lines.push(format!("remove {kind} {name}")),
+        (["node", name, "id"], ..) => lines.push(format!("replace node {name}")),
+        (_, _, Some(keys)) => keys.into_iter().for_each(|key| {
+            compare_values(&[path, &[key]].concat(), values.map(|value| value?.get(key)), lines);
+        }),
+        _ => {
+            let [old, new] = values.map(|value| value.map_or("default".to_owned(), Value::to_string));
+            lines.push(format!("{}: {old} -> {new}", path.join(".")));
+        }
+    }
+}
+
+/// Returns `current` with the edits that turn `base` into `edited`. It may be invalid.
+pub(super) fn merge_edits(
+    base: &ClusterConfig,
+    edited: &ClusterConfig,
+    current: &ClusterConfig,
+) -> Result<ClusterConfig> {
+    let trees = [create_tree(base)?, create_tree(edited)?, create_tree(current)?];
+    let mut tree = merge_values(&[], trees.each_ref().map(Some)).context("the merged cluster file is empty")?;
+    for (index, key) in ARRAY_KEYS.into_iter().enumerate() {
+        let [base, edited, current] = [base, edited, current].map(|config| list_names(config)[index].clone());
+        let names = if base == edited { current } else { [edited, current].concat() };
+        let mut elements: Table = tree[key].clone().try_into()?;
+        tree[key] = Value::Array(names.iter().filter_map(|name| elements.remove(name)).collect());
+    }
+    let mut merged: ClusterConfig = tree.try_into()?;
+    let [names, _] = list_names(&merged);
+    merged.cables.retain(|cable| names.contains(&cable.a.node) && names.contains(&cable.b.node));
+    Ok(merged)
+}
+
+fn merge_values(path: &[&str], values @ [base, edited, current]: [Option<&Value>; 3]) -> Option<Value> {
+    let is_element = matches!(path, [kind, _] if ARRAY_KEYS.contains(kind));
+    match list_keys(&values) {
+        _ if base == edited => current.cloned(),
+        // An edit does not restore a removed node or cable.
+        _ if is_element && base.is_some() && current.is_none() => None,
+        Some(keys) if !is_element || base.is_some() && edited.is_some() => {
+            let merge_entry = |key: &String| {
+                Some((key.clone(), merge_values(&[path, &[key]].concat(), values.map(|value| value?.get(key)))?))
+            };
+            let table: Table = keys.into_iter().filter_map(merge_entry).collect();
+            (edited.is_some() || !table.is_empty()).then(|| table.into())
+        }
+        _ => edited.cloned(),
+    }
+}
+
+/// Returns `config` with the directories and the `control_dial` addresses of `file`. They may differ between the cluster
+/// files of a group, so `caldera apply` does not change them.
+pub fn keep_local_settings(mut config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
+    let copy_directories = |target: &mut Settings, source: &Settings| {
+        target.data_directory.clone_from(&source.data_directory);
+        target.cache_directory.clone_from(&source.cache_directory);
+        target.certificate_directory.clone_from(&source.certificate_directory);
+    };
+    copy_directories(&mut config.settings, &file.settings);
+    for source in &file.nodes {
+        if let Some(target) = config.find_node(&source.into()).map(|rank| &mut config.nodes[rank]) {
+            copy_directories(&mut target.settings, &source.settings);
+            if target.control == source.control {
+                target.control_dial = source.control_dial;
+            }
+        }
+    }
+    config
+}

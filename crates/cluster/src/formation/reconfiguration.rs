@@ -1,0 +1,44 @@
+//! What formation knows of a change of the configuration. See journal/online-reconfiguration.md.
+//!
+//! The leader of a merged epoch first saves the change as pending on every member, with the epoch's counter. Only then
+//! may any node adopt it, which replaces that node's `Formation`. Every later epoch of the old configuration has a member
+//! with the pending change. It does not serve, but repeats both writes with the change that has the highest counter.
+
+use caldera_system::{NodeId, NodeSet};
+
+use super::{EndCause, EndReason, Formation};
+
+impl Formation {
+    /// Takes the counter with which this node has saved a pending change, or is about to.
+    pub fn handle_pending_change(&mut self, epoch_counter: Option<u64>, now_ns: u64) {
+        self.own.pending_change_counter = epoch_counter;
+        self.update_and_announce(now_ns, |_| false);
+    }
+
+    /// Continues `previous`, which is this process's state machine for the previous configuration.
+    pub fn inherit_state(&mut self, previous: &Formation, now_ns: u64) {
+        let own = &mut self.own;
+        own.last_epoch_counter = previous.own.last_epoch_counter;
+        own.has_unproven_merge = previous.own.has_unproven_merge;
+        own.has_start_delay_ended = previous.own.has_start_delay_ended;
+        (own.departure, own.is_withdrawn) = (previous.own.departure, previous.own.is_withdrawn);
+        own.last_end =
+            Some(EndReason { epoch_counter: own.last_epoch_counter, rank: self.node, cause: EndCause::Reconfigured });
+        (self.is_superseded, self.store_loss_count) = (previous.is_superseded, previous.store_loss_count);
+        self.last_end_ns = now_ns;
+    }
+
+    /// Returns `Epoch::has_pending_change` of the current epoch.
+    pub fn has_pending_change(&self) -> bool {
+        self.own.epoch.as_ref().is_some_and(|epoch| epoch.has_pending_change)
+    }
+
+    /// Returns the one of `members` whose pending change some node may have adopted. A group that has served after a
+    /// change proves that its first write was incomplete.
+    pub fn find_pending_change_holder(&self, members: NodeSet) -> Option<NodeId> {
+        let announcements = || members.iter().filter_map(|node| Some((node, self.get_announcement(node)?)));
+        let served_counter = announcements().map(|(_, member)| member.served_epoch_counter).max()?;
+        let changes = announcements().filter_map(|(node, member)| Some((member.pending_change_counter?, node)));
+        changes.max().filter(|&(counter, _)| counter >= served_counter).map(|(_, node)| node)
+    }
+}

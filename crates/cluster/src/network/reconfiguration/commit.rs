@@ -1,0 +1,189 @@
+//! The two writes of a change, and the copies of the record to nodes that have missed the second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use caldera_system::{NodeId, get_monotonic_ns};
+use futures_util::future::join_all;
+use serde::de::DeserializeOwned;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::client::ConfigurationSession;
+use super::messages::{ConfigurationRequest, RecordReply};
+use crate::configuration::{ConfigurationRecord, check_stores};
+use crate::formation::{EndCause, Epoch, Stage};
+use crate::network::membership::Membership;
+use crate::network::tls::Credentials;
+
+/// The interval between two comparisons of records with a disconnected peer doubles up to the maximum.
+const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Membership {
+    /// Starts the tasks that complete interrupted changes.
+    pub(in crate::network) fn start_reconfiguration_tasks(self: &Arc<Self>) {
+        let Ok(configurator) = self.get_configurator() else { return };
+        let counter = configurator.saved.borrow().pending_change.as_ref().map(|change| change.epoch_counter);
+        self.announce_pending_change(counter);
+        let membership = Arc::clone(self);
+        self.spawn_task(async move {
+            loop {
+                membership.reconfiguration.epoch_joined.notified().await;
+                if let Err(error) = membership.settle_pending_change().await {
+                    tracing::error!("cannot complete an interrupted `caldera apply`: {error:#}");
+                }
+            }
+        });
+        for peer in (0..self.config.nodes.len()).filter(|&peer| peer != self.rank) {
+            self.spawn_task(Arc::clone(self).exchange_records_while_disconnected(peer));
+        }
+    }
+
+    fn announce_pending_change(&self, epoch_counter: Option<u64>) {
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
+            formation.handle_pending_change(epoch_counter, now_ns)
+        });
+    }
+
+    /// Returns the current epoch, if this node leads it and its merge is complete.
+    fn find_led_epoch(&self) -> Option<Epoch> {
+        let state = self.lock_state();
+        let own = state.formation.get_own_announcement();
+        own.epoch
+            .clone()
+            .filter(|_| own.stage == Stage::Serving && state.formation.get_members().first() == Some(self.rank))
+    }
+
+    pub(super) async fn commit_change(&self, record: &ConfigurationRecord) -> Result<()> {
+        let epoch = self.find_led_epoch().filter(|epoch| !epoch.has_pending_change);
+        self.write_change(&epoch.context("the group has changed its leader")?, record).await
+    }
+
+    async fn settle_pending_change(&self) -> Result<()> {
+        let own = self.lock_state().formation.get_own_announcement().clone();
+        if let Some(counter) = own.pending_change_counter.filter(|&counter| counter < own.served_epoch_counter) {
+            // The announced counter may stay, since `served_epoch_counter` outranks it.
+            self.get_configurator()?.save_pending_change(counter, None).await?;
+        }
+        let Some(epoch) = self.find_led_epoch().filter(|epoch| epoch.has_pending_change) else { return Ok(()) };
+        let holder = self.lock_state().formation.find_pending_change_holder(epoch.members);
+        let record = match holder.filter(|&holder| holder != self.rank) {
+            Some(holder) => self.send_request(holder, ConfigurationRequest::GetPending).await,
+            None => holder.context("no member has the change").and_then(|_| self.get_pending_record()),
+        };
+        let end_epoch =
+            |error: &anyhow::Error| self.end_epoch(epoch.compute_id(), EndCause::Failed(format!("{error:#}")));
+        self.write_change(&epoch, &record.inspect_err(end_epoch)?).await
+    }
+
+    /// The epoch ends after its first write, so no two changes have one counter.
+    async fn write_change(&self, epoch: &Epoch, record: &ConfigurationRecord) -> Result<()> {
+        check_stores(&self.config, &record.parse_config()?, epoch.members)?;
+        let epoch_id = epoch.compute_id();
+        if let Err(error) = self.set_pending_on_members(epoch, Some(record)).await {
+            // Only this leader could have let a node adopt a change that began in this epoch.
+            if !epoch.has_pending_change {
+                let _ = self.set_pending_on_members(epoch, None).await;
+            }
+            self.end_epoch(epoch_id, EndCause::Failed(format!("{error:#}")));
+            return Err(error);
+        }
+        // This node adopts last, because that closes its connections.
+        let send_record = |peer| self.send_request::<()>(peer, ConfigurationRequest::Adopt(record.clone()));
+        let _ = tokio::time::timeout(
+            MAX_EXCHANGE_INTERVAL / 10,
+            join_all(epoch.members.without(self.rank).iter().map(send_record)),
+        )
+        .await;
+        let result = self.get_configurator()?.adopt_record(record.clone()).await;
+        self.end_epoch(epoch_id, EndCause::Reconfigured);
+        result
+    }
+
+    async fn set_pending_on_members(&self, epoch: &Epoch, record: Option<&ConfigurationRecord>) -> Result<()> {
+        let epoch_id = epoch.compute_id();
+        let set_pending = |node: NodeId| async move {
+            let result = match node == self.rank {
+                true => self.set_pending_change(epoch_id, record.cloned()).await,
+                false => {
+                    self.send_request(node, ConfigurationRequest::SetPending { epoch_id, record: record.cloned() })
+                        .await
+                }
+            };
+            result.with_context(|| format!("{} did not save the change", self.config.nodes[node].name))
+        };
+        join_all(epoch.members.iter().map(set_pending)).await.into_iter().collect()
+    }
+
+    pub(super) async fn set_pending_change(&self, epoch_id: u64, record: Option<ConfigurationRecord>) -> Result<()> {
+        let (configurator, is_withdrawal) = (self.get_configurator()?, record.is_none());
+        let counter = {
+            let mut state = self.lock_state();
+            ensure!(state.is_in_epoch(epoch_id), "the epoch has ended");
+            let is_expected = |record| state.formation.has_pending_change() || configurator.is_staged(record);
+            ensure!(record.as_ref().is_none_or(is_expected), "it has not prepared for the change");
+            let counter = state.formation.get_own_announcement().last_epoch_counter;
+            // The next epoch may form during the write.
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_pending_change(Some(counter), now_ns));
+            counter
+        };
+        let result = configurator.save_pending_change(counter, record).await;
+        let saved_counter = configurator.saved.borrow().pending_change.as_ref().map(|change| change.epoch_counter);
+        let mut state = self.lock_state();
+        let is_latest = state.formation.get_own_announcement().pending_change_counter == Some(counter);
+        let has_adopted = configurator.saved.borrow().record.version > self.config.applied_version;
+        if (is_withdrawal || result.is_err()) && is_latest && !has_adopted {
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_pending_change(saved_counter, now_ns));
+        }
+        result
+    }
+
+    pub(super) fn get_pending_record(&self) -> Result<ConfigurationRecord> {
+        let change = self.get_configurator()?.saved.borrow().pending_change.clone();
+        Ok(change.context("the change is no longer pending")?.record)
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, peer: NodeId, request: ConfigurationRequest) -> Result<T> {
+        ConfigurationSession::connect(&self.credentials, &self.config.nodes[peer]).await?.send_request(request).await
+    }
+
+    /// Nodes with different versions refuse each other's channels, so a connected peer has this node's version.
+    async fn exchange_records_while_disconnected(self: Arc<Self>, peer: NodeId) {
+        let mut interval = MIN_EXCHANGE_INTERVAL;
+        loop {
+            sleep(interval).await;
+            interval = MAX_EXCHANGE_INTERVAL.min(2 * interval);
+            let is_due = {
+                let formation = &self.lock_state().formation;
+                // A new node copies the saved requests while the others serve, and not in the merge of their first epoch.
+                let is_forming =
+                    formation.has_recent_planned_end(get_monotonic_ns()) && formation.get_members().is_empty();
+                formation.get_announcement(peer).is_none()
+                    && !(is_forming && self.reconfiguration.can_serve_without_new_nodes())
+            };
+            if is_due && self.exchange_records(&self.credentials, peer).await.is_err() {
+                let Ok(configurator) = self.get_configurator() else { return };
+                if let Ok(Some(credentials)) = spawn_blocking(move || configurator.load_pending_credentials()).await {
+                    let _ = self.exchange_records(&credentials, peer).await;
+                }
+            }
+        }
+    }
+
+    async fn exchange_records(&self, credentials: &Credentials, peer: NodeId) -> Result<()> {
+        let configurator = self.get_configurator()?;
+        let mut session = ConfigurationSession::connect(credentials, &self.config.nodes[peer]).await?;
+        let own_record = configurator.saved.borrow().record.clone();
+        let reply: RecordReply =
+            session.send_request(ConfigurationRequest::GetRecord { known_version: own_record.version }).await?;
+        match reply.record {
+            Some(record) => configurator.adopt_record(record).await,
+            None if reply.version < own_record.version => {
+                session.send_request(ConfigurationRequest::Adopt(own_record)).await
+            }
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! A process's saved configuration and its staged change. They outlive each `Membership`.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use anyhow::{Context, Result, ensure};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use super::messages::{Compatibility, Preparation};
+use crate::certificates::CertificateUse;
+use crate::config::ClusterConfig;
+use crate::configuration::{
+    AppliedCertificates, CertificateFiles, ConfigurationRecord, PendingChange, SavedConfiguration, list_differences,
+};
+use crate::installation::check_data_directory;
+use crate::network::tls::Credentials;
+
+/// Checks the part of a configuration that this crate does not interpret, for one rank.
+type ConfigValidator = fn(&ClusterConfig, usize) -> Result<()>;
+
+pub struct Configurator {
+    /// The cluster file with which the process started.
+    pub(super) file: ClusterConfig,
+    name: String,
+    data_directory: PathBuf,
+    validate_config: ConfigValidator,
+    pub(super) saved: watch::Sender<SavedConfiguration>,
+    /// Held during each write.
+    write_lock: Mutex<()>,
+    staged: watch::Sender<Option<Arc<StagedChange>>>,
+}
+
+/// A change for which the node prepares, and that has no effect yet.
+pub struct StagedChange {
+    pub(super) record: ConfigurationRecord,
+    certificates: Option<AppliedCertificates>,
+    /// With the hash of its cluster authority. `None` if the change fences this node.
+    config: Option<(ClusterConfig, u64)>,
+    identity: OnceLock<Result<Vec<(String, String)>, String>>,
+}
+
+impl StagedChange {
+    /// Returns `None` if there is nothing to prepare.
+    pub fn get_config(&self) -> Option<&ClusterConfig> {
+        self.config.as_ref().map(|(config, _)| config)
+    }
+
+    /// Takes the node's identity in the new configuration once it is loaded, or why the node refuses the change.
+    pub fn finish_preparation(&self, identity: Result<Vec<(String, String)>>) {
+        self.identity.get_or_init(|| identity.map_err(|error| format!("{error:#}")));
+    }
+
+    pub(super) fn get_preparation(&self) -> Result<Preparation> {
+        let Some((config, authority_hash)) = &self.config else { return Ok(Preparation::Leaving) };
+        let Some(identity) = self.identity.get().cloned() else { return Ok(Preparation::Loading) };
+        Ok(Preparation::Ready(Compatibility {
+            membership_entries: config.list_membership_entries(),
+            authority_hash: *authority_hash,
+            identity: identity.map_err(anyhow::Error::msg)?,
+        }))
+    }
+}
+
+/// Returns the digest of the certificates that the node `rank` loads with `config`.
+pub(super) fn compute_certificate_digest(config: &ClusterConfig, rank: usize) -> String {
+    let get_directory = |certificate_use| config.get_directory_for_use(rank, certificate_use);
+    CertificateFiles::read_files(&config.nodes[rank].name, &CertificateUse::ALL, get_directory).compute_digest()
+}
+
+impl Configurator {
+    pub fn open(file: ClusterConfig, name: &str, validate_config: ConfigValidator) -> Result<Arc<Self>> {
+        let rank = file.get_rank(name)?;
+        let (name, data_directory) = (file.nodes[rank].name.clone(), file.get_data_directory(rank));
+        let saved = SavedConfiguration::load_file(&data_directory)?;
+        let differences = list_differences(&file, &saved.resolve_file(&file, &name)?)?;
+        if !differences.is_empty() {
+            let (version, differences) = (saved.record.version, differences.join("; "));
+            tracing::warn!("the applied configuration {version} supersedes the cluster file: {differences}");
+        }
+        let (saved, staged) = (watch::Sender::new(saved), watch::Sender::default());
+        Ok(Arc::new(Self { file, name, data_directory, validate_config, saved, write_lock: Mutex::default(), staged }))
+    }
+
+    /// Returns the latest adopted configuration, and this node's rank in it. Fails if the node is fenced. It blocks.
+    pub fn resolve_config(&self) -> Result<(ClusterConfig, usize)> {
+        let saved = self.saved.borrow().clone();
+        self.resolve_saved(&saved)
+    }
+
+    fn resolve_saved(&self, saved: &SavedConfiguration) -> Result<(ClusterConfig, usize)> {
+        let config = saved.resolve_file(&self.file, &self.name)?;
+        config.get_rank(&self.name).map(|rank| (config, rank))
+    }
+
+    fn resolve_change(
+        &self,
+        record: ConfigurationRecord,
+        certificates: Option<AppliedCertificates>,
+    ) -> Result<(ClusterConfig, usize)> {
+        let saved = SavedConfiguration { record, certificates, ..self.saved.borrow().clone() };
+        self.resolve_saved(&saved)
+    }
+
+    /// Returns the latest adopted version.
+    pub fn get_version(&self) -> u64 {
+        self.saved.borrow().record.version
+    }
+
+    pub fn subscribe_staged_changes(&self) -> watch::Receiver<Option<Arc<StagedChange>>> {
+        self.staged.subscribe()
+    }
+
+    /// Returns once this node has adopted a version above `running_version`.
+    pub async fn wait_for_adoption(&self, running_version: u64) {
+        let _ = self.saved.subscribe().wait_for(|saved| saved.record.version > running_version).await;
+    }
+
+    /// Checks the change from `running` to `record`, and passes it to the subscribers. It blocks.
+    pub(super) fn stage_change(
+        &self,
+        running: &ClusterConfig,
+        record: ConfigurationRecord,
+        files: Option<CertificateFiles>,
+    ) -> Result<Arc<StagedChange>> {
+        let _lock = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let (saved, running_rank) = (self.saved.borrow().clone(), running.get_rank(&self.name)?);
+        let is_next = record.version == saved.record.version + 1 && saved.record.version == running.applied_version;
+        ensure!(is_next && self.staged.borrow().is_none(), "another `caldera apply` is in progress");
+        let (mut certificates, mut staged_config) = (saved.certificates, None);
+        if record.parse_config()?.find_node(&(&running.nodes[running_rank]).into()).is_some() {
+            if let Some(files) = files {
+                certificates = Some(AppliedCertificates::save_files(&files, running, running_rank)?);
+            }
+            let (config, rank) = self.resolve_change(record.clone(), certificates.clone())?;
+            let authority_hash = Credentials::from_config(&config, rank)?.authority_hash;
+            check_data_directory(&config, rank)?;
+            check_new_addresses((running, running_rank), (&config, rank))?;
+            (self.validate_config)(&config, rank)?;
+            staged_config = Some((config, authority_hash));
+        }
+        let change = Arc::new(StagedChange { record, certificates, config: staged_config, identity: OnceLock::new() });
+        self.staged.send_replace(Some(Arc::clone(&change)));
+        Ok(change)
+    }
+
+    pub(super) fn is_staged(&self, record: &ConfigurationRecord) -> bool {
+        self.staged.borrow().as_ref().is_some_and(|change| change.record == *record)
+    }
+
+    /// Ends the preparation for `record`, unless that may yet take effect.
+    pub(super) fn abandon_change(&self, record: &ConfigurationRecord) {
+        let is_pending = self.saved.borrow().pending_change.as_ref().is_some_and(|change| change.record == *record);
+        self.staged
+            .send_if_modified(|staged| staged.take_if(|change| change.record == *record && !is_pending).is_some());
+    }
+
+    /// Returns the certificates that this node has for `record`.
+    fn find_certificates(
+        &self,
+        saved: &SavedConfiguration,
+        record: &ConfigurationRecord,
+    ) -> Option<AppliedCertificates> {
+        match (&*self.staged.borrow(), &saved.pending_change) {
+            (Some(change), _) if change.record == *record => change.certificates.clone(),
+            (_, Some(change)) if change.record == *record => change.certificates.clone(),
+            _ => saved.certificates.clone(),
+        }
+    }
+
+    /// Returns the credentials with which the peers that have adopted the pending change accept this node. It blocks.
+    pub(super) fn load_pending_credentials(&self) -> Option<Credentials> {
+        let change = self.saved.borrow().pending_change.clone()?;
+        let (config, rank) = self.resolve_change(change.record, change.certificates).ok()?;
+        Credentials::from_config(&config, rank).ok()
+    }
+
+    /// Replaces the pending change, unless that is from a later epoch than `epoch_counter`.
+    pub(super) async fn save_pending_change(
+        self: &Arc<Self>,
+        epoch_counter: u64,
+        record: Option<ConfigurationRecord>,
+    ) -> Result<()> {
+        self.update_file(move |configurator, saved| {
+            let is_next = record.as_ref().is_none_or(|record| record.version == saved.record.version + 1);
+            let is_latest = saved.pending_change.as_ref().is_none_or(|change| change.epoch_counter <= epoch_counter);
+            ensure!(is_next && is_latest, "the change has been superseded");
+            saved.pending_change = record.map(|record| PendingChange {
+                epoch_counter,
+                certificates: configurator.find_certificates(saved, &record),
+                record,
+            });
+            Ok(())
+        })
+        .await
+    }
+
+    /// Has no effect unless `record` is newer than the saved one.
+    pub(super) async fn adopt_record(self: &Arc<Self>, record: ConfigurationRecord) -> Result<()> {
+        self.update_file(move |configurator, saved| {
+            if record.version > saved.record.version {
+                let files =
+                    ClusterConfig::load(&configurator.file.get_path()).into_iter().chain([configurator.file.clone()]);
+                let file_text = files.filter_map(|file| file.format_text().ok()).find(|text| record.has_text(text));
+                let certificates = configurator.find_certificates(saved, &record);
+                *saved = SavedConfiguration { record, file_text, certificates, pending_change: None };
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Publishes the result of `update` once it is synced.
+    async fn update_file(
+        self: &Arc<Self>,
+        update: impl FnOnce(&Self, &mut SavedConfiguration) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let configurator = Arc::clone(self);
+        spawn_blocking(move || {
+            let _lock = configurator.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+            let previous = configurator.saved.borrow().clone();
+            let mut saved = previous.clone();
+            update(&configurator, &mut saved)?;
+            if saved == previous {
+                return Ok(());
+            }
+            saved.save_file(&configurator.data_directory)?;
+            configurator.saved.send_replace(saved.clone());
+            if saved.record.version > previous.record.version {
+                configurator.staged.send_replace(None);
+                saved.remove_unused_certificates(&configurator.data_directory);
+            }
+            previous.pending_change.inspect(|change| configurator.abandon_change(&change.record));
+            Ok(())
+        })
+        .await?
+    }
+}
+
+/// Takes two (configuration, rank of this node). A cable's address may be absent while its other end is powered off.
+fn check_new_addresses((old, old_rank): (&ClusterConfig, usize), (new, rank): (&ClusterConfig, usize)) -> Result<()> {
+    let (node, old_addresses) =
+        (&new.nodes[rank], [old.list_listen_addresses(old_rank), vec![old.nodes[old_rank].api]].concat());
+    for address in new.list_listen_addresses(rank).into_iter().chain([node.api]) {
+        let overlaps = |old: &std::net::SocketAddr| {
+            old.port() == address.port()
+                && (old.ip() == address.ip() || old.ip().is_unspecified() || address.ip().is_unspecified())
+        };
+        match std::net::TcpListener::bind(address) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse && old_addresses.iter().any(overlaps) => {}
+            Err(error)
+                if error.kind() == std::io::ErrorKind::AddrNotAvailable
+                    && ![node.control, node.api].contains(&address) => {}
+            result => drop(result.with_context(|| format!("cannot listen on {address}"))?),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! The messages on a connection with `Purpose::Configuration`.
+
+use caldera_system::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::configuration::{CertificateFiles, ConfigurationRecord};
+
+/// Each is answered with a `Result<T, String>`, where `T` is `()` unless noted.
+#[derive(Serialize, Deserialize)]
+pub enum ConfigurationRequest {
+    /// Answered with a `ConfigurationState`.
+    GetState,
+    /// The node prepares for `record` until this connection closes.
+    Stage { record: ConfigurationRecord, certificates: Option<CertificateFiles> },
+    /// Answered with the `Preparation` of the staged change.
+    GetPreparation,
+    /// The leader makes both writes of the staged change.
+    Commit,
+    /// The first write. `None` withdraws it.
+    SetPending { epoch_id: u64, record: Option<ConfigurationRecord> },
+    /// Answered with the pending `ConfigurationRecord`.
+    GetPending,
+    /// The second write. Any node that has it may repeat it.
+    Adopt(ConfigurationRecord),
+    /// Answered with a `RecordReply`.
+    GetRecord { known_version: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RecordReply {
+    pub version: u64,
+    /// Only if `version` exceeds the known one.
+    pub record: Option<ConfigurationRecord>,
+}
+
+/// What must be equal for two nodes to form a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compatibility {
+    pub membership_entries: Vec<String>,
+    pub authority_hash: u64,
+    /// See `NodeReport::identity`.
+    pub identity: Vec<(String, String)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfigurationState {
+    pub record: ConfigurationRecord,
+    /// Below `record.version` while the node switches.
+    pub running_version: u64,
+    /// The configuration in effect.
+    pub running_text: String,
+    /// The cluster file with which the process started.
+    pub file_text: String,
+    /// Of the certificates in effect, and of those that the node would load now.
+    pub certificate_digests: [String; 2],
+    pub compatibility: Compatibility,
+    pub is_loaded: bool,
+    /// The node cannot load until it gets the model from its peers.
+    pub needs_slices: bool,
+    /// The leader and the members of the epoch in which the node serves.
+    pub group: Option<(NodeId, NodeSet)>,
+    /// Why the node serves in no group.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Preparation {
+    Loading,
+    Ready(Compatibility),
+    /// The change removes or replaces the node.
+    Leaving,
+}

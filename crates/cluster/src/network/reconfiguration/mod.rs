@@ -1,0 +1,14 @@
+//! Changes the configuration of a serving group. `formation::reconfiguration` describes the two writes.
+
+mod client;
+mod commit;
+mod configurator;
+mod messages;
+mod server;
+mod succession;
+
+pub use client::ConfigurationSession;
+pub use configurator::{Configurator, StagedChange};
+pub use messages::{Compatibility, ConfigurationState, Preparation};
+pub(super) use server::{answer_configuration_requests, answer_fenced_node};
+pub(super) use succession::Reconfiguration;

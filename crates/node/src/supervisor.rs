@@ -1,0 +1,80 @@
+//! Runs the epoch loop of one configuration after another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use caldera_cluster::run_on_own_thread;
+use caldera_requests::RequestService;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::epochs::EpochRunner;
+use crate::observer::Observer;
+use crate::rank_thread::RankThread;
+use crate::reconfiguration::{MembershipStart, SetupSwitcher};
+
+/// With the shutdown that follows, a process whose epoch loop hangs exits within 2 minutes.
+const EPOCH_LOOP_HANG_TIMEOUT: Duration = Duration::from_secs(105);
+
+pub struct Supervisor<'a> {
+    pub switcher: &'a SetupSwitcher,
+    pub requests: RequestService,
+    pub observer: Arc<Observer>,
+    /// Gets the cause if the epoch loop hangs.
+    pub hang_sender: watch::Sender<Option<String>>,
+    /// Cancelling it restarts the process.
+    pub restart: CancellationToken,
+}
+
+impl Supervisor<'_> {
+    /// Returns `Ok` after a shutdown, and an error if this process cannot continue.
+    pub async fn run_configurations(
+        &self,
+        mut start: MembershipStart,
+        mut successors: mpsc::UnboundedReceiver<MembershipStart>,
+        mut rank_thread: RankThread,
+    ) -> Result<()> {
+        loop {
+            rank_thread = self.run_watched_epochs(start, rank_thread).await?;
+            let Some(successor) = successors.recv().await else { return Ok(()) };
+            let (membership, _) = &successor;
+            if let Err(error) = self.switcher.switch_setup(membership, &mut rank_thread, &self.requests).await {
+                tracing::warn!("this node cannot change its configuration while it runs: {error:#}");
+                self.restart.cancel();
+                return Ok(());
+            }
+            start = successor;
+        }
+    }
+
+    /// Runs the epoch loop and the relay, each on its own thread, until `membership` stops.
+    async fn run_watched_epochs(
+        &self,
+        (membership, sessions): MembershipStart,
+        mut rank_thread: RankThread,
+    ) -> Result<RankThread> {
+        let (probe, hang_sender) = (Arc::clone(&self.observer.epoch_loop_probe), self.hang_sender.clone());
+        let _watchdog = Arc::clone(&probe).start_watchdog(EPOCH_LOOP_HANG_TIMEOUT, move || {
+            let message =
+                format!("the thread of the request service has made no progress for {EPOCH_LOOP_HANG_TIMEOUT:?}");
+            hang_sender.send_replace(Some(message));
+        })?;
+        let runner = EpochRunner {
+            config: membership.get_config().clone(),
+            plan: Arc::clone(&self.switcher.get_setup().plan),
+            membership: Arc::clone(&membership),
+            requests: self.requests.clone(),
+            observer: Arc::clone(&self.observer),
+        };
+        let (requests, stopped) = (self.requests.clone(), membership.get_stop_token());
+        let relay = run_on_own_thread("relay", async move {
+            stopped.run_until_cancelled(membership.relay_while_excluded(&requests)).await;
+            Ok(())
+        });
+        let epochs = run_on_own_thread("epochs", async move {
+            probe.run_task(runner.run_epochs(&mut rank_thread, sessions)).await.map(|()| rank_thread)
+        });
+        tokio::try_join!(epochs, relay).map(|(rank_thread, ())| rank_thread)
+    }
+}
