@@ -150,7 +150,7 @@ impl<'a> ForwardPass<'a> {
                 }
             }
             ComputeTask::FinishExchange(layer_index) => {
-                batch.mixers.select_layer(context, layer_index).finish_exchange(resources.states);
+                batch.mixers.select_layer(context, layer_index).finish_exchange(resources.states)?;
                 self.finish_mixing(layer_index)
             }
             ComputeTask::ProjectOutput(layer_index) => {

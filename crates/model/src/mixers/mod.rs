@@ -12,6 +12,7 @@ mod sparse;
 mod states;
 mod windowed;
 
+use caldera_collective::CollectiveError;
 use caldera_kernels::{Projection, ReducedProjection, TokenSelections};
 
 pub(crate) use self::head_groups::HeadSplit;
@@ -43,7 +44,15 @@ pub trait TokenMixer: Send + Sync {
         None
     }
 
-    fn finish_exchange(&mut self, _context: &LayerContext, _layer_index: usize, _states: &LayerStates) {}
+    /// The only error is `CollectiveError::ChecksumMismatch`.
+    fn finish_exchange(
+        &mut self,
+        _context: &LayerContext,
+        _layer_index: usize,
+        _states: &LayerStates,
+    ) -> Result<(), CollectiveError> {
+        Ok(())
+    }
 
     /// `multipliers` has one entry for each row of `output`.
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput);
@@ -136,9 +145,10 @@ impl MixerStage<'_, '_> {
         self.mixer.get_exchange_sums()
     }
 
-    pub fn finish_exchange(&mut self, states: &LayerStates) {
-        self.mixer.finish_exchange(self.context, self.layer_index, states);
+    pub fn finish_exchange(&mut self, states: &LayerStates) -> Result<(), CollectiveError> {
+        self.mixer.finish_exchange(self.context, self.layer_index, states)?;
         self.context.record_part(|times| &mut times.attention_ns);
+        Ok(())
     }
 
     pub fn project_output(&mut self, multipliers: &[f32], output: StageOutput) {

@@ -4,9 +4,10 @@
 use std::cmp::Reverse;
 
 use caldera_checkpoint::{IndexerConfig, LatentConfig, ModelConfig, SparseTensors, Tensor};
+use caldera_collective::CollectiveError;
 use caldera_kernels::{
     AttendedTokens, HeadSource, IndexQueries, KvLayer, KvType, Matrix, Norm, Projection, TokenInput, TokenSelections,
-    TokenSequence,
+    TokenSequence, compute_checksum,
 };
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
@@ -114,6 +115,10 @@ impl SparseAttention {
         }
     }
 
+    fn attend_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &LayerStates) {
+        self.latent.attend_tokens(context, layer_index, states, AttendedTokens::Selected(&self.indexer.selections));
+    }
+
     /// Selects the tokens of `indexer.own_rows`.
     fn select_tokens(
         &mut self,
@@ -179,7 +184,7 @@ impl TokenMixer for SparseAttention {
             self.select_tokens(context, layer_index, states);
         }
         if self.get_exchange_sums().is_none() {
-            self.finish_exchange(context, layer_index, states);
+            self.attend_tokens(context, layer_index, states);
         }
     }
 
@@ -187,9 +192,15 @@ impl TokenMixer for SparseAttention {
         Some(&mut self.indexer.sums[..]).filter(|sums| !sums.is_empty())
     }
 
-    fn finish_exchange(&mut self, context: &LayerContext, layer_index: usize, states: &LayerStates) {
-        self.indexer.decode_selections();
-        self.latent.attend_tokens(context, layer_index, states, AttendedTokens::Selected(&self.indexer.selections));
+    fn finish_exchange(
+        &mut self,
+        context: &LayerContext,
+        layer_index: usize,
+        states: &LayerStates,
+    ) -> Result<(), CollectiveError> {
+        self.indexer.decode_selections()?;
+        self.attend_tokens(context, layer_index, states);
+        Ok(())
     }
 
     fn project_output(&mut self, context: &LayerContext, layer_index: usize, multipliers: &[f32], output: StageOutput) {
@@ -221,7 +232,7 @@ struct Indexer {
     own_rows: Vec<u32>,
     /// For each row, the queries of all heads.
     queries: Vec<f32>,
-    /// Empty unless the ranks have yet to exchange their selections.
+    /// Empty unless the ranks have yet to exchange their selections. The last is the total of the rows' checksums.
     sums: Vec<i64>,
     row_sum_count: usize,
 }
@@ -288,6 +299,11 @@ impl Indexer {
         self.own_rows.sort_unstable();
     }
 
+    fn sum_checksums(&self, rows: &[u32]) -> i64 {
+        let selections = rows.iter().map(|&row| self.selections.get_row(row as usize));
+        selections.map(|positions| i64::from(compute_checksum(bytemuck::cast_slice(positions)))).sum()
+    }
+
     /// Fills `sums` with this rank's selections, and with zeros for the other sparse rows.
     fn encode_selections(&mut self) {
         self.sums.clear();
@@ -298,10 +314,12 @@ impl Indexer {
                 *sum = i64::from(pair[0]) | i64::from(pair[pair.len() - 1]) << POSITION_BIT_COUNT;
             }
         }
+        self.sums.push(self.sum_checksums(&self.own_rows));
     }
 
     /// Takes the selections of all sparse rows from the reduced `sums`.
-    fn decode_selections(&mut self) {
+    fn decode_selections(&mut self) -> Result<(), CollectiveError> {
+        let expected_total = self.sums.pop();
         for (&row, sums) in self.sparse_rows.iter().zip(self.sums.chunks_exact(self.row_sum_count)) {
             for (pair, sum) in self.selections.get_row_mut(row as usize).chunks_mut(2).zip(sums) {
                 pair[pair.len() - 1] = (sum >> POSITION_BIT_COUNT) as u32;
@@ -309,5 +327,44 @@ impl Indexer {
             }
         }
         self.sums.clear();
+        let is_intact = expected_total == Some(self.sum_checksums(&self.sparse_rows));
+        is_intact.then_some(()).ok_or(CollectiveError::ChecksumMismatch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the indexer of one of two ranks, which has encoded the selection of `own_row`.
+    fn create_indexer(own_row: u32) -> Indexer {
+        let mut indexer = Indexer {
+            selections: TokenSelections::new(4),
+            sparse_rows: vec![0, 1],
+            own_rows: vec![own_row],
+            queries: Vec::new(),
+            sums: Vec::new(),
+            row_sum_count: 2,
+        };
+        indexer.selections.get_row_mut(own_row as usize).copy_from_slice(&[own_row, 5, 70, 9000]);
+        indexer.encode_selections();
+        indexer
+    }
+
+    #[test]
+    fn each_bit_of_the_exchanged_selections_is_checked() {
+        let exchange_selections = |index: usize, flipped_bits: i64| {
+            let mut indexer = create_indexer(0);
+            indexer.sums.iter_mut().zip(create_indexer(1).sums).for_each(|(sum, term)| *sum += term);
+            indexer.sums[index] ^= flipped_bits;
+            indexer.decode_selections().map(|()| [0, 1].map(|row| indexer.selections.get_row(row).to_vec()))
+        };
+        let intact = Ok([vec![0, 5, 70, 9000], vec![1, 5, 70, 9000]]);
+        assert_eq!(exchange_selections(0, 0), intact);
+        for (index, bit) in (0..5).flat_map(|index| (0..i64::BITS).map(move |bit| (index, bit))) {
+            let is_unused = index < 4 && bit >= POSITION_BIT_COUNT + u32::BITS;
+            let expected = if is_unused { &intact } else { &Err(CollectiveError::ChecksumMismatch) };
+            assert_eq!(&exchange_selections(index, 1 << bit), expected, "sum {index}, bit {bit}");
+        }
     }
 }
