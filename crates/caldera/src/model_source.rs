@@ -54,7 +54,7 @@ pub struct KernelArguments {
     /// have at least 8 bits]
     #[arg(long, value_name = "LEVEL")]
     pub precision: Option<Precision>,
-    /// The format of the KV cache: k12v8, k8v8 or k16v16. It affects the output [default: k12v8, or k16v16 with high
+    /// The format of the KV cache: k12v8, k8v8, k16v16 or all8. It affects the output [default: k12v8, or k16v16 with high
     /// precision]
     #[arg(long, value_name = "TYPE")]
     pub kv_type: Option<KvType>,
@@ -64,8 +64,8 @@ pub struct KernelArguments {
 }
 
 impl KernelArguments {
-    pub fn resolve_numerics(&self, checkpoint: &Checkpoint) -> Numerics {
-        Numerics::resolve(checkpoint, self.precision, self.kv_type)
+    pub fn resolve_numerics(&self, checkpoint: &Checkpoint) -> Result<Numerics> {
+        Ok(Numerics::resolve(checkpoint, self.precision, self.kv_type)?)
     }
 
     pub fn select_kernels(&self) -> Result<Kernels> {

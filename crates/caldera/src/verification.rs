@@ -63,7 +63,7 @@ pub fn verify_records(
     jobs.retain(|job| !job.record.token_ids.is_empty() || job.record.error.is_none());
     jobs.sort_by(|left, right| right.cost.total_cmp(&left.cost));
     let core_count = thread_count.unwrap_or_else(get_core_count);
-    let (numerics, kernels) = (kernels.resolve_numerics(checkpoint), kernels.select_kernels()?);
+    let (numerics, kernels) = (kernels.resolve_numerics(checkpoint)?, kernels.select_kernels()?);
     let generations: Vec<_> = jobs.iter().map(|job| &job.generation).collect();
     let constraint_byte_count = jobs.iter().map(|job| job.constraint_byte_count).max().unwrap_or(0);
     let memory = ReferenceMemory::new(checkpoint, numerics, core_count, constraint_byte_count)?;

@@ -40,7 +40,10 @@ pub use rank::{
     BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, Rank, RankOptions, RetiredRank, StandbyLoader,
     StepBenchmark, StepSeries, StepShape,
 };
-pub use reference::{RecordedGeneration, Reference, ReferenceMemory, StreamingProgress, StreamingReference};
+pub use reference::{
+    Divergence, DivergenceMeasurement, RecordedGeneration, Reference, ReferenceMemory, StreamingProgress,
+    StreamingReference,
+};
 pub use scheduler::{
     DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
     predict_free_prefill_ns,

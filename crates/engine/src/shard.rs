@@ -16,5 +16,5 @@ pub fn load_shard(
 ) -> Result<ModelShard, LoadError> {
     let share = partition.get_share(rank).clone();
     let weights = RankWeights::load(checkpoint, &share, options)?;
-    Ok(ModelShard::new(checkpoint, share, weights, kernels, numerics))
+    Ok(ModelShard::new(checkpoint, share, weights, kernels, numerics)?)
 }

@@ -3,8 +3,8 @@
 //! Usage: `attention_roofline [RANK_COUNT [THREAD_COUNT [KV_TYPE [KERNEL_SET [CASE_SUBSTRING]]]]]`
 //!
 //! Each rank is a thread pool with its own cache. The memory limit is the time in which the same threads only read the
-//! same KV bytes. The arithmetic limit is the time of the 16-bit multiply-adds alone, at the measured rate of
-//! `vpdpwssd`; it is omitted without AVX-512 VNNI. The roofline is the greater of the two.
+//! same KV bytes. The arithmetic limit is the time of the multiply-adds alone, at the measured rate of
+//! `vpdpwssd`, which `vpdpbusd` shares; it is omitted without AVX-512 VNNI. The roofline is the greater of the two.
 
 use std::error::Error;
 use std::sync::Barrier;
@@ -15,7 +15,7 @@ use caldera_kernels::{
     ActivationForms, Activations, AttentionInput, AttentionPlan, AttentionSequence, AttentionShape, Kernels, KvCache,
     KvLayer, KvShape, KvType, PAGE_TOKEN_COUNT, Rope, RopeLayout,
 };
-use caldera_system::{PoolOptions, ThreadPool, WaitPolicy, load_into_cache, prefetch_into_l1};
+use caldera_system::{PoolOptions, SystemThread, ThreadPool, WaitPolicy, load_into_cache, prefetch_into_l1};
 use rand::RngExt;
 
 const MEASUREMENT_TIME: Duration = Duration::from_millis(40);
@@ -161,8 +161,7 @@ impl Rank<'_> {
         });
         let qkv: Vec<f32> =
             (0..512 * (group_size + 2) * head_size).map(|_| rand::rng().random_range(-2.0..2.0)).collect();
-        let input =
-            AttentionInput { qkv: &qkv, bias: None, query_norm: None, key_norm: None, epsilon: 0.0, is_rotated: true };
+        let input = AttentionInput { qkv: &qkv, is_rotated: true, ..AttentionInput::default() };
         let mut output =
             Activations::new(512, group_size * head_size, ActivationForms { float: false, ..ActivationForms::ALL });
 
@@ -236,12 +235,13 @@ impl Rank<'_> {
             run_chunks(pool, DOT_CHUNK_COUNT * thread_count, |_| run_dot_products());
             start
         });
+        let instruction_product_count = if kv_type == KvType::All8 { 64 } else { 32 };
         Timings {
             cold,
             prefetched,
             memory_limit,
             arithmetic_limit: dot_time * product_count as f64
-                / (32 * DOT_COUNT * DOT_CHUNK_COUNT * thread_count) as f64,
+                / (instruction_product_count * DOT_COUNT * DOT_CHUNK_COUNT * thread_count) as f64,
             byte_count: pages_by_layer[0].iter().map(|page| page.len() as f64).sum(),
         }
     }
@@ -296,7 +296,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("|---|---|---|---|---|---|---|");
     for case in list_cases().iter().filter(|case| case.name.contains(&get_argument(5, ""))) {
         let run_rank = |rank_index: usize| {
-            let cores = (rank_index * core_stride..).take(thread_count).collect();
+            let cores = SystemThread::CURRENT.list_allowed_cores().into_iter().skip(rank_index * core_stride);
+            let cores = cores.take(thread_count).collect();
             let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores });
             pool.pin_driver_thread();
             Rank { kernels, kv_type, pool, barrier }.measure_case(case)

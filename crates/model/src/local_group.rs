@@ -58,7 +58,7 @@ impl InProcessGroup {
                 progress: &|_, _| {},
             };
             let weights = RankWeights::load(checkpoint, &share, options)?;
-            Ok(ModelShard::new(checkpoint, share, weights, kernels, numerics))
+            ModelShard::new(checkpoint, share, weights, kernels, numerics)
         };
         Ok(Self { shards: (0..rank_count).map(load_shard).collect::<Result<_, ModelError>>()?, threads_per_rank })
     }

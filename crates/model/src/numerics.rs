@@ -3,8 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use caldera_checkpoint::Checkpoint;
+use caldera_checkpoint::{AttentionKind, Checkpoint, ModelConfig};
 use caldera_kernels::{ActivationForms, KvType};
+
+use crate::ModelError;
 
 /// How finely activations and partial sums are rounded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,13 +82,27 @@ pub struct Numerics {
 
 impl Numerics {
     /// An absent `precision` follows the weights of `checkpoint`, and an absent `kv_type` follows the precision.
-    pub fn resolve(checkpoint: &Checkpoint, precision: Option<Precision>, kv_type: Option<KvType>) -> Self {
+    pub fn resolve(
+        checkpoint: &Checkpoint,
+        precision: Option<Precision>,
+        kv_type: Option<KvType>,
+    ) -> Result<Self, ModelError> {
         let is_mostly_8_bit = checkpoint.get_tensors().is_mostly_8_bit_or_wider();
         let precision = precision.unwrap_or(if is_mostly_8_bit { Precision::High } else { Precision::Standard });
         let default_kv_type = match precision {
             Precision::Standard => KvType::K12V8,
             Precision::High => KvType::K16V16,
         };
-        Self { precision, kv_type: kv_type.unwrap_or(default_kv_type) }
+        let numerics = Self { precision, kv_type: kv_type.unwrap_or(default_kv_type) };
+        numerics.check_model(checkpoint.get_config()).map(|()| numerics)
+    }
+
+    /// Fails if the model's kind of attention lacks the KV type.
+    pub fn check_model(self, config: &ModelConfig) -> Result<(), ModelError> {
+        match (self.kv_type, &config.attention) {
+            (KvType::All8, AttentionKind::Windowed(_)) => Err(ModelError::UnsupportedKvType { kind: "windowed" }),
+            (KvType::All8, AttentionKind::Latent(_)) => Err(ModelError::UnsupportedKvType { kind: "latent" }),
+            _ => Ok(()),
+        }
     }
 }

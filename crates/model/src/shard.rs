@@ -1,10 +1,10 @@
 //! One rank's part of a model.
 
 use caldera_checkpoint::{Checkpoint, ModelConfig};
-use caldera_kernels::{ActivationForms, Kernels, KvShape, MismatchFlag};
+use caldera_kernels::{ActivationForms, Kernels, KvShape, KvType, MismatchFlag};
 
 use crate::cost::ModelWork;
-use crate::{Numerics, RankShare, RankWeights, get_kv_shape};
+use crate::{ModelError, Numerics, RankShare, RankWeights, get_kv_shape};
 
 /// The immutable part of one rank's model.
 pub struct ModelShard {
@@ -25,12 +25,17 @@ impl ModelShard {
     pub fn new(
         checkpoint: &Checkpoint,
         share: RankShare,
-        weights: RankWeights,
+        mut weights: RankWeights,
         kernels: Kernels,
         numerics: Numerics,
-    ) -> Self {
+    ) -> Result<Self, ModelError> {
+        numerics.check_model(checkpoint.get_config())?;
+        if numerics.kv_type == KvType::All8 {
+            weights.load_balance_factors(checkpoint, &share)?;
+            checkpoint.verify_unchanged()?;
+        }
         let (config, work) = (checkpoint.get_config().clone(), ModelWork::new(checkpoint, numerics));
-        Self { config, share, weights, kernels, numerics, work, sum_mismatch_flag: None }
+        Ok(Self { config, share, weights, kernels, numerics, work, sum_mismatch_flag: None })
     }
 
     pub fn get_activation_forms(&self) -> ActivationForms {

@@ -25,7 +25,7 @@ fn default_precision_follows_most_weights() {
         (&[BF16], Some(Q4_0), Standard, K12V8),
         (&[Q4_0], Some(Q8_0), Standard, K12V8),
     ] {
-        let numerics = Numerics::resolve(&create_checkpoint(weight_types, quantize), None, None);
+        let numerics = Numerics::resolve(&create_checkpoint(weight_types, quantize), None, None).unwrap();
         assert_eq!(numerics, Numerics { precision, kv_type }, "{weight_types:?}, quantized to {quantize:?}");
     }
 }
@@ -34,6 +34,9 @@ fn default_precision_follows_most_weights() {
 fn settings_override_the_defaults() {
     let checkpoint = create_checkpoint(&[Q8_0], None);
     let precision = Some(" Standard".parse().unwrap());
-    assert_eq!(Numerics::resolve(&checkpoint, precision, None), Numerics { precision: Standard, kv_type: K12V8 });
-    assert_eq!(Numerics::resolve(&checkpoint, None, Some(K8V8)), Numerics { precision: High, kv_type: K8V8 });
+    assert_eq!(
+        Numerics::resolve(&checkpoint, precision, None).unwrap(),
+        Numerics { precision: Standard, kv_type: K12V8 }
+    );
+    assert_eq!(Numerics::resolve(&checkpoint, None, Some(K8V8)).unwrap(), Numerics { precision: High, kv_type: K8V8 });
 }

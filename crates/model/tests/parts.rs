@@ -18,7 +18,7 @@ fn compute_logit_bits(
     let share = Partition::new(checkpoint.get_config(), 1).unwrap().get_share(0).clone();
     let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
     let weights = RankWeights::load(checkpoint, &share, options).unwrap();
-    let shard = ModelShard::new(checkpoint, share, weights, Kernels::detect(), numerics);
+    let shard = ModelShard::new(checkpoint, share, weights, Kernels::detect(), numerics).unwrap();
     let pool = ThreadPool::new(&PoolOptions { thread_count: 1, wait_policy: WaitPolicy::Spin, cores: Vec::new() });
     let (mut states, mut batch) = (LayerStates::new(&shard, PAGES.len()).unwrap(), BatchState::default());
     run_batch(&mut Executor::with_single_rank(&shard, &pool, &mut states, &mut StepTimer::default()), &mut batch);
@@ -37,7 +37,7 @@ fn parts_give_the_logits_of_the_whole_model() {
         generate_model(&file, &shape, 1).unwrap();
         let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
         for precision in [Precision::Standard, Precision::High] {
-            let numerics = Numerics::resolve(&checkpoint, Some(precision), None);
+            let numerics = Numerics::resolve(&checkpoint, Some(precision), None).unwrap();
             let expected_bits = compute_logit_bits(&checkpoint, numerics, |executor, batch| {
                 executor.run_step(batch, &[segment]).unwrap()
             });

@@ -145,7 +145,8 @@ impl NodePlan {
         let draft_byte_count = draft_model.as_ref().map_or(Ok(0), DraftModelOptions::predict_byte_count)?;
         let precision = settings.precision.as_deref().map(str::parse).transpose()?;
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
-        let numerics = Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?);
+        let numerics =
+            Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?)?;
         let is_local = config.nodes[rank].control.ip().is_loopback();
         let demand = MemoryDemand {
             checkpoint: &checkpoint,

@@ -37,7 +37,7 @@ pub use core_probe::CoreProbe;
 pub use interface::find_direct_interface;
 pub use memory::{
     CACHE_LINE_BYTE_COUNT, HugeBuffer, fix_allocator_thresholds, load_into_cache, prefetch_bytes, prefetch_into_l1,
-    release_free_memory,
+    prefetch_line, release_free_memory,
 };
 pub use node_set::{NodeId, NodeSet, NodeSetIterator};
 pub use placement::Placement;

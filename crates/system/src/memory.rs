@@ -158,21 +158,27 @@ pub fn prefetch_into_l1(bytes: &[u8]) {
 fn prefetch_lines<const IS_L1: bool>(bytes: &[u8]) {
     // `chunks` would compute the length of each line, in a dependency chain of three cycles per line.
     for index in 0..bytes.len().div_ceil(CACHE_LINE_BYTE_COUNT) {
-        let line = bytes.as_ptr().wrapping_add(index * CACHE_LINE_BYTE_COUNT).cast::<i8>();
-        // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
-            if IS_L1 { _mm_prefetch::<_MM_HINT_T0>(line) } else { _mm_prefetch::<_MM_HINT_T1>(line) }
-        }
-        // SAFETY: PRFM is part of the AArch64 baseline, and has no architectural effect.
-        #[cfg(target_arch = "aarch64")]
-        unsafe {
-            if IS_L1 {
-                std::arch::asm!("prfm pldl1keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
-            } else {
-                std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
-            }
+        prefetch_line::<IS_L1>(bytes.as_ptr().wrapping_add(index * CACHE_LINE_BYTE_COUNT));
+    }
+}
+
+/// Requests one line into the L1 or the L2 cache. `address` need not be valid.
+#[inline(always)]
+pub fn prefetch_line<const IS_L1: bool>(address: *const u8) {
+    let line = address.cast::<i8>();
+    // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no architectural effect.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+        if IS_L1 { _mm_prefetch::<_MM_HINT_T0>(line) } else { _mm_prefetch::<_MM_HINT_T1>(line) }
+    }
+    // SAFETY: PRFM is part of the AArch64 baseline, and has no architectural effect.
+    #[cfg(target_arch = "aarch64")]
+    unsafe {
+        if IS_L1 {
+            std::arch::asm!("prfm pldl1keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
+        } else {
+            std::arch::asm!("prfm pldl2keep, [{0}]", in(reg) line, options(nostack, readonly, preserves_flags));
         }
     }
 }

@@ -82,11 +82,11 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
         arguments.ranks,
         thread_count,
         kernels,
-        arguments.kernels.resolve_numerics(&checkpoint),
+        arguments.kernels.resolve_numerics(&checkpoint)?,
     )?;
     let load_prediction_group = || -> Result<_> {
         let model = checkpoint.get_prediction_model().context("the model has no multi-token-prediction layer")?;
-        Ok(InProcessGroup::load(&model, 1, thread_count, kernels, arguments.kernels.resolve_numerics(&checkpoint))?)
+        Ok(InProcessGroup::load(&model, 1, thread_count, kernels, arguments.kernels.resolve_numerics(&checkpoint)?)?)
     };
     let prediction_group = arguments.mtp.then(load_prediction_group).transpose()?;
     let is_output = |position: usize| match arguments.positions.is_empty() {

@@ -9,6 +9,7 @@ mod failover;
 mod generate_model;
 mod init;
 mod keys;
+mod kv_quality;
 mod logits;
 mod node;
 mod plan;
@@ -81,6 +82,8 @@ pub enum Command {
     GenerateModel(generate_model::GenerateModelArguments),
     /// Write the logits of token sequences, for comparison with other implementations
     Logits(logits::LogitsArguments),
+    /// Measure the loss of each KV type on a model and a text. It loads one layer at a time
+    KvQuality(kv_quality::KvQualityArguments),
     /// Print the token IDs of prompts and conversations
     Tokenize(tokenize::TokenizeArguments),
     /// Compile one grammar for the parent process
@@ -110,6 +113,7 @@ impl Command {
             Self::Failover(arguments) => block_on(failover::run(arguments)),
             Self::GenerateModel(arguments) => generate_model::run(arguments),
             Self::Logits(arguments) => logits::run(arguments),
+            Self::KvQuality(arguments) => kv_quality::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),
             Self::CompileGrammar => Ok(caldera_grammar::serve_compilation()?),
         }

@@ -241,7 +241,7 @@ pub fn run(arguments: &PlanArguments) -> Result<()> {
     let topology = arguments.hardware.topology.build_topology(arguments.hardware.ranks)?;
     let hardware = arguments.hardware.resolve_hardware(&arguments.kernels)?;
     let prediction =
-        Planner::new(&checkpoint, arguments.kernels.resolve_numerics(&checkpoint), &topology, hardware, target)?
+        Planner::new(&checkpoint, arguments.kernels.resolve_numerics(&checkpoint)?, &topology, hardware, target)?
             .predict()?;
     if arguments.json {
         println!("{}", serde_json::to_string(&prediction)?);

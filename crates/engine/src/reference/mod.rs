@@ -1,5 +1,6 @@
 //! The single-machine reference: one request at a time, without sockets, batching, cache reuse or speculation.
 
+mod divergence;
 mod memory;
 mod replay;
 mod streaming;
@@ -12,6 +13,7 @@ use caldera_model::{
 use caldera_sampling::{LogitsProcessor, Lookahead, RowSampling, SampledToken, Sampler};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
+pub use self::divergence::{Divergence, DivergenceMeasurement};
 pub use self::memory::ReferenceMemory;
 pub use self::replay::RecordedGeneration;
 pub use self::streaming::{StreamingProgress, StreamingReference};

@@ -33,6 +33,11 @@ fn count_pages(chunk: &Chunk) -> usize {
     (chunk.first_position + chunk.token_ids.len()).div_ceil(PAGE_TOKEN_COUNT)
 }
 
+pub(super) fn allocate_states(shard: &ModelShard, page_count: usize) -> Result<LayerStates, LoadError> {
+    let byte_count = page_count * shard.get_kv_shape().get_page_byte_count();
+    LayerStates::new(shard, page_count).map_err(|cause| LoadError::KvAllocation { byte_count, cause })
+}
+
 impl StreamingReference<'_> {
     /// Returns, for each record, the result of `Reference::generate` through the first token that the record lacks or has
     /// otherwise. `ReferenceMemory` predicts the memory.
@@ -63,9 +68,7 @@ impl StreamingReference<'_> {
         let keeps_all_rows = part != last_layer && part != ModelPart::OutputHead;
         let shard = self.load_part(part)?;
         let page_count = replays.iter().flat_map(|replay| &replay.chunks).map(count_pages).max().unwrap_or(0);
-        let byte_count = page_count * shard.get_kv_shape().get_page_byte_count();
-        let mut states =
-            LayerStates::new(&shard, page_count).map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
+        let mut states = allocate_states(&shard, page_count)?;
         let pages = Vec::from_iter(0..page_count as u32);
         // The pool has all cores by default. If another process uses one, spinning threads delay the preempted thread.
         let pool = create_pool(self.thread_count.min(MAX_THREAD_COUNT), WaitPolicy::Park);

@@ -41,7 +41,7 @@ pub fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
         let share = Partition::new(&config, RANK_COUNT).unwrap().get_share(rank).clone();
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
         let weights = RankWeights::load(checkpoint, &share, options).unwrap();
-        let shard = ModelShard::new(checkpoint, share, weights, Kernels::detect(), Numerics::default());
+        let shard = ModelShard::new(checkpoint, share, weights, Kernels::detect(), Numerics::default()).unwrap();
         TestRank { shard, batch: BatchState::default() }
     })
 }

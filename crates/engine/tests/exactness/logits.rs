@@ -6,7 +6,7 @@ use std::time::Duration;
 use caldera_checkpoint::{Architecture, ModelConfig};
 use caldera_collective::{Communicator, LinkEmulation, TopologyKind, connect_local_group};
 use caldera_engine::{Numerics, Precision, compute_fingerprint};
-use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT};
 use caldera_model::{
     Assignment, AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, LayerStates, LoadOptions,
     ModelShard, Partition, RankWeights, Segment, StandbyWeights, StepTimer, count_stages,
@@ -37,6 +37,11 @@ const GOLDEN_HASHES: [[&str; MODEL_NAMES.len()]; 2] = [
 const DEEPSEEK32_GOLDEN_HASHES: [&str; 2] = [
     "6d69f0008f91f4ce284ca10fc1c742984fe719e510e8fe1c51e15af70aeab9cc",
     "9221a6de7fa86a258f7834578c0c87e609961926bc0ecae941b756dc418f1d2a",
+];
+/// The hashes of `tiny-moe` with `KvType::All8`, for `Precision::ALL`.
+const ALL8_GOLDEN_HASHES: [&str; 2] = [
+    "5f6568150a52e744993c007558e46300a17c87ce0ece3c30d66ea11825ca59ca",
+    "6e32a0b97355d234af3f581235af4bdee5389dd9b10ed8012822aeca7cb080b2",
 ];
 /// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.
 const SEQUENCE_LENGTHS: [usize; 3] = [523, 270, 9];
@@ -225,7 +230,11 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
     rows_by_sequence.concat()
 }
 
-fn compute_group_logits(model: &TestModel, architecture: Architecture, scenario: &Scenario) -> Vec<f32> {
+fn compute_group_logits(
+    model: &TestModel,
+    (architecture, kv_type): (Architecture, Option<KvType>),
+    scenario: &Scenario,
+) -> Vec<f32> {
     let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
     let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
     let partition = Partition::with_work_shares(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
@@ -247,8 +256,8 @@ fn compute_group_logits(model: &TestModel, architecture: Architecture, scenario:
             weights.standby.get_or_init(|| StandbyWeights::load(&model.checkpoint, &share, 1, &|_| {}).unwrap());
         }
         let kernels = Kernels::from_name(scenario.kernel_names[rank % scenario.kernel_names.len()]).unwrap();
-        let numerics = Numerics::resolve(&model.checkpoint, Some(scenario.precision), None);
-        let shard = ModelShard::new(&model.checkpoint, share, weights, kernels, numerics);
+        let numerics = Numerics::resolve(&model.checkpoint, Some(scenario.precision), kv_type).unwrap();
+        let shard = ModelShard::new(&model.checkpoint, share, weights, kernels, numerics).unwrap();
         let shard = ModelShard { config: ModelConfig { architecture, ..config.clone() }, ..shard };
         // The communicator is returned, so its sockets stay open until every rank has finished.
         (run_rank(&shard, scenario, &steps, &mut communicator), communicator)
@@ -278,11 +287,15 @@ fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
     let get_architecture = |model: &TestModel| model.checkpoint.get_config().architecture;
     let sparse_model = models.iter().find(|model| get_architecture(model) == Architecture::GlmDsa).unwrap();
     for scenario in scenarios {
-        let hash_logits = |model, architecture| compute_hash(&compute_group_logits(model, architecture, &scenario));
+        let hash_logits =
+            |model, architecture| compute_hash(&compute_group_logits(model, (architecture, None), &scenario));
         let hashes = models.each_ref().map(|model| hash_logits(model, get_architecture(model)));
         assert_eq!(hashes, GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
         let deepseek32_hash = hash_logits(sparse_model, Architecture::Deepseek32);
         assert_eq!(deepseek32_hash, DEEPSEEK32_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
+        let all8_logits =
+            compute_group_logits(&models[1], (get_architecture(&models[1]), Some(KvType::All8)), &scenario);
+        assert_eq!(compute_hash(&all8_logits), ALL8_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
     }
 }
 

@@ -20,7 +20,7 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
         let share = Partition::new(&config, 8).unwrap().get_share(0).clone();
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
         let weights = RankWeights::load(&model.checkpoint, &share, options).unwrap();
-        let shard = ModelShard::new(&model.checkpoint, share, weights, Kernels::detect(), Numerics::default());
+        let shard = ModelShard::new(&model.checkpoint, share, weights, Kernels::detect(), Numerics::default()).unwrap();
         for session_count in [1, 16] {
             let pages: Vec<_> = (0..session_count as u32).collect();
             let create_segment = |pages| Segment {

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use caldera_checkpoint::{Architecture, GeneratedShape, WeightType, WeightTypeMix};
+use caldera_checkpoint::{Architecture, AttentionKind, GeneratedShape, WeightType, WeightTypeMix};
 use caldera_engine::{
     Generation, Numerics, Precision, RecordedGeneration, Reference, Refusal, StreamingProgress, StreamingReference,
 };
-use caldera_kernels::Kernels;
+use caldera_kernels::{Kernels, KvType};
 use caldera_sampling::MAX_TENTATIVE_TOKEN_COUNT;
 
 use crate::lookahead::{add_tentative_runs, create_biased_generation};
@@ -65,8 +65,10 @@ fn every_architecture_gives_equal_outputs_in_one_pass() {
             weight_types: WeightTypeMix::Cycle(vec![WeightType::Q4_0, WeightType::F32, WeightType::Q8_0]),
             ..GeneratedShape::from_name("tiny-sparse").unwrap()
         });
-        for precision in [Precision::Standard, Precision::High] {
-            let numerics = Numerics::resolve(&model.checkpoint, Some(precision), None);
+        let is_grouped = matches!(model.checkpoint.get_config().attention, AttentionKind::Grouped { .. });
+        let all8 = is_grouped.then_some((Precision::Standard, Some(KvType::All8)));
+        for (precision, kv_type) in [(Precision::Standard, None), (Precision::High, None)].into_iter().chain(all8) {
+            let numerics = Numerics::resolve(&model.checkpoint, Some(precision), kv_type).unwrap();
             let generations = [create_generation(0, 1, 6), create_generation(1, 245, 24)];
             assert_eq!(assert_equal_outputs(&model, numerics, &generations), 1);
         }

@@ -15,7 +15,7 @@ use crate::activations::{ActivationWriter, Activations};
 use crate::checksum::MismatchFlag;
 use crate::kernel_set::{Kernels, dispatch};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct AttentionInput<'a> {
     /// Dense rows of `[query heads | K heads | V heads]`, each head of `head_size` values.
     pub qkv: &'a [f32],
@@ -24,6 +24,10 @@ pub struct AttentionInput<'a> {
     /// The `head_size` weights of the RMS norm of each query head.
     pub query_norm: Option<&'a [f32]>,
     pub key_norm: Option<&'a [f32]>,
+    /// For each KV head, `head_size` factors of its queries after RoPE. They balance the channels of `KvType::All8`.
+    pub query_factors: Option<&'a [f32]>,
+    /// Their inverses, for its keys.
+    pub key_factors: Option<&'a [f32]>,
     pub epsilon: f32,
     /// False for a layer without RoPE.
     pub is_rotated: bool,
@@ -55,6 +59,13 @@ impl Kernels {
         assert!(input.bias.is_none_or(|bias| bias.len() == row_width), "bias must have {row_width} values");
         for norm in [input.query_norm, input.key_norm].into_iter().flatten() {
             assert_eq!(norm.len(), shape.head_size, "a norm must have head_size weights");
+        }
+        for factors in [input.query_factors, input.key_factors].into_iter().flatten() {
+            assert_eq!(
+                factors.len(),
+                shape.kv_head_count * shape.head_size,
+                "each KV head must have head_size factors"
+            );
         }
         let output_width = shape.query_head_kv_heads.len() * step.layout.padded_size;
         assert!(output.get_width() >= output_width, "output has fewer than {output_width} columns");

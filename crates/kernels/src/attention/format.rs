@@ -9,6 +9,12 @@
 //! - V quads, indexed `[token / 4][channel / 32]`. Lane `channel % 16` of vector `2 * (channel / 16 % 2) + i` has
 //!   tokens `2i` and `2i + 1`.
 //!
+//! `KvType::All8` multiplies bytes, and has a block of 16 lines for each 32 channels in place of the quads:
+//!
+//! - K lines, indexed `[channel / 4][token / 16]`. Lane `token % 16` has four channels, with the bias;
+//! - V lines, indexed `[channel / 32][i][channel / 16 % 2]`. Lane `channel % 16` has the tokens `2i`, `2i + 16`, `2i + 1` and
+//!   `2i + 17`, without a bias.
+//!
 //! A page has two groups, then one line that starts with their checksums. Those also cover the unwritten token slots.
 
 use std::fmt;
@@ -26,6 +32,8 @@ pub(super) const KEY_QUAD_CHANNEL_COUNT: usize = 8;
 pub(super) const VALUE_QUAD_TOKEN_COUNT: usize = 4;
 pub(super) const PAGE_GROUP_COUNT: usize = PAGE_TOKEN_COUNT / GROUP_TOKEN_COUNT;
 pub(super) const SCALE_BYTE_COUNT: usize = 4 * GROUP_TOKEN_COUNT;
+pub(super) const BLOCK_STEP_COUNT: usize = BLOCK_WIDTH / 4;
+pub(super) const BLOCK_LINE_COUNT: usize = 2 * BLOCK_STEP_COUNT;
 
 /// The bit widths of cached keys and values. See `journal/kv-type.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,18 +46,22 @@ pub enum KvType {
     K8V8,
     /// About as accurate as f16, with 60% more bytes than the default. For unquantized models.
     K16V16,
+    /// The bytes of `K8V8`, with 8-bit queries and weights and balanced channels, for grouped attention. It is about 1.7 times
+    /// as fast as the default, but would change the tokens of existing installations. For 4-bit models, whose own error is
+    /// far greater. See `journal/attention-8bit.md`.
+    All8,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("KV type {0:?} is unknown; available: k12v8, k8v8, k16v16")]
+#[error("KV type {0:?} is unknown; available: k12v8, k8v8, k16v16, all8")]
 pub struct KvTypeError(String);
 
 impl KvType {
-    pub const ALL: [Self; 3] = [Self::K12V8, Self::K8V8, Self::K16V16];
+    pub const ALL: [Self; 4] = [Self::K12V8, Self::K8V8, Self::K16V16, Self::All8];
 
     pub(super) fn get_key_bits(self) -> usize {
         match self {
-            Self::K8V8 => 8,
+            Self::K8V8 | Self::All8 => 8,
             Self::K12V8 => 12,
             Self::K16V16 => 16,
         }
@@ -62,7 +74,10 @@ impl KvType {
 
 impl fmt::Display for KvType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("k{}v{}", self.get_key_bits(), self.get_value_bits()))
+        match self {
+            Self::All8 => formatter.pad("all8"),
+            _ => formatter.pad(&format!("k{}v{}", self.get_key_bits(), self.get_value_bits())),
+        }
     }
 }
 
@@ -209,6 +224,7 @@ impl GroupLayout {
 
     /// Returns the byte ranges that contain the scales, keys and values of `tokens`, which must not be empty.
     pub(super) fn get_token_ranges(&self, tokens: Range<usize>) -> [Range<usize>; 3] {
+        let tokens = if self.kv_type == KvType::All8 { 0..GROUP_TOKEN_COUNT } else { tokens };
         [
             0..SCALE_BYTE_COUNT,
             self.get_key_offset(tokens.start)..self.get_key_offset(tokens.end - 1) + self.key_stride,
@@ -233,24 +249,29 @@ impl GroupLayout {
         let scales = if is_finite { key.scale.to_bits() | value.scale.to_bits() >> 16 } else { 0x7fc0_0000 };
         let scale_difference = replace_word(&mut group[4 * token..], scales);
 
-        let key_quads = &mut group[self.get_key_offset(token)..][..self.key_stride];
+        let key_quads = self.get_key_offset(token)..self.get_key_offset(token) + self.key_stride;
         let key_integers = &key.integers[..padded_size];
         let key_difference = match self.kv_type {
-            KvType::K8V8 => store_key::<8>(key_quads, token % LANE_COUNT, key_integers),
-            KvType::K12V8 => store_key::<12>(key_quads, token % LANE_COUNT, key_integers),
-            KvType::K16V16 => store_key::<16>(key_quads, token % LANE_COUNT, key_integers),
+            KvType::K8V8 => store_key::<8>(&mut group[key_quads], token % LANE_COUNT, key_integers),
+            KvType::K12V8 => store_key::<12>(&mut group[key_quads], token % LANE_COUNT, key_integers),
+            KvType::K16V16 => store_key::<16>(&mut group[key_quads], token % LANE_COUNT, key_integers),
+            KvType::All8 => store_key_bytes(&mut group[SCALE_BYTE_COUNT..], token, key_integers),
         };
 
-        let (pair_index, half_index) = (token / 2 % 2, token % 2);
-        let (vector_count, vector_index, shift, mask) = match self.kv_type.get_value_bits() {
-            8 => (1, 0, 16 * half_index + 8 * pair_index, 0xff),
-            _ => (2, pair_index, 16 * half_index, 0xffff),
+        let (pair_index, half_index, quad_offset) = (token / 2 % 2, token % 2, self.get_value_offset(token));
+        // `strides` are the lines between two blocks of 32 channels, and between the halves of a block.
+        let (offset, strides, shift, mask) = match self.kv_type {
+            KvType::K8V8 | KvType::K12V8 => (quad_offset, [2, 1], 16 * half_index + 8 * pair_index, 0xff),
+            KvType::K16V16 => (quad_offset + pair_index * VECTOR_BYTE_COUNT, [4, 2], 16 * half_index, 0xffff),
+            KvType::All8 => {
+                let offset = self.get_value_offset(0) + token % LANE_COUNT / 2 * 2 * VECTOR_BYTE_COUNT;
+                (offset, [BLOCK_LINE_COUNT, 1], 16 * half_index + 8 * (token / LANE_COUNT), 0xff)
+            }
         };
         let mask = simd.splat_i32(mask << shift);
-        let value_quads = &mut group[self.get_value_offset(token)..][..self.value_stride];
         let mut value_differences = simd.splat_i32(0);
         for (index, integers) in value.integers[..padded_size].as_chunks().0.iter().enumerate() {
-            let target = &mut value_quads[(index * vector_count + vector_index) * VECTOR_BYTE_COUNT..];
+            let target = &mut group[offset + (index / 2 * strides[0] + index % 2 * strides[1]) * VECTOR_BYTE_COUNT..];
             let (old, new) = (simd.load_bytes(target), simd.shift_left_i32(simd.widen_i16(integers), shift as u32));
             let merged = simd.xor_i32(old, simd.and_i32(simd.xor_i32(old, new), mask));
             simd.store_bytes(merged, target);
@@ -273,6 +294,18 @@ fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, integers: &[i16])
         for (vector, word) in vectors[quad_index * (BITS / 4)..][..BITS / 4].iter_mut().zip(words) {
             difference = difference.wrapping_add(replace_word(&mut vector[4 * lane..], word));
         }
+    }
+    difference
+}
+
+/// Like `store_key`, for the K lines of `KvType::All8`.
+#[inline(always)]
+fn store_key_bytes(lines: &mut [u8], token: usize, integers: &[i16]) -> u32 {
+    let mut difference = 0_u32;
+    for (step, channels) in lines.as_chunks_mut::<{ 2 * VECTOR_BYTE_COUNT }>().0.iter_mut().zip(integers.as_chunks().0)
+    {
+        let word = u32::from_le_bytes(channels.map(|integer| integer as u8));
+        difference = difference.wrapping_add(replace_word(&mut step[4 * token..], word));
     }
     difference
 }

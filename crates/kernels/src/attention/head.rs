@@ -6,7 +6,7 @@
 use bytemuck::Zeroable;
 
 use super::execute::AttentionInput;
-use super::format::{QuantizedHead, get_storage_bias};
+use super::format::{KvType, QuantizedHead, get_storage_bias};
 use super::rope::{Rope, RopeLayout};
 use super::winograd::{add_self_products, is_winograd_enabled};
 use super::{Line, MAX_HEAD_SIZE};
@@ -163,6 +163,17 @@ impl<'a> HeadBatch<'a> {
         }
     }
 
+    /// Multiplies each head by its element of `factors`, which has one value for each channel.
+    #[inline(always)]
+    pub(super) fn scale_channels<'b, S: Simd>(&mut self, simd: S, factors: impl Iterator<Item = &'b [f32]>) {
+        for (head_index, factors) in factors.enumerate() {
+            let factors = &factors[..self.head_size];
+            for (index, line) in self.get_head(head_index).iter_mut().enumerate() {
+                line.0 = simd.to_array_f32(simd.mul_f32(simd.load_f32(&line.0), load_padded(simd, factors, index)));
+            }
+        }
+    }
+
     #[inline(always)]
     pub(super) fn apply_hadamard<S: Simd>(&mut self, simd: S) {
         for head_index in 0..self.head_count {
@@ -206,21 +217,40 @@ impl<'a> HeadBatch<'a> {
         }
     }
 
+    /// Like `quantize_queries`, but leaves `i8` values at the start of `QuantizedHead::integers`. The sum of two adjacent ones
+    /// is within ±128, so their products with any unsigned bytes add up within `i16`.
+    #[inline(always)]
+    pub(super) fn quantize_byte_queries<S: Simd>(&mut self, simd: S, score_factor: f32, targets: &mut [QuantizedHead]) {
+        let magnitudes = self.find_max_magnitudes::<S, true>(simd);
+        self.quantize_heads(simd, magnitudes, i8::MAX.into(), 0, targets);
+        for target in &mut targets[..self.head_count] {
+            let mut sums = simd.splat_i32(0);
+            for index in 0..self.line_count {
+                let integers = simd.widen_i16(&target.integers.as_chunks().0[index]);
+                sums = simd.add_i32(sums, integers);
+                bytemuck::cast_slice_mut(&mut target.integers)[index] = simd.narrow_to_i8(integers);
+            }
+            target.bias_correction = simd.reduce_sum_i32(sums) * (S::UNSIGNED_DOT_BIAS - get_storage_bias(8));
+            target.scale *= score_factor;
+        }
+    }
+
     #[inline(always)]
     pub(super) fn quantize_keys<S: Simd>(&mut self, simd: S, bits: usize, targets: &mut [QuantizedHead]) {
         let bias = get_storage_bias(bits);
         let (magnitudes, limit) = match bits {
             16 => (self.sum_squares(simd).map(f32::sqrt), NORM_LIMIT),
-            _ => (self.find_max_magnitudes(simd), (bias - 1) as f32),
+            _ => (self.find_max_magnitudes::<S, false>(simd), (bias - 1) as f32),
         };
         self.quantize_heads(simd, magnitudes, limit, bias, targets);
     }
 
     #[inline(always)]
-    pub(super) fn quantize_values<S: Simd>(&mut self, simd: S, bits: usize, targets: &mut [QuantizedHead]) {
-        let bias = get_storage_bias(bits);
-        let limit = if bits == 16 { WIDE_VALUE_LIMIT } else { (bias - 1) as f32 };
-        let magnitudes = self.find_max_magnitudes(simd);
+    pub(super) fn quantize_values<S: Simd>(&mut self, simd: S, kv_type: KvType, targets: &mut [QuantizedHead]) {
+        let bits = kv_type.get_value_bits();
+        let bias = if kv_type == KvType::All8 { 0 } else { get_storage_bias(bits) };
+        let limit = if bits == 16 { WIDE_VALUE_LIMIT } else { i8::MAX.into() };
+        let magnitudes = self.find_max_magnitudes::<S, false>(simd);
         self.quantize_heads(simd, magnitudes, limit, bias, targets);
     }
 
@@ -265,14 +295,19 @@ impl<'a> HeadBatch<'a> {
         totals
     }
 
-    /// The result for a head with a NaN is NaN.
+    /// The result for a head with a NaN is NaN. `HAS_PAIRS` includes the sum of the channels `2i` and `2i + 1`.
     #[inline(always)]
-    fn find_max_magnitudes<S: Simd>(&mut self, simd: S) -> [f32; BATCH_HEAD_COUNT] {
+    fn find_max_magnitudes<S: Simd, const HAS_PAIRS: bool>(&mut self, simd: S) -> [f32; BATCH_HEAD_COUNT] {
         let mut magnitudes = [1.0; BATCH_HEAD_COUNT];
         for (index, magnitude) in magnitudes[..self.head_count].iter_mut().enumerate() {
             let mut maxima = simd.splat_i32(0);
             for line in self.get_head(index) {
-                maxima = simd.max_i32(maxima, simd.to_magnitude_bits(simd.load_f32(&line.0)));
+                let vector = simd.load_f32(&line.0);
+                maxima = simd.max_i32(maxima, simd.to_magnitude_bits(vector));
+                if HAS_PAIRS {
+                    let sums = simd.add_f32(vector, swap_lanes::<S, 1>(simd, vector));
+                    maxima = simd.max_i32(maxima, simd.to_magnitude_bits(sums));
+                }
             }
             *magnitude = f32::from_bits(simd.reduce_max_i32(maxima) as u32);
         }

@@ -5,6 +5,8 @@
 //! thread computes which span, nor on the other queries of the call.
 
 #[allow(unsafe_code)]
+mod byte_span;
+#[allow(unsafe_code)]
 mod cache;
 #[allow(unsafe_code)]
 mod execute;

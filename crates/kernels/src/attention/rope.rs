@@ -30,6 +30,13 @@ impl Rope {
         Self { checksum: rope.compute_checksum(), ..rope }
     }
 
+    pub fn get_pair_channels(&self, pair_index: usize) -> [usize; 2] {
+        match self.layout {
+            RopeLayout::Interleaved => [2 * pair_index, 2 * pair_index + 1],
+            RopeLayout::Halves => [pair_index, pair_index + self.frequencies.len()],
+        }
+    }
+
     fn compute_checksum(&self) -> u32 {
         compute_checksum(bytemuck::cast_slice(&self.frequencies)) ^ self.magnitude.to_bits()
     }
@@ -53,10 +60,7 @@ impl Rope {
         cosines[2 * pair_count..].fill(1.0);
         sines[2 * pair_count..].fill(0.0);
         for (pair_index, frequency) in self.frequencies.iter().enumerate() {
-            let (first, second) = match self.layout {
-                RopeLayout::Interleaved => (2 * pair_index, 2 * pair_index + 1),
-                RopeLayout::Halves => (pair_index, pair_index + pair_count),
-            };
+            let [first, second] = self.get_pair_channels(pair_index);
             let [sine, cosine] = self.compute_rotation(position, *frequency);
             (cosines[first], cosines[second]) = (cosine, cosine);
             (sines[first], sines[second]) = (-sine, sine);

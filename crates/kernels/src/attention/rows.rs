@@ -5,7 +5,7 @@ use caldera_system::prefetch_into_l1;
 
 use super::Line;
 use super::execute::AttentionCall;
-use super::format::QuantizedHead;
+use super::format::{KvType, QuantizedHead};
 use super::head::{BATCH_HEAD_COUNT, HeadBatch, HeadScratch, get_hadamard_order, with_head_batch};
 use super::partial::normalize_partial;
 use super::plan::StepData;
@@ -39,20 +39,24 @@ impl AttentionCall<'_> {
         queries.iter().for_each(|query| prefetch_head(query.row, query.head));
     }
 
-    /// Applies the steps that Q and K have in common. Head `i` of `batch` belongs to element `i` of `rows`.
+    /// Applies the steps that Q and K have in common. Head `i` of `batch` has the row and the KV head of element
+    /// `i` of `heads`.
     #[inline(always)]
     fn transform_heads<S: Simd>(
         &self,
         simd: S,
-        norm: Option<&[f32]>,
-        rows: impl Iterator<Item = usize>,
+        [norm, factors]: [Option<&[f32]>; 2],
+        heads: impl Iterator<Item = (usize, usize)> + Clone,
         batch: &mut HeadBatch,
     ) {
         if let Some(weights) = norm {
             batch.apply_rms_norm(simd, weights, self.input.epsilon);
         }
         if self.input.is_rotated {
-            batch.apply_rope(simd, &self.step.shape.rope, &self.step.rope_tables, rows);
+            batch.apply_rope(simd, &self.step.shape.rope, &self.step.rope_tables, heads.clone().map(|(row, _)| row));
+        }
+        if let Some(factors) = factors {
+            batch.scale_channels(simd, heads.map(|(_, kv_head)| &factors[kv_head * self.step.shape.head_size..]));
         }
         batch.apply_hadamard(simd);
     }
@@ -65,12 +69,12 @@ impl AttentionCall<'_> {
         let list_heads = |first_head: usize| jobs.iter().map(move |job| (job.row, first_head + job.kv_head));
         with_head_batch!(simd, shape.head_size, &mut scratch.heads, |batch| {
             batch.load_heads(simd, self.input, self.row_width, list_heads(first_key));
-            self.transform_heads(simd, self.input.key_norm, jobs.iter().map(|job| job.row), batch);
+            self.transform_heads(simd, [self.input.key_norm, self.input.key_factors], list_heads(0), batch);
             batch.quantize_keys(simd, layout.kv_type.get_key_bits(), &mut scratch.keys);
 
             batch.load_heads(simd, self.input, self.row_width, list_heads(first_key + shape.kv_head_count));
             batch.apply_hadamard(simd);
-            batch.quantize_values(simd, layout.kv_type.get_value_bits(), &mut scratch.values);
+            batch.quantize_values(simd, layout.kv_type, &mut scratch.values);
 
             let (page_map, layout) = (self.page_map, *layout);
             for ((job, key), value) in jobs.iter().zip(&scratch.keys).zip(&scratch.values) {
@@ -96,12 +100,16 @@ impl AttentionCall<'_> {
         scratch: &mut RowScratch,
         targets: &mut [QuantizedHead],
     ) {
-        let key_bits = self.step.layout.kv_type.get_key_bits();
+        let &StepData { ref shape, score_factor, .. } = self.step;
         with_head_batch!(simd, self.step.shape.head_size, &mut scratch.heads, |batch| {
             for (queries, targets) in queries.chunks(BATCH_HEAD_COUNT).zip(targets.chunks_mut(BATCH_HEAD_COUNT)) {
                 batch.load_heads(simd, self.input, self.row_width, queries.iter().map(|query| (query.row, query.head)));
-                self.transform_heads(simd, self.input.query_norm, queries.iter().map(|query| query.row), batch);
-                batch.quantize_queries(simd, self.step.score_factor, key_bits, targets);
+                let heads = queries.iter().map(|query| (query.row, shape.query_head_kv_heads[query.head]));
+                self.transform_heads(simd, [self.input.query_norm, self.input.query_factors], heads, batch);
+                match shape.kv_type {
+                    KvType::All8 => batch.quantize_byte_queries(simd, score_factor, targets),
+                    kv_type => batch.quantize_queries(simd, score_factor, kv_type.get_key_bits(), targets),
+                }
             }
         });
     }

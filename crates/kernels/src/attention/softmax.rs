@@ -1,12 +1,15 @@
-//! The softmax of a tile of queries over one span: from scores to 16-bit weights.
+//! The softmax of a tile of queries over one span: from scores to integer weights.
 
 use bytemuck::{Pod, Zeroable};
 
-use super::format::get_storage_bias;
-use super::partial::MIN_EXPONENT;
+use super::format::{QuantizedHead, get_storage_bias};
+use super::partial::{EXPONENT_LANE, MIN_EXPONENT, SUM_LANE};
 use super::reduce::{INTEGER_SUM, MAX, SUM, reduce_tile};
 use super::winograd::add_self_products;
-use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT, SPAN_TOKEN_COUNT};
+use super::{
+    GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, PAGE_TOKEN_COUNT, SPAN_GROUP_COUNT, SPAN_PAGE_COUNT,
+    SPAN_TOKEN_COUNT,
+};
 use crate::activations::BLOCK_WIDTH;
 use crate::checksum::LineSum;
 use crate::simd::{LANE_COUNT, Simd};
@@ -19,6 +22,21 @@ const EXP2_COEFFICIENTS: [f32; 4] = [0.055_171_672, 0.242_611_14, 0.693_260_97, 
 const MIN_WEIGHT: f32 = f32::from_bits((127 - 100) << 23);
 /// The bound on the sum of the integer weights for 16-bit V: `(WEIGHT_SUM_LIMIT + 256) * 8191 < 2^31`.
 const WEIGHT_SUM_LIMIT: f32 = 260_000.0;
+/// A set of 8-bit weights is one lane of this many groups: 8 tokens.
+pub(super) const WEIGHT_SET_GROUP_COUNT: usize = 4;
+/// The bound on the sum of a set before rounding, which adds at most 8: `(WEIGHT_SET_LIMIT + 8) * 127 < 2^15`.
+const WEIGHT_SET_LIMIT: f32 = 250.0;
+/// What each token's 8-bit weight gets added before rounding: a low-discrepancy sequence within ±0.5. Plain rounding
+/// would drop all weights that are far below the span's greatest, which biases the output.
+static DITHER: SpanLines = {
+    let (mut lines, mut token) = ([[Line([0.0; LANE_COUNT]); 2]; SPAN_GROUP_COUNT], 0);
+    while token < SPAN_TOKEN_COUNT {
+        lines.as_flattened_mut()[token / LANE_COUNT].0[token % LANE_COUNT] =
+            (((157 * token + 128) % 256) as f32 - 127.5) / 256.0;
+        token += 1;
+    }
+    lines
+};
 
 /// One value for each token of a span.
 pub(super) type SpanLines = [[Line; 2]; SPAN_GROUP_COUNT];
@@ -34,7 +52,7 @@ pub(super) struct TileScratch {
     /// The scores of each query, which the softmax replaces with weights.
     pub(super) scores: [SpanLines; MAX_TILE_SIZE],
     pub(super) value_scales: SpanLines,
-    /// Indexed `[group][query]`, with the tile's query count as the stride.
+    /// Indexed `[group][query]`, with the tile's query count as the stride. For 8-bit weights, see `get_byte_weights`.
     pub(super) weights: [GroupWeights; SPAN_GROUP_COUNT * MAX_TILE_SIZE],
     /// The self products of the first column of each group's keys, and of each block's values.
     pub(super) key_products: [Line; SPAN_GROUP_COUNT],
@@ -43,6 +61,36 @@ pub(super) struct TileScratch {
     pub(super) product_group_count: usize,
     /// The last tile of a span adds all lines of its groups.
     pub(super) line_sum: LineSum,
+}
+
+impl TileScratch {
+    /// Converts `sums[i][column]` to line `line_index` of the scores of query `i`. `scales` are those of its tokens.
+    #[inline(always)]
+    pub(super) fn store_scores<S: Simd, const SIZE: usize, const COLUMN_COUNT: usize>(
+        &mut self,
+        simd: S,
+        line_index: usize,
+        scales: &Line,
+        queries: &[QuantizedHead],
+        (sums, column): (&[[S::I32; COLUMN_COUNT]; SIZE], usize),
+    ) {
+        let key_scales = simd.cast_bits_to_f32(simd.and_i32(simd.load_operand(scales), simd.splat_i32(!0xffff)));
+        let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(simd.load_operand(scales), 16));
+        self.value_scales.as_flattened_mut()[line_index].0 = simd.to_array_f32(value_scales);
+        for ((scores, sums), query) in self.scores.iter_mut().zip(sums).zip(queries) {
+            let products = simd.mul_f32(simd.convert_to_f32(sums[column]), key_scales);
+            scores.as_flattened_mut()[line_index].0 =
+                simd.to_array_f32(simd.mul_f32(products, simd.splat_f32(query.scale)));
+        }
+    }
+
+    /// Returns words of which the first has four weights of query 0, for one step of a group. The two groups of a page
+    /// share an element of `weights`.
+    #[inline(always)]
+    pub(super) fn get_byte_weights<const SIZE: usize>(&self, group_index: usize, step_index: usize) -> &[i32] {
+        let words = bytemuck::cast_slice(&self.weights.as_chunks::<SIZE>().0[group_index / 2]);
+        &words[step_index / 2 * 4 + group_index % 2 * 2 + step_index % 2..]
+    }
 }
 
 /// The value of query `i` of a tile of `SIZE` queries is in the lanes from `i * 16 / SIZE` on.
@@ -66,6 +114,87 @@ pub(super) struct TileStatistics<const SIZE: usize> {
     pub(super) self_products: QueryLanes<SIZE>,
 }
 
+impl<const SIZE: usize> TileStatistics<SIZE> {
+    /// Writes the last line of each query's partial result, which has `line_count` lines.
+    #[inline(always)]
+    pub(super) fn write_lines(&self, line_count: usize, partials: &mut [Line]) {
+        for index in 0..SIZE {
+            let Line(lanes) = &mut partials[(index + 1) * line_count - 1];
+            lanes[EXPONENT_LANE] = self.exponents.get_value(index);
+            lanes[SUM_LANE] = self.probability_sums.get_value(index);
+        }
+    }
+}
+
+#[inline(always)]
+fn compute_exponents<S: Simd, const SIZE: usize>(
+    simd: S,
+    token_counts: &[usize; SIZE],
+    scratch: &TileScratch,
+) -> QueryLanes<SIZE> {
+    let maxima = reduce_tile::<S, SIZE, MAX>(simd, find_max_scores(simd, token_counts, &scratch.scores));
+    let mut exponents = QueryLanes(simd.to_array_f32(maxima));
+    for exponent in &mut exponents.0 {
+        *exponent = exponent.ceil();
+    }
+    exponents
+}
+
+/// Like `compute_weights`, for 8-bit weights. They are written up to the end of the last query's last set.
+#[inline(always)]
+pub(super) fn compute_byte_weights<S: Simd, const SIZE: usize>(
+    simd: S,
+    token_counts: &[usize; SIZE],
+    scratch: &mut TileScratch,
+) -> TileStatistics<SIZE> {
+    const SET_LINE_COUNT: usize = 2 * WEIGHT_SET_GROUP_COUNT;
+    let zero = simd.splat_f32(0.0);
+    let page_count = token_counts[SIZE - 1].div_ceil(PAGE_TOKEN_COUNT).min(SPAN_PAGE_COUNT);
+    let exponents = compute_exponents(simd, token_counts, scratch);
+    let (mut probability_sums, mut set_maxima) = ([zero; SIZE], [zero; SIZE]);
+    for (index, &token_count) in token_counts.iter().enumerate() {
+        let (mut totals, mut maxima) = (LaneTotals::new(simd), simd.splat_f32(MIN_WEIGHT));
+        let sets = scratch.scores[index][..2 * page_count].as_flattened_mut().chunks_mut(SET_LINE_COUNT);
+        for (set_index, lines) in sets.enumerate() {
+            let value_scales = &scratch.value_scales.as_flattened()[set_index * SET_LINE_COUNT..];
+            let token_count = token_count.saturating_sub(set_index * SET_LINE_COUNT * LANE_COUNT);
+            let token_count = token_count.min(SET_LINE_COUNT * LANE_COUNT);
+            totals.convert_scores(simd, exponents.get_value(index), lines, value_scales, token_count);
+            maxima = simd.max_f32(std::mem::replace(&mut totals.weight_sums, zero), maxima);
+        }
+        (probability_sums[index], set_maxima[index]) = (totals.probability_sums, maxima);
+    }
+
+    let scales = simd.mul_f32(reduce_tile::<S, SIZE, MAX>(simd, set_maxima), simd.splat_f32(1.0 / WEIGHT_SET_LIMIT));
+    let inverse_scales = QueryLanes::<SIZE>(simd.to_array_f32(simd.div_f32(simd.splat_f32(1.0), scales)));
+    let probability_sums = QueryLanes(simd.to_array_f32(reduce_tile::<S, SIZE, SUM>(simd, probability_sums)));
+    let pages = scratch.weights.as_chunks_mut::<SIZE>().0;
+    for (page_index, targets) in pages[..page_count].iter_mut().enumerate() {
+        for (index, target) in targets.iter_mut().enumerate() {
+            let (inverse_scale, mut integers) =
+                (simd.splat_f32(inverse_scales.get_value(index)), [simd.splat_i32(0); 4]);
+            for (integers, line_index) in integers.iter_mut().zip(4 * page_index..) {
+                let weights = simd.load_f32(&scratch.scores[index].as_flattened()[line_index].0);
+                let dither = simd.load_f32(&DITHER.as_flattened()[line_index].0);
+                *integers = simd.round_to_i32(simd.fma_f32(weights, inverse_scale, dither));
+            }
+            let low_bytes = simd.interleave_to_i16(integers[0], integers[2]);
+            let high_bytes = simd.interleave_to_i16(integers[1], integers[3]);
+            target.0 = simd.to_array_i32(simd.or_i32(low_bytes, simd.shift_left_i32(high_bytes, 8)));
+        }
+    }
+    if !S::HAS_BYTE_DOT && page_count % 2 == 1 {
+        pages[page_count] = [GroupWeights::zeroed(); SIZE];
+    }
+    TileStatistics {
+        exponents,
+        probability_sums,
+        weight_scales: QueryLanes(simd.to_array_f32(scales)),
+        bias_corrections: QueryLanes([0.0; LANE_COUNT]),
+        self_products: QueryLanes([0.0; LANE_COUNT]),
+    }
+}
+
 /// Converts `scratch.scores` to `scratch.weights`, which are zero past the `token_counts` of their query. Each pass runs
 /// over all queries, which share its horizontal reduction.
 #[inline(always)]
@@ -76,16 +205,11 @@ pub(super) fn compute_weights<S: Simd, const SIZE: usize, const BITS: usize, con
 ) -> TileStatistics<SIZE> {
     let zero = simd.splat_f32(0.0);
     let group_count = token_counts[SIZE - 1].div_ceil(GROUP_TOKEN_COUNT).min(SPAN_GROUP_COUNT);
-    let max_scores = reduce_tile::<S, SIZE, MAX>(simd, find_max_scores(simd, token_counts, &scratch.scores));
-    let mut exponents = QueryLanes(simd.to_array_f32(max_scores));
-    for exponent in &mut exponents.0 {
-        *exponent = exponent.ceil();
-    }
+    let exponents = compute_exponents(simd, token_counts, scratch);
 
     let (mut probability_sums, mut weight_sums, mut weight_maxima) = ([zero; SIZE], [zero; SIZE], [zero; SIZE]);
     for (index, &token_count) in token_counts.iter().enumerate() {
-        let mut totals =
-            LaneTotals::<S> { probability_sums: zero, weight_sums: zero, weight_maxima: simd.splat_i32(0) };
+        let mut totals = LaneTotals::new(simd);
         let lines = scratch.scores[index][..group_count].as_flattened_mut();
         totals.convert_scores(
             simd,
@@ -180,6 +304,12 @@ struct LaneTotals<S: Simd> {
 }
 
 impl<S: Simd> LaneTotals<S> {
+    #[inline(always)]
+    fn new(simd: S) -> Self {
+        let zero = simd.splat_f32(0.0);
+        Self { probability_sums: zero, weight_sums: zero, weight_maxima: simd.splat_i32(0) }
+    }
+
     /// Replaces the first `token_count` scores in `lines`, whose count is even, with weights, and the others with zero.
     #[inline(always)]
     fn convert_scores(

@@ -5,9 +5,10 @@
 //!
 //! The loop over the keys prefetches the values, and the loop over the values prefetches the keys of the next span.
 
+use super::byte_span::ByteKernel;
 use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_COUNT, unpack_vector};
 use super::groups::{Group, SpanGroups};
-use super::partial::{EXPONENT_LANE, SUM_LANE, get_partial_line_count};
+use super::partial::get_partial_line_count;
 use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights};
 use super::winograd::{MIN_TILE_COUNT, add_crossed_product, has_headroom, is_winograd_enabled};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
@@ -17,17 +18,18 @@ use crate::simd::{Simd, VECTOR_BYTE_COUNT};
 
 /// The key columns of a page.
 const MAX_COLUMN_COUNT: usize = 4;
-const SCALE_LINE_COUNT: usize = SCALE_BYTE_COUNT / VECTOR_BYTE_COUNT;
+pub(super) const SCALE_LINE_COUNT: usize = SCALE_BYTE_COUNT / VECTOR_BYTE_COUNT;
 /// The quads of 32 channels of 16 keys, or of 16 values.
 const BLOCK_QUAD_COUNT: usize = BLOCK_WIDTH / KEY_QUAD_CHANNEL_COUNT;
 /// The distances between the pairs of two queries.
-const QUERY_STRIDE: usize = size_of::<QuantizedHead>() / size_of::<i32>();
-const WEIGHT_STRIDE: usize = size_of::<GroupWeights>() / size_of::<i32>();
+pub(super) const QUERY_STRIDE: usize = size_of::<QuantizedHead>() / size_of::<i32>();
+pub(super) const WEIGHT_STRIDE: usize = size_of::<GroupWeights>() / size_of::<i32>();
 
 /// Repeats `$body` with the constant `$index` set to each value.
 macro_rules! unroll {
     ($index:ident in [$($value:literal),*] $body:block) => { $({ const $index: usize = $value; $body })* };
 }
+pub(super) use unroll;
 
 /// Queries that share the loads of one span.
 pub(super) struct Tile<'a> {
@@ -121,11 +123,19 @@ impl Tile<'_> {
                     },
                 )
             };
+            ($size:literal, $is_last:literal) => {
+                simd.vectorize(
+                    #[inline(always)]
+                    || ByteKernel::<S, $size, $is_last>::compute_partials(simd, self, scratch, partials),
+                )
+            };
             ($size:literal) => {
                 match kv_type {
                     KvType::K8V8 => call_kernel!($size, 8, 8, false),
                     KvType::K12V8 => call_kernel!($size, 12, 8, false),
                     KvType::K16V16 => call_kernel!($size, 16, 16, false),
+                    KvType::All8 if self.is_last => call_kernel!($size, true),
+                    KvType::All8 => call_kernel!($size, false),
                 }
             };
         }
@@ -141,7 +151,7 @@ impl Tile<'_> {
             match kv_type {
                 KvType::K8V8 => return call_kernel!(8, 8, 8, true),
                 KvType::K12V8 => return call_kernel!(8, 12, 8, true),
-                KvType::K16V16 => {}
+                KvType::K16V16 | KvType::All8 => {}
             }
         }
         match self.queries.len() {
@@ -232,15 +242,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 if index < summed_count {
                     scratch.line_sum.add_lines(simd, &[bytemuck::cast(*scales)]);
                 }
-                let key_scales =
-                    simd.cast_bits_to_f32(simd.and_i32(simd.load_operand(scales), simd.splat_i32(!0xffff)));
-                let value_scales = simd.cast_bits_to_f32(simd.shift_left_i32(simd.load_operand(scales), 16));
-                scratch.value_scales.as_flattened_mut()[first_column + index].0 = simd.to_array_f32(value_scales);
-                for ((scores, sums), query) in scratch.scores.iter_mut().zip(&sums).zip(queries) {
-                    let products = simd.mul_f32(simd.convert_to_f32(sums[index]), key_scales);
-                    scores.as_flattened_mut()[first_column + index].0 =
-                        simd.to_array_f32(simd.mul_f32(products, simd.splat_f32(query.scale)));
-                }
+                scratch.store_scores(simd, first_column + index, scales, queries, (&sums, index));
             }
         }
     }
@@ -358,11 +360,7 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                 }
             });
         }
-        for index in 0..SIZE {
-            let Line(lanes) = &mut partials[(index + 1) * line_count - 1];
-            lanes[EXPONENT_LANE] = statistics.exponents.get_value(index);
-            lanes[SUM_LANE] = statistics.probability_sums.get_value(index);
-        }
+        statistics.write_lines(line_count, partials);
     }
 
     /// Returns the weighted sums of the values for the columns of `block_index` from `first_column` on. A block has two

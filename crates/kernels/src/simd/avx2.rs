@@ -137,6 +137,10 @@ unsafe impl Simd for Avx2 {
         dot_u7_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             map_parts!(add_byte_products; sums, unsigned, signed)
         }
+        dot_u8_i8(sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
+            let sums = map_parts!(add_byte_products; sums, unsigned, signed);
+            map_parts!(pin_register; sums)
+        }
         dot_u7_i8_pairs(partial_sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
             let products = map_parts!(_mm256_maddubs_epi16; unsigned, signed);
             let sums = map_parts!(_mm256_add_epi16; partial_sums, products);
@@ -179,7 +183,7 @@ fn pin_register(mut value: __m256i) -> __m256i {
     value
 }
 
-/// The bytes of `unsigned` must not exceed 128, so that `vpmaddubsw` cannot saturate.
+/// The sum of the products of each pair of bytes must fit in `i16`, so that `vpmaddubsw` cannot saturate.
 #[target_feature(enable = "avx2")]
 #[inline]
 fn add_byte_products(sums: __m256i, unsigned: __m256i, signed: __m256i) -> __m256i {

@@ -114,6 +114,7 @@ unsafe impl Simd for Avx512 {
         dot_offset_i8(sums: __m512i, biased: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, biased, signed)
         }
+        dot_u8_i8(sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i { emit_dpbusd(sums, unsigned, signed) }
         dot_i16(sums: __m512i, left: __m512i, right: __m512i) -> __m512i { emit_dpwssd(sums, left, right) }
         reduce_sum_f32(vector: __m512) -> f32 {
             let half = _mm256_add_ps(_mm512_castps512_ps256(vector), _mm512_extractf32x8_ps::<1>(vector));
@@ -149,6 +150,23 @@ fn emit_dpwssd(mut sums: __m512i, left: __m512i, right: __m512i) -> __m512i {
             left = in(zmm_reg) left,
             right = in(zmm_reg) right,
             options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
+}
+
+/// LLVM may move the intrinsic, unlike this block, past the loads of later steps, and then spills their results.
+#[target_feature(enable = "avx512f,avx512vnni")]
+#[inline]
+fn emit_dpbusd(mut sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
+    // SAFETY: the function's target features include the instruction, which only accesses its register operands.
+    unsafe {
+        std::arch::asm!(
+            "vpdpbusd {0}, {1}, {2}",
+            inout(zmm_reg) sums,
+            in(zmm_reg) unsigned,
+            in(zmm_reg) signed,
+            options(nomem, nostack, preserves_flags),
         );
     }
     sums

@@ -34,6 +34,8 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     const REGISTER_COUNT: usize;
     /// See `dot_offset_i8`.
     const DOT_OFFSET: i32;
+    /// See `dot_u8_i8`.
+    const UNSIGNED_DOT_BIAS: i32 = 0;
 
     /// Whether one instruction adds the dot products of bytes to 32-bit lanes. Otherwise `dot_u7_i8_pairs` is faster.
     const HAS_BYTE_DOT: bool = true;
@@ -123,8 +125,16 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
         const { assert!(Self::DOT_OFFSET == 128) };
         self.dot_offset_i8(sums, unsigned, signed)
     }
+    /// Adds to each lane the sum of `(unsigned - UNSIGNED_DOT_BIAS) * signed` over its 4 bytes. The sum of
+    /// `unsigned * signed` over each pair of bytes must fit in `i16`.
+    #[inline(always)]
+    fn dot_u8_i8(self, sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
+        const { assert!(Self::UNSIGNED_DOT_BIAS + Self::DOT_OFFSET == 128) };
+        self.dot_offset_i8(sums, unsigned, signed)
+    }
     /// Like `dot_u7_i8`, but for a partial sum in the backend's own form, which starts as zero. It may be kept as two
-    /// `i16`, so the sum of the products of each pair of bytes must fit in that type.
+    /// `i16`, so the sum of the products of each pair of bytes must fit in that type. Without `HAS_BYTE_DOT`, that is the
+    /// only limit on `unsigned`.
     #[inline(always)]
     fn dot_u7_i8_pairs(self, partial_sums: Self::I32, unsigned: Self::I32, signed: Self::I32) -> Self::I32 {
         self.dot_u7_i8(partial_sums, unsigned, signed)

@@ -43,6 +43,7 @@ unsafe impl Simd for Neon {
 
     const REGISTER_COUNT: usize = 8;
     const DOT_OFFSET: i32 = 0;
+    const UNSIGNED_DOT_BIAS: i32 = 128;
 
     #[inline(always)]
     fn vectorize<T>(self, kernel: impl FnOnce() -> T) -> T {

@@ -33,6 +33,8 @@ pub struct Layer {
     pub shape: AttentionShape,
     bias: Option<Vec<f32>>,
     norms: Option<[Vec<f32>; 2]>,
+    /// Of the queries and of the keys. They cancel in the naive implementation.
+    pub factors: Option<[Vec<f32>; 2]>,
 }
 
 impl Layer {
@@ -47,15 +49,20 @@ impl Layer {
             score_scale: 1.5 / (head_size as f32).sqrt(),
             rope: Rope::new(layout, frequencies.collect(), 1.0),
         };
-        Self { shape, bias: None, norms: None }
+        Self { shape, bias: None, norms: None, factors: None }
     }
 
-    /// Adds a bias, Q and K norms, a RoPE magnitude, and channels without rotation.
+    /// Adds a bias, Q and K norms, a RoPE magnitude, channels without rotation, and the factors of `all8`.
     pub fn add_optional_features(mut self) -> Self {
         self.bias = Some(generate_values(1, self.get_row_width()));
         self.norms = Some([2, 3].map(|seed| generate_values(seed, self.shape.head_size)));
         let frequencies = self.shape.rope.frequencies[..self.shape.head_size / 4].to_vec();
         self.shape.rope = Rope::new(self.shape.rope.layout, frequencies, 1.125);
+        if self.shape.kv_type == KvType::All8 {
+            let values = generate_values(4, self.shape.kv_head_count * self.shape.head_size);
+            let factors = values.iter().map(|value| 1.0 + value / 8.0);
+            self.factors = Some([factors.clone().collect(), factors.map(f32::recip).collect()]);
+        }
         self
     }
 
@@ -170,11 +177,14 @@ impl Driver {
         }
         self.plan.prepare(&sequences, self.pool.get_thread_count());
         let [query_norm, key_norm] = [0, 1].map(|kind| layer.norms.as_ref().map(|norms| &norms[kind][..]));
+        let [query_factors, key_factors] = [0, 1].map(|kind| layer.factors.as_ref().map(|factors| &factors[kind][..]));
         let input = AttentionInput {
             qkv: &qkv,
             bias: layer.bias.as_deref(),
             query_norm,
             key_norm,
+            query_factors,
+            key_factors,
             epsilon: EPSILON,
             is_rotated: true,
         };

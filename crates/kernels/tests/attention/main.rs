@@ -28,6 +28,7 @@ fn list_layers(kv_type: KvType) -> Vec<Layer> {
 /// The bound on the relative L2 error of an output row.
 fn get_tolerance(kv_type: KvType) -> f64 {
     match kv_type {
+        KvType::All8 => 0.06,
         KvType::K8V8 => 0.04,
         KvType::K12V8 => 0.01,
         KvType::K16V16 => 0.001,
@@ -119,10 +120,34 @@ fn queries_with_one_dominant_integer_give_equal_bits_in_full_tiles() {
     }
 }
 
+/// One dominant channel makes all integers of a transformed head equal, and a few such keys take all of a set's weight.
+/// Both give the greatest 16-bit sums of byte products, which AVX2 would saturate or wrap.
+#[test]
+fn byte_products_near_their_limits_give_equal_bits() {
+    let mut layer = Layer::new(KvType::All8, 64, &[4], Halves);
+    layer.shape.rope.frequencies.clear();
+    for (noise, period) in [0.0, 0.01, 1.0].into_iter().flat_map(|noise| [1, 16, 48, 128].map(|period| (noise, period)))
+    {
+        let mut qkv: Vec<f32> =
+            generate_values(22, 300 * layer.get_row_width()).iter().map(|value| noise * value).collect();
+        for (position, row) in qkv.chunks_mut(layer.get_row_width()).enumerate() {
+            let key = if position % period == 0 { 9.0 } else { -9.0 };
+            for (column, value) in [(0, 9.0), (64, -9.0), (129, 9.0), (194, -9.0), (256, key), (321, 127.0)] {
+                row[column] += value;
+            }
+        }
+        let outputs = Kernels::list_available().into_iter().map(|kernels| compute_sequence(&layer, kernels, &qkv));
+        let outputs: Vec<_> = outputs.collect();
+        assert!(outputs.iter().all(|output| *output == outputs[0]), "noise {noise}, period {period}");
+        assert_close_to_naive(&layer, &qkv, 299, &outputs[0][299 * 256..]);
+    }
+}
+
 /// The hashes pin version 1 of the specification. A change of any of them needs a new numerics version.
 #[test]
 fn every_kernel_set_gives_the_golden_values() {
-    const EXPECTED_HASHES: [u64; 3] = [0x648b_bcd5_6456_5619, 0xf5d3_3b03_d680_c66d, 0xa2d7_36ad_30d6_0f47];
+    const EXPECTED_HASHES: [u64; 4] =
+        [0x648b_bcd5_6456_5619, 0xf5d3_3b03_d680_c66d, 0xa2d7_36ad_30d6_0f47, 0x3380_51d2_b185_0e5a];
     for kernels in Kernels::list_available() {
         let hashes = KvType::ALL.map(|kv_type| {
             let compute_output = |layer: Layer| {
@@ -207,8 +232,9 @@ fn check_random_batches(layer: &Layer, kernels: Kernels, thread_count: usize, ge
 fn bits_do_not_depend_on_batch_chunks_heads_threads_pages_or_kernel_set() {
     let mut generator = ChaCha8Rng::seed_from_u64(7);
     let kernel_sets = Kernels::list_available();
-    // Large heads are slow under emulation, so only the default type has them here.
-    let is_selected = |layer: &Layer| layer.shape.head_size <= 64 || layer.shape.kv_type == KvType::default();
+    // Large heads are slow under emulation, so only one type of each kernel has them here.
+    let is_selected =
+        |layer: &Layer| layer.shape.head_size <= 64 || matches!(layer.shape.kv_type, KvType::K12V8 | KvType::All8);
     for (index, layer) in KvType::ALL.into_iter().flat_map(list_layers).filter(is_selected).enumerate() {
         let thread_count = [2, 3, 1, 4, 7][index % 5];
         check_random_batches(&layer, Kernels::detect(), thread_count, &mut generator);
@@ -364,7 +390,7 @@ fn writing_a_page_that_another_sequence_reads_is_refused() {
 
 #[test]
 fn kv_types_have_the_documented_names_and_sizes() {
-    for (name, token_byte_count) in [("k12v8", 325), (" K8V8 ", 261), ("k16v16", 517)] {
+    for (name, token_byte_count) in [("k12v8", 325), (" K8V8 ", 261), ("k16v16", 517), ("All8", 261)] {
         let shape = KvShape {
             kv_type: name.parse().unwrap(),
             kv_head_count: 2,

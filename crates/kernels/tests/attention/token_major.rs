@@ -39,6 +39,7 @@ enum Kind {
     Window(usize),
 }
 
+const KV_TYPES: [KvType; 3] = [KvType::K12V8, KvType::K8V8, KvType::K16V16];
 const KINDS: [Kind; 4] = [Kind::Latent, Kind::Sparse, Kind::Window(129), Kind::Window(3000)];
 
 struct Driver {
@@ -188,7 +189,7 @@ fn every_kernel_set_gives_the_golden_values() {
     const EXPECTED_HASHES: [u64; 3] = [0xeebc_660f_2b2a_71f0, 0x9c4e_1f4a_5fd8_3ff4, 0x7bb6_0eaf_6915_22e8];
     let inputs = generate_values(3, TOKEN_COUNT * ROW_WIDTH);
     for kernels in Kernels::list_available() {
-        let hashes = KvType::ALL.map(|kv_type| {
+        let hashes = KV_TYPES.map(|kv_type| {
             let compute_outputs = |kind| Driver::new(kind, kv_type, kernels, 1).compute_outputs(&inputs, 4);
             hash_words(KINDS.into_iter().flat_map(|kind| convert_to_bits(&compute_outputs(kind))))
         });
@@ -269,7 +270,7 @@ fn erased_slots_do_not_depend_on_their_tokens() {
 fn flipped_bit_is_reported_if_it_changes_an_output() {
     let (inputs, mut generator) = (generate_values(7, TOKEN_COUNT * ROW_WIDTH), ChaCha8Rng::seed_from_u64(7));
     for (kernels, kind) in Kernels::list_available().into_iter().flat_map(|kernels| KINDS.map(|kind| (kernels, kind))) {
-        for kv_type in KvType::ALL {
+        for kv_type in KV_TYPES {
             let mut driver = Driver::new(kind, kv_type, kernels, 2);
             driver.store_tokens(&inputs, 0..TOKEN_COUNT - 1);
             let attend = |driver: &mut Driver| {

@@ -86,7 +86,7 @@ fn load_ranks(rank_count: usize) -> Vec<(ModelShard, BatchState)> {
         let share = partition.get_share(rank).clone();
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
         let (weights, numerics) = (RankWeights::load(&checkpoint, &share, options).unwrap(), Numerics::default());
-        (ModelShard::new(&checkpoint, share, weights, Kernels::detect(), numerics), BatchState::default())
+        (ModelShard::new(&checkpoint, share, weights, Kernels::detect(), numerics).unwrap(), BatchState::default())
     };
     (0..rank_count).map(load_rank).collect()
 }

@@ -101,15 +101,20 @@ impl TokenMixer for GroupedAttention {
     }
 
     fn mix_tokens(&mut self, context: &LayerContext, layer_index: usize, states: &mut LayerStates) {
-        let (ModelShard { config, kernels, .. }, weights) = (context.shard, get_weights(context.shard, layer_index));
+        let (ModelShard { config, kernels, numerics, .. }, weights) =
+            (context.shard, get_weights(context.shard, layer_index));
         if weights.matrices.key_value.is_none() {
             return;
         }
+        let factors = context.shard.weights.get_balance_factors(layer_index);
+        let (query_factors, key_factors) = factors.filter(|_| numerics.kv_type == KvType::All8).unzip();
         let input = AttentionInput {
             qkv: &self.qkv.values,
             bias: weights.qkv_bias.as_deref(),
             query_norm: weights.query_norm.as_deref(),
             key_norm: weights.key_norm.as_deref(),
+            query_factors,
+            key_factors,
             epsilon: config.norm_epsilon,
             is_rotated: !matches!(&config.attention, AttentionKind::Grouped { layers_without_rope } if layers_without_rope.contains(&layer_index)),
         };

@@ -9,6 +9,7 @@ use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, 
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
 
 use super::arena::Arena;
+use super::balance::list_balance_areas;
 use super::integrity::CheckedVector;
 use super::region::{Encoding, Region};
 use super::standby::plan_standby_arena;
@@ -152,6 +153,7 @@ pub fn list_share_areas(checkpoint: &Checkpoint, share: &RankShare) -> Vec<Tenso
     [ArenaPlan::new, plan_standby_arena]
         .into_iter()
         .flat_map(|create_plan| list_areas(create_plan(checkpoint, share)))
+        .chain(list_balance_areas(checkpoint, share))
         .collect()
 }
 

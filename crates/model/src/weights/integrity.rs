@@ -145,6 +145,9 @@ impl RankWeights {
                 output: self.output,
             } = model;
             (self.vectors, self.replicated_checksum) = (vectors, replicated_checksum);
+            if self.balance_factors.is_some() {
+                self.load_balance_factors(checkpoint, share)?;
+            }
         }
         self.cache_writer = unwritten_cache.map(|cache| cache.start_writer(self.embedding.arena.clone()));
         Ok(locations)

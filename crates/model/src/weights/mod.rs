@@ -2,6 +2,7 @@
 
 mod arena;
 mod assemble;
+mod balance;
 mod cache;
 mod input_forms;
 mod integrity;
@@ -106,6 +107,9 @@ pub struct RankWeights {
     pub input_forms: InputForms,
     /// Of the norms, biases and routers that every rank stores, as they were loaded.
     pub(crate) replicated_checksum: u64,
+    /// Of the queries and of the keys, indexed `[layer][local KV head][channel]`. Only `KvType::All8` has them.
+    balance_factors: Option<[Vector; 2]>,
+    load_thread_count: usize,
     vectors: Vec<CheckedVector>,
     /// Counts the bytes of both arenas.
     scrub_offset: usize,
@@ -157,7 +161,7 @@ impl RankWeights {
             region::fill_arena(&plan.regions, &mut arena, options.thread_count, &start_progress())?;
         }
         let arena = Arena::new(arena, &plan.regions);
-        let weights = Self::from_arena(checkpoint, share, &plan, arena.clone())?;
+        let weights = Self::from_arena(checkpoint, share, &plan, arena.clone(), options.thread_count)?;
         let cache_writer = cache.filter(|_| !is_from_cache).map(|cache| cache.start_writer(arena));
         Ok(Self { is_from_cache, cache_writer, ..weights })
     }
@@ -178,7 +182,7 @@ impl RankWeights {
             target.copy_from_slice(source);
             Ok::<_, ModelError>(())
         })?;
-        Self::from_arena(checkpoint, share, &plan, Arena::new(arena, &plan.regions))
+        Self::from_arena(checkpoint, share, &plan, Arena::new(arena, &plan.regions), thread_count)
     }
 
     fn from_arena(
@@ -186,6 +190,7 @@ impl RankWeights {
         share: &RankShare,
         plan: &ArenaPlan,
         arena: Arena,
+        load_thread_count: usize,
     ) -> Result<Self, ModelError> {
         let AssembledModel {
             model: SplitModel { prediction, layers, output_norm, output },
@@ -204,6 +209,8 @@ impl RankWeights {
             input_forms: InputForms::new(checkpoint),
             byte_count: plan.get_total_byte_count(),
             replicated_checksum,
+            balance_factors: None,
+            load_thread_count,
             vectors,
             scrub_offset: 0,
             is_from_cache: false,

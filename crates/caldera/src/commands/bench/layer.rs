@@ -91,7 +91,7 @@ impl LayerArguments {
             has_scattered_rows: self.scattered_rows,
             pool: PoolOptions { thread_count, wait_policy, cores },
             kernels: group.kernels.select_kernels()?,
-            numerics: group.kernels.resolve_numerics(checkpoint),
+            numerics: group.kernels.resolve_numerics(checkpoint)?,
             has_standby_copies: !group.no_standby_copies,
             available_byte_count: get_available_memory() as usize,
             max_prefill_row_count: group

@@ -76,7 +76,7 @@ impl RankMemory {
         let ModelShard { share, weights, kernels, numerics, .. } = &self.shard;
         let mut copied_weights = weights.copy_arena(checkpoint, share, thread_count)?;
         copied_weights.standby = Arc::clone(&weights.standby);
-        let shard = ModelShard::new(checkpoint, share.clone(), copied_weights, *kernels, *numerics);
+        let shard = ModelShard::new(checkpoint, share.clone(), copied_weights, *kernels, *numerics)?;
         Self::new(shard, self.states.get_page_count())
     }
 
