@@ -166,3 +166,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The cable between {{ $labels.a }} and {{ $labels.b }} is slow. `caldera doctor` measures it."
+
+      - alert: CalderaCableUnstable
+        expr: |
+          max by (job, a, b) (avg_over_time(caldera_link_disabled[10m])) > 0.5
+          unless max by (job, a, b) (max_over_time(caldera_link_up[5m])) == 0
+          unless max by (job, a, b) (caldera_link_slow) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cable between {{ $labels.a }} and {{ $labels.b }} keeps failing, and is disabled. Replace it."

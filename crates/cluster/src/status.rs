@@ -6,6 +6,8 @@ use caldera_engine::{RankStatistics, SchedulerStatistics};
 pub use caldera_slices::SliceStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::formation::CableFault;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GroupState {
@@ -92,7 +94,7 @@ pub struct ClusterStatus {
     /// One sentence that names what prevents a group, or the members whose disks are full. Otherwise `None`.
     pub problem: Option<String>,
     /// One sentence that says why the group is reduced, or else which node has no standby copies, which member stalls or
-    /// which cables are slow.
+    /// which cables are disabled or slow.
     pub warning: Option<String>,
     /// The name of the node whose view this is.
     pub reporting_node: String,
@@ -111,7 +113,7 @@ pub struct ClusterStatus {
     pub last_formation_ms: Option<f64>,
     /// Ranks whose state is `missing` or `refused`.
     pub missing_ranks: Vec<usize>,
-    /// The first member of the current epoch.
+    /// Of the current epoch.
     pub leader_rank: Option<usize>,
     /// The node that the current epoch lacks.
     pub excluded_rank: Option<usize>,
@@ -204,6 +206,10 @@ pub struct LinkStatus {
     pub nodes: [String; 2],
     pub addresses: [SocketAddr; 2],
     pub state: LinkState,
+    pub fault: Option<CableFault>,
+    /// Whether the current epoch routes around the cable.
+    #[serde(default)]
+    pub is_disabled: bool,
     /// Of the fastest heartbeat in the last 3 s. It includes thread wake-ups, and excludes emulated latency.
     pub round_trip_us: Option<f64>,
     /// One-way, as the collectives measured it at formation. It includes emulated latency.
@@ -219,7 +225,8 @@ pub(crate) const MIN_HEALTHY_GBPS: f64 = 0.01;
 
 impl LinkStatus {
     pub fn is_slow(&self) -> bool {
-        self.round_trip_us.is_some_and(|round_trip_us| round_trip_us > MAX_HEALTHY_ROUND_TRIP_US)
+        self.fault == Some(CableFault::Slow)
+            || self.round_trip_us.is_some_and(|round_trip_us| round_trip_us > MAX_HEALTHY_ROUND_TRIP_US)
             || self.bandwidth_gbps.is_some_and(|bandwidth_gbps| bandwidth_gbps < MIN_HEALTHY_GBPS)
     }
 }

@@ -9,10 +9,11 @@ use anyhow::{Context, Result, ensure};
 use caldera_cluster::ClusterConfig;
 use caldera_cluster::formation::EndCause;
 use caldera_cluster::network::{DataLink, EpochSession, Membership};
-use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
+use caldera_collective::{
+    CollectiveError, Communicator, CommunicatorOptions, Link, LinkEmulation, LinkError, LinkKeys, Topology,
+};
 use caldera_engine::EpochError;
 use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress};
-use caldera_system::NodeSet;
 use futures_util::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -114,8 +115,7 @@ impl EpochRunner {
         let end_epoch = |cause: EndCause| self.membership.end_epoch(epoch_id, cause);
         let connection = async {
             let data_links = self.membership.connect_links(epoch_id, members).await?;
-            self.create_communicator(epoch_id, members, data_links)
-                .map_err(|error| EndCause::LinkFailed(format!("{error:#}")))
+            self.create_communicator(&session, data_links).map_err(|error| EndCause::LinkFailed(format!("{error:#}")))
         };
         let communicator = match ended.run_until_cancelled(connection).await {
             Some(Ok(communicator)) => communicator,
@@ -127,7 +127,7 @@ impl EpochRunner {
         };
         let link_monitor = communicator.get_monitor();
         let (control, _step_watcher) = self.membership.start_step_control(epoch_id, &communicator);
-        let is_leader = members.first() == Some(self.plan.rank_options.rank);
+        let is_leader = session.leader == self.plan.rank_options.rank;
         let (joined, rank_ended) = rank_thread.start_epoch(communicator, control, is_leader);
         let run_requests = async {
             let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
@@ -148,6 +148,9 @@ impl EpochRunner {
             }));
             if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {
                 end_epoch(match error? {
+                    EpochError::Collective(CollectiveError::Link { peer_rank, error: LinkError::Authentication }) => {
+                        EndCause::FrameDamaged { peer_rank }
+                    }
                     error @ (EpochError::Collective(_) | EpochError::Ended) => EndCause::LinkFailed(error.to_string()),
                     error => EndCause::Failed(error.to_string()),
                 });
@@ -164,7 +167,9 @@ impl EpochRunner {
         rank_result.map(|()| has_store_failed)
     }
 
-    fn create_communicator(&self, epoch_id: u64, members: NodeSet, data_links: Vec<DataLink>) -> Result<Communicator> {
+    fn create_communicator(&self, session: &EpochSession, data_links: Vec<DataLink>) -> Result<Communicator> {
+        let (epoch_id, mut cables) = (session.id, self.config.list_cable_ranks());
+        cables.retain(|&(a, b)| !session.disabled_cables.contains(&(a.min(b), a.max(b))));
         let sockets =
             data_links.iter().map(|link| Ok((link.peer_rank, link.stream.try_clone()?))).collect::<Result<_>>()?;
         let create_link = |DataLink { peer_rank, stream, send_key, receive_key }| Link {
@@ -175,8 +180,7 @@ impl EpochRunner {
         let NodePlan { settings, rank_options, .. } = &*self.plan;
         let options = CommunicatorOptions {
             rank: rank_options.rank,
-            topology: Topology::from_links(self.config.nodes.len(), &self.config.list_cable_ranks())?
-                .select_members(members)?,
+            topology: Topology::from_members(self.config.nodes.len(), &cables, session.members, session.leader)?,
             epoch: epoch_id,
             emulation: LinkEmulation { latency_us: settings.link_latency_us.unwrap_or(0.0), gbps: settings.link_gbps },
             wait_policy: rank_options.pool.wait_policy,
@@ -188,13 +192,15 @@ impl EpochRunner {
 
     /// Returns why the request service left the epoch.
     async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
-        let EpochSession { id, counter, members, may_lack_writes, receiver, ended } = session;
+        let nodes = session.list_store_nodes();
+        let EpochSession { id, counter, may_lack_writes, receiver, ended, .. } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
-        // The request service numbers the members from 0.
-        let nodes: Vec<_> = members.iter().collect();
         let epoch = RequestEpoch {
             counter,
-            rank: members.find_position(self.plan.rank_options.rank).expect("a node is a member of its epoch"),
+            rank: nodes
+                .iter()
+                .position(|&node| node == self.plan.rank_options.rank)
+                .expect("a node is a member of its epoch"),
             node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
             is_full: nodes.len() == self.config.nodes.len(),
             may_lack_writes,

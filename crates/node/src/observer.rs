@@ -166,15 +166,16 @@ impl LocalNode for Observer {
 
 impl EpochLinks {
     fn update_report(&self, report: &mut NodeReport) {
-        for statistics in self.monitor.get_links() {
-            let Some(link) = report.links.iter_mut().find(|link| link.peer_rank == statistics.peer_rank) else {
-                continue;
-            };
+        for link in &mut report.links {
+            let statistics = self.monitor.get_link(link.peer_rank).unwrap_or_default();
             (link.sent_byte_count, link.received_byte_count) =
                 (statistics.sent_byte_count, statistics.received_byte_count);
-            (link.latency_us, link.bandwidth_gbps) =
-                (statistics.gbps > 0.0).then_some((statistics.latency_us, statistics.gbps)).unzip();
+            // An epoch that keeps the calibration measures no link.
+            if statistics.gbps > 0.0 {
+                (link.latency_us, link.bandwidth_gbps) = (Some(statistics.latency_us), Some(statistics.gbps));
+            }
             let socket = self.sockets.iter().find(|(peer_rank, _)| *peer_rank == link.peer_rank);
+            link.retransmission_count = socket.map_or(0, |(_, socket)| caldera_system::count_retransmissions(socket));
             link.has_unread_bytes =
                 socket.is_some_and(|(_, socket)| rustix::io::ioctl_fionread(socket).is_ok_and(|count| count > 0));
         }

@@ -57,10 +57,10 @@ function renderGraph({ nodes, links, straggler_rank }) {
   for (const link of links) {
     const [[x1, y1], [x2, y2]] = link.ranks.map(getPosition);
     const latency = link.latency_us === null ? "" : formatNumber(link.latency_us);
-    const details = [link.nodes.join(" – "), link.state, latency && `${latency} µs`, link.bandwidth_gbps && `${formatNumber(link.bandwidth_gbps, 1)} Gbps`];
+    const details = [link.nodes.join(" – "), link.fault ?? link.state, link.is_disabled && "disabled", latency && `${latency} µs`, link.bandwidth_gbps && `${formatNumber(link.bandwidth_gbps, 1)} Gbps`];
     const title = createShape("title", {}, details.filter(Boolean).join(", "));
-    lines.push(createShape("line", { x1, y1, x2, y2, class: link.state === "up" ? "" : "bad" }, title));
-    if (link.state === "up" && links.length <= MAX_LABELLED_LINK_COUNT) {
+    lines.push(createShape("line", { x1, y1, x2, y2, class: link.state === "up" && !link.fault ? "" : "bad" }, title));
+    if (link.state === "up" && !link.is_disabled && links.length <= MAX_LABELLED_LINK_COUNT) {
       // A diameter crosses the midpoint of each chord that spans an even number of ranks.
       const fraction = (link.ranks[0] - link.ranks[1]) % 2 === 0 ? 0.4 : 0.5;
       labels.push(createShape("text", { x: x1 + fraction * (x2 - x1), y: y1 + fraction * (y2 - y1), class: "latency" }, latency));
@@ -73,7 +73,9 @@ function renderGraph({ nodes, links, straggler_rank }) {
     return createShape("g", { transform: `translate(${x} ${y})`, class: severity }, ...shapes);
   });
   getElement("graph").replaceChildren(...lines, ...labels, ...vertices);
-  getElement("cable-summary").textContent = `${links.filter((link) => link.state === "up").length} of ${links.length} up, one-way latency in µs`;
+  const disabledNames = links.filter((link) => link.is_disabled).map((link) => `${link.nodes.join(" – ")} (${link.fault ?? "recovering"})`);
+  const summary = `${links.filter((link) => link.state === "up").length} of ${links.length} up, one-way latency in µs`;
+  getElement("cable-summary").textContent = disabledNames.length ? `${summary}; disabled: ${disabledNames.join(", ")}` : summary;
 }
 
 function createRankRow(node, isStraggler) {

@@ -29,6 +29,31 @@ fn select_interface(addresses: &[InterfaceAddress], source: u32, destination: u3
     (!has_other_path).then_some(&own.name)
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub struct Interface {
+    pub name: Vec<u8>,
+    /// It changes when the interface is removed and added again.
+    index: u32,
+}
+
+/// Returns the interfaces that have `address`, if its subnet is on several interfaces. `socket` is any IPv4 socket.
+pub fn list_shared_subnet_interfaces(socket: BorrowedFd<'_>, address: Ipv4Addr) -> io::Result<Vec<Interface>> {
+    let create_interface = |name: &[u8]| {
+        let c_name = std::ffi::CString::new(name)?;
+        // SAFETY: `c_name` is null-terminated.
+        Ok(Interface { name: name.to_vec(), index: unsafe { libc::if_nametoindex(c_name.as_ptr()) } })
+    };
+    select_shared_subnet_interfaces(&list_addresses(socket)?, address.to_bits()).map(create_interface).collect()
+}
+
+fn select_shared_subnet_interfaces(addresses: &[InterfaceAddress], address: u32) -> impl Iterator<Item = &[u8]> {
+    let is_shared = move |own: &&InterfaceAddress| {
+        let mut others = addresses.iter().filter(|entry| entry.name != own.name && entry.netmask == own.netmask);
+        own.address == address && others.any(|entry| (entry.address ^ address) & own.netmask == 0)
+    };
+    addresses.iter().filter(is_shared).map(|entry| &entry.name[..])
+}
+
 /// Includes the addresses of interfaces that are down.
 fn list_addresses(socket: BorrowedFd<'_>) -> io::Result<Vec<InterfaceAddress>> {
     let check_result = |result| if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) };
@@ -97,6 +122,11 @@ mod tests {
         ] {
             let name = select_interface(&addresses, parse_ip(source), parse_ip(destination));
             assert_eq!(name, expected_name.map(str::as_bytes), "{case}");
+        }
+        for (address, expected_names) in [("10.2.0.1", &["port1", "port2"][..]), ("10.90.0.1", &[]), ("10.1.0.1", &[])]
+        {
+            let names = select_shared_subnet_interfaces(&addresses, parse_ip(address));
+            assert!(names.eq(expected_names.iter().map(|name| name.as_bytes())), "{address}");
         }
     }
 }

@@ -34,7 +34,7 @@ pub use barrier::Barrier;
 pub use clock::get_monotonic_ns;
 pub use core_probe::CoreProbe;
 #[cfg(target_os = "linux")]
-pub use interface::find_direct_interface;
+pub use interface::{Interface, find_direct_interface, list_shared_subnet_interfaces};
 pub use memory::{
     CACHE_LINE_BYTE_COUNT, HugeBuffer, fix_allocator_thresholds, load_into_cache, prefetch_bytes, prefetch_into_l1,
     prefetch_line, release_free_memory,
@@ -44,7 +44,7 @@ pub use placement::Placement;
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use progress::{WorkCounters, record_network_poll, record_work_unit};
 pub use shared_slice::SharedSlice;
-pub use tcp::shorten_retransmission_timeout;
+pub use tcp::{count_retransmissions, shorten_retransmission_timeout};
 pub use topology::CpuTopology;
 pub use wait::{Backoff, WaitPolicy};
 

@@ -20,6 +20,25 @@ pub fn shorten_retransmission_timeout(socket: &impl AsFd) {
     }
 }
 
+/// Returns how many segments were sent again, less those that the peer had already received. It is 0 except on Linux.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn count_retransmissions(socket: &impl AsFd) -> u32 {
+    #[cfg(target_os = "linux")]
+    {
+        let (descriptor, mut size) =
+            (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), size_of::<libc::tcp_info>() as libc::socklen_t);
+        // SAFETY: all zeros is a valid `tcp_info`, the descriptor is open, and the kernel writes at most `size` bytes.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut size);
+            info
+        };
+        info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups)
+    }
+    #[cfg(not(target_os = "linux"))]
+    0
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::io::{Read, Write};

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use caldera_cluster::configuration::load_applied_config;
+use caldera_cluster::formation::CableFault;
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, LinkState, LinkStatus, NodeStatus};
 use caldera_engine::StandbyStatistics;
@@ -18,7 +19,7 @@ pub struct StatusArguments {
     /// Ask this node. Default: this machine's node, or else any node that answers
     #[arg(long)]
     name: Option<String>,
-    /// List every cable, and not only a summary and those that are down
+    /// List every cable, and not only a summary and those that have a fault
     #[arg(long)]
     cables: bool,
     /// Print the body of /v1/cluster
@@ -177,14 +178,19 @@ fn print_cables(links: &[LinkStatus], lists_all: bool) {
         [
             format!("{} {}", link.nodes[0], link.addresses[0]),
             format!("{} {}", link.nodes[1], link.addresses[1]),
-            format!("{:?}", link.state).to_lowercase(),
+            match (link.fault, link.is_disabled) {
+                (fault, true) => format!("{}, disabled", fault.unwrap_or(CableFault::Recovering).get_name()),
+                (Some(fault), false) => fault.get_name().to_owned(),
+                (None, false) => format!("{:?}", link.state).to_lowercase(),
+            },
             format_number(link.round_trip_us, 0),
             format_number(link.latency_us, 0),
             format_number(link.bandwidth_gbps, 1),
         ]
     };
-    if lists_all || up_count < links.len() {
-        let rows = links.iter().filter(|link| lists_all || link.state != LinkState::Up).map(create_row);
+    let is_listed = |link: &&LinkStatus| lists_all || link.state != LinkState::Up || link.fault.is_some();
+    if links.iter().any(|link| is_listed(&link)) {
+        let rows = links.iter().filter(is_listed).map(create_row);
         print!("{}", format_table(["FROM", "TO", "STATE", "HEARTBEAT RTT US", "LATENCY US", "GBPS"], rows));
     }
 }

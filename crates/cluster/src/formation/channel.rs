@@ -16,7 +16,7 @@ pub struct PeerChannel {
     /// The arrival of the latest heartbeat, or the time of connection.
     pub received_ns: u64,
     /// `sent_ns` of the latest heartbeat.
-    peer_sent_ns: Option<u64>,
+    pub peer_sent_ns: Option<u64>,
     /// `sent_ns` of the latest heartbeat that this node has echoed.
     echoed_peer_sent_ns: Option<u64>,
     /// When this node sent the latest heartbeat that the peer has echoed, or the time of connection.

@@ -24,12 +24,12 @@ pub struct GroupRules {
 pub enum Obstacle {
     /// The node is not connected to the observer, is loading, or cannot leave its last epoch.
     Unavailable(NodeId),
-    /// The control connection or the cable between the two does not work, or their identities differ.
+    /// The control connection between the two does not work, their cable is still connecting, or their identities differ.
     Disconnected(NodeId, NodeId),
     NoMajority,
     /// More than `StoreQuorum::get_max_absent_count` nodes are absent.
     TooManyAbsent,
-    /// The members' cables do not form a connected graph.
+    /// The members' working cables do not form a connected graph.
     NoCablePath,
     /// The node has not loaded the standby copies of the absent node's weights.
     NotCovering(NodeId),
@@ -63,11 +63,7 @@ impl GroupRules {
 
     /// Returns the members that the first member reaches through cables between members.
     pub fn find_reachable_nodes(&self, members: NodeSet) -> NodeSet {
-        let mut reached: NodeSet = members.first().into_iter().collect();
-        for _ in members {
-            reached = reached.iter().fold(reached, |reached, node| reached | (self.neighbors[node] & members));
-        }
-        reached
+        self.find_component(members.first().into_iter().collect(), members, &[])
     }
 
     /// `announcements` is by node.
@@ -81,6 +77,9 @@ impl GroupRules {
             if let Some(peer) = (members.without(node) - announcement.connected_peers).first() {
                 return Err(Obstacle::Disconnected(node, peer));
             }
+        }
+        if self.select_disabled_cables(members, announcements).is_none() {
+            return Err(Obstacle::NoCablePath);
         }
         let absent_nodes = self.get_all_nodes() - members;
         if absent_nodes.is_empty() {

@@ -6,12 +6,13 @@ use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Departure;
+use super::cables::{Cable, CableFault};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ChannelKind {
     /// One for each pair of nodes.
     Control,
-    /// One for each cable. It carries only heartbeats.
+    /// One for each cable. It carries only heartbeats and probes.
     Cable,
 }
 
@@ -41,12 +42,15 @@ pub struct Nonce {
     pub attempt: u64,
 }
 
-/// One agreement of its members. The first of them leads.
+/// One agreement of its members.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     /// Above the counter of every epoch that any member remembers.
     pub counter: u64,
     pub members: NodeSet,
+    pub leader: NodeId,
+    /// The cables between members that carry no data, in ascending order.
+    pub disabled_cables: Vec<Cable>,
     /// In the order of `members`.
     pub nonces: Vec<Nonce>,
     /// Too few processes have run since the last group, so an absent node may hold confirmed writes that no member has.
@@ -108,6 +112,22 @@ pub enum EndCause {
         peer_rank: usize,
         message: String,
     },
+    /// A frame failed its authentication.
+    FrameDamaged {
+        peer_rank: usize,
+    },
+    /// The leader ended a healthy epoch, so that the next one has these `Epoch::disabled_cables`.
+    Rerouting {
+        disabled_cables: Vec<Cable>,
+    },
+    /// The leader has stopped answering, and the other members can serve without it.
+    LeaderSilent {
+        leader: NodeId,
+    },
+    /// The leader has paused repeatedly, and is a follower in the next epoch.
+    LeaderStalling {
+        leader: NodeId,
+    },
     ComputeStalled,
     StoreStalled,
     /// Only this node's store stalls, within a raised timeout, and the others can serve without it.
@@ -135,7 +155,15 @@ pub enum EndCause {
 impl EndCause {
     /// Returns whether the next epoch was ready to form when this one ended.
     pub fn is_planned(&self) -> bool {
-        matches!(self, Self::Readmitting { .. } | Self::Reconfigured | Self::Handover)
+        matches!(
+            self,
+            Self::Readmitting { .. }
+                | Self::Reconfigured
+                | Self::Handover
+                | Self::Rerouting { .. }
+                | Self::LeaderSilent { .. }
+                | Self::LeaderStalling { .. }
+        )
     }
 
     /// Of several observations about one epoch, the one with the highest value is nearest to the fault.
@@ -143,7 +171,7 @@ impl EndCause {
         match self {
             Self::PeerLeft { .. } => 0,
             Self::LinkFailed(_) | Self::DataConnectionFailed { .. } => 1,
-            Self::ComputeStalled | Self::FrameMissing { .. } => 2,
+            Self::ComputeStalled | Self::FrameMissing { .. } | Self::FrameDamaged { .. } => 2,
             Self::Closed(_) | Self::Silent(_) | Self::NotEchoed(_) => 3,
             Self::StoreStalled
             | Self::StoreTooSlow
@@ -153,7 +181,20 @@ impl EndCause {
             | Self::Handover
             | Self::Readmitting { .. }
             | Self::Failed(_)
-            | Self::Paused { .. } => 4,
+            | Self::Paused { .. }
+            | Self::Rerouting { .. }
+            | Self::LeaderSilent { .. }
+            | Self::LeaderStalling { .. } => 4,
+        }
+    }
+
+    /// Returns the peer on whose cable data failed to arrive.
+    pub fn get_data_loss_peer(&self) -> Option<NodeId> {
+        match *self {
+            Self::FrameMissing { peer_rank }
+            | Self::FrameDamaged { peer_rank }
+            | Self::DataConnectionFailed { peer_rank, .. } => Some(peer_rank),
+            _ => None,
         }
     }
 }
@@ -189,8 +230,14 @@ pub struct Announcement {
     pub departure: Option<Departure>,
     /// The node has left the group to the others, because of its `departure`.
     pub is_withdrawn: bool,
-    /// The peers with an equal identity whose control channel and cable, if there is one, work in both directions.
+    /// The peers with an equal identity whose control channel works in both directions, unless a cable is still connecting.
     pub connected_peers: NodeSet,
+    /// By peer.
+    pub cable_faults: Vec<(NodeId, CableFault)>,
+    /// The peers whose cable has recently lost data, although its heartbeats arrived.
+    pub data_loss_peers: NodeSet,
+    /// Of the latest epoch that ended because this node stalled as its leader, or 0.
+    pub demotion_epoch_counter: u64,
     /// The peers whose cable or control channel has recently ended an epoch, with the counter of that epoch.
     pub suspected_peers: Vec<(NodeId, u64)>,
     /// The nodes for whose absence this node has loaded its standby copies.

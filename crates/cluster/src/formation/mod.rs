@@ -5,8 +5,10 @@
 //! cause, takes a new nonce, and a member that sees a new nonce leaves too. Times are readings of the local monotonic
 //! clock, and are never compared between nodes.
 
+mod cables;
 mod channel;
 mod departure;
+mod leader_choice;
 mod member_choice;
 mod messages;
 mod readmission;
@@ -18,6 +20,7 @@ mod supersession;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub use cables::{Cable, CableFault};
 pub use caldera_requests::StoreState;
 use caldera_system::{NodeId, NodeSet};
 pub use departure::Departure;
@@ -26,6 +29,7 @@ pub use messages::*;
 pub use stall::{Activity, StallDetector};
 pub use store_quorum::{START_DELAY_NS, StoreQuorum};
 
+use self::cables::CableHistory;
 use self::channel::PeerChannel;
 use self::readmission::Readmission;
 use self::supersession::KnownProcesses;
@@ -47,8 +51,8 @@ const READMISSION_STOPPING_TIMEOUT_NS: u64 = 5_000_000_000;
 
 /// After `EndCause::StoreTooSlow`, a node is unavailable for this long, so that a group forms without it.
 const STORE_SUSPENSION_NS: u64 = 2_000_000_000;
-/// A cable that lost data counts as down for this long, so that a group forms without one of its ends. `Readmission`
-/// then spaces the further attempts.
+/// If disabling a cable that lost data is no remedy, its ends count as disconnected for this long, so that a group forms
+/// without one of them. `Readmission` then spaces the further attempts.
 const CABLE_SUSPENSION_NS: u64 = 2_000_000_000;
 /// Reduced groups avoid a link that ended an epoch for this long. An epoch reveals only one, and a node may have several.
 const LINK_SUSPICION_NS: u64 = 120_000_000_000;
@@ -83,9 +87,11 @@ pub struct Formation {
     /// When the rank had loaded.
     loaded_ns: Option<u64>,
     readmission: Readmission,
-    /// By peer, when its cable last lost data.
+    /// By peer, when its `CABLE_SUSPENSION_NS` last began.
     cable_failures_ns: BTreeMap<NodeId, u64>,
-    /// By peer, when that last happened, or a channel to it timed out during an epoch.
+    /// By peer.
+    cable_histories: BTreeMap<NodeId, CableHistory>,
+    /// By peer, when its cable last lost data, or a channel to it timed out during an epoch.
     link_failures: BTreeMap<NodeId, LinkFailure>,
     /// See `STORE_SUSPENSION_NS`.
     suspension_end_ns: u64,
@@ -116,6 +122,7 @@ impl Formation {
             loaded_ns: None,
             readmission: Readmission::new(rules.get_all_nodes().len()),
             cable_failures_ns: BTreeMap::new(),
+            cable_histories: BTreeMap::new(),
             link_failures: BTreeMap::new(),
             suspension_end_ns: 0,
             known_processes: KnownProcesses::new(rules.get_all_nodes().len()),
@@ -344,10 +351,12 @@ impl Formation {
     /// Ends the current epoch, if there is one.
     pub fn handle_failure(&mut self, cause: EndCause, now_ns: u64) {
         let reason = self.create_end_reason(cause, now_ns);
-        if let EndCause::FrameMissing { peer_rank } | EndCause::DataConnectionFailed { peer_rank, .. } = reason.cause
-            && [self.node, peer_rank].iter().any(|&node| self.check_group_without(node).is_ok())
-        {
-            self.cable_failures_ns.insert(peer_rank, now_ns);
+        if let Some(peer_rank) = reason.cause.get_data_loss_peer() {
+            if !self.record_data_loss(peer_rank, now_ns)
+                && [self.node, peer_rank].iter().any(|&node| self.check_group_without(node).is_ok())
+            {
+                self.cable_failures_ns.insert(peer_rank, now_ns);
+            }
             self.link_failures.insert(peer_rank, LinkFailure { time_ns: now_ns, epoch_counter: reason.epoch_counter });
         }
         if reason.cause == EndCause::StoreTooSlow {
@@ -362,8 +371,11 @@ impl Formation {
     }
 
     fn list_member_channels(&self) -> impl Iterator<Item = Option<&PeerChannel>> {
-        let members = self.get_members();
-        self.channels.iter().filter(move |(id, _)| members.contains(id.peer_rank)).map(|(_, channel)| channel.as_ref())
+        self.channels.iter().filter(|&(&id, _)| self.is_channel_needed(id)).map(|(_, channel)| channel.as_ref())
+    }
+
+    fn is_channel_needed(&self, id: ChannelId) -> bool {
+        self.own.epoch.as_ref().is_some_and(|epoch| epoch.needs_channel(self.node, id))
     }
 
     fn list_announcements(&self) -> Vec<Option<&Announcement>> {
@@ -380,7 +392,7 @@ impl Formation {
     fn record_channel_loss(&mut self, id: ChannelId, cause: EndCause, now_ns: u64) {
         let reason = self.create_end_reason(cause, now_ns);
         self.own.copied_epoch_counter = self.own.copied_epoch_counter.filter(|_| id.kind != ChannelKind::Control);
-        if self.get_members().contains(id.peer_rank) {
+        if self.is_channel_needed(id) {
             if matches!(reason.cause, EndCause::Silent(_) | EndCause::NotEchoed(_)) {
                 self.link_failures
                     .insert(id.peer_rank, LinkFailure { time_ns: now_ns, epoch_counter: reason.epoch_counter });
@@ -452,6 +464,7 @@ impl Formation {
             self.leave_epoch(reason, now_ns);
         }
         if let Some(reason) = announcement.last_end.filter(|_| self.last_members.contains(peer)) {
+            self.record_demotion(&reason);
             self.refine_end_reason(reason);
         }
         // Any member can deliver the proposal, so a node is in the epoch before it gets that member's first message.
@@ -462,6 +475,7 @@ impl Formation {
         // This node has preferred these members under this nonce. It may not now, because of an outdated announcement.
         if self.own.stage == Stage::Waiting
             && proposal.members.is_subset(self.find_connected_peers(now_ns).with(self.node))
+            && self.has_channels(&proposal)
         {
             self.join_epoch(proposal, now_ns);
         } else {
@@ -487,10 +501,11 @@ impl Formation {
 
     fn find_connected_peers(&self, now_ns: u64) -> NodeSet {
         let is_connected = |&peer: &NodeId| {
-            let mut ids = self.list_channels().filter(|id| id.peer_rank == peer);
             self.get_announcement(peer)
                 .is_some_and(|peer| peer.identity.is_some() && peer.identity == self.own.identity)
-                && ids.all(|id| self.get_round_trip_ns(id).is_some())
+                && self.get_round_trip_ns(ChannelId::for_control(peer)).is_some()
+                && !self.is_cable_connecting(peer)
+                && !self.is_silent_leader(peer)
                 && self.cable_failures_ns.get(&peer).is_none_or(|time_ns| now_ns >= time_ns + CABLE_SUSPENSION_NS)
                 && !self.is_peer_superseded(peer)
         };
@@ -517,13 +532,9 @@ impl Formation {
         let counter = nodes.iter().map(|node| node.last_epoch_counter).max()? + 1;
         let may_lack_writes = self.rules.store_quorum.may_lack_writes(members, &self.list_announcements());
         let has_pending_change = self.find_pending_change_holder(members).is_some();
-        Some(Epoch {
-            has_pending_change,
-            counter,
-            members,
-            nonces: nodes.iter().map(|node| node.nonce).collect(),
-            may_lack_writes,
-        })
+        let disabled_cables = self.rules.select_disabled_cables(members, &self.list_announcements())?;
+        let (leader, nonces) = (self.choose_leader(members)?, nodes.iter().map(|node| node.nonce).collect());
+        Some(Epoch { counter, members, leader, disabled_cables, nonces, may_lack_writes, has_pending_change })
     }
 
     /// The leader of a healthy reduced epoch ends it only for a full group that is ready to form.
@@ -537,7 +548,7 @@ impl Formation {
         self.readmission.record_readiness(is_ready, now_ns);
         if let Some(peer_rank) = excluded_node
             && self.own.stage == Stage::Serving
-            && self.get_members().first() == Some(self.node)
+            && self.get_leader() == Some(self.node)
             && self.get_readmission_delay_ns(now_ns) == Some(0)
         {
             let reason = self.create_end_reason(EndCause::Readmitting { peer_rank }, now_ns);
@@ -546,12 +557,14 @@ impl Formation {
     }
 
     fn update_own_announcement(&mut self, now_ns: u64) {
+        self.update_cable_faults(now_ns);
         self.own.connected_peers = self.find_connected_peers(now_ns);
         self.link_failures.retain(|_, failure| now_ns < failure.time_ns + LINK_SUSPICION_NS);
         self.own.suspected_peers =
             self.link_failures.iter().map(|(&peer, failure)| (peer, failure.epoch_counter)).collect();
         self.own.superseded_peers =
             self.rules.get_all_nodes().iter().filter(|&peer| self.is_peer_superseded(peer)).collect();
+        self.update_routes(now_ns);
         self.update_readmission(now_ns);
         self.own.is_available = match self.own.stage {
             Stage::Loading => false,

@@ -7,6 +7,10 @@ const MAX_DELAY_NS: u64 = 300_000_000_000;
 /// A node that was a member for this long before its failure returns without a delay.
 pub const STABLE_MEMBERSHIP_NS: u64 = 600_000_000_000;
 
+pub fn compute_backoff_ns(first_delay_ns: u64, exponent: u32) -> u64 {
+    (first_delay_ns << exponent.min(16)).min(MAX_DELAY_NS)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct FailureHistory {
     /// Exclusions since the node's last stable membership.
@@ -61,7 +65,7 @@ impl Readmission {
     /// Returns how much longer the excluded `node` must stay ready, or `None` if it is not ready.
     pub fn get_remaining_delay_ns(&self, node: NodeId, now_ns: u64) -> Option<u64> {
         let delay_ns = match self.histories[node].exclusion_count.checked_sub(2) {
-            Some(exponent) => (FIRST_DELAY_NS << exponent.min(16)).min(MAX_DELAY_NS),
+            Some(exponent) => compute_backoff_ns(FIRST_DELAY_NS, exponent),
             None => 0,
         };
         Some(delay_ns.saturating_sub(now_ns - self.ready_since_ns?))

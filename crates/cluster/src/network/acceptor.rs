@@ -59,11 +59,21 @@ pub async fn run_acceptor(membership: Arc<Membership>, address: SocketAddr, list
         Some(listener) => listener,
         None => wait_for_cable_address(address).await,
     };
+    #[cfg(target_os = "linux")]
+    tokio::join!(
+        accept_connections(&membership, address, &listener),
+        super::shared_subnet::run_interface_acceptors(&membership, address, &listener)
+    );
+    #[cfg(not(target_os = "linux"))]
+    accept_connections(&membership, address, &listener).await;
+}
+
+pub async fn accept_connections(membership: &Arc<Membership>, address: SocketAddr, listener: &TcpListener) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     while let Ok(permit) = Arc::clone(&handshakes).acquire_owned().await {
         match listener.accept().await {
             Ok((stream, peer_address)) => {
-                let connection = handle_connection(Arc::clone(&membership), address, stream, permit);
+                let connection = handle_connection(Arc::clone(membership), address, stream, permit);
                 membership.spawn_task(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer_address, "dropped a connection: {error:#}");
@@ -112,9 +122,7 @@ async fn handle_connection(
         Purpose::Channel(kind) => {
             _ = run_channel(&membership, ChannelId { peer_rank, kind }, hello.incarnation, stream).await
         }
-        Purpose::Data { epoch_id } => {
-            membership.link_inbox.put_connection(peer_rank, epoch_id, unwrap_server_tls(stream).await?)
-        }
+        Purpose::Data => membership.accept_link(peer_rank, unwrap_server_tls(stream).await?).await?,
         Purpose::Probe => answer_probe(unwrap_server_tls(stream).await?.stream).await?,
         Purpose::GetStatus => write_message(&mut stream, &membership.get_status()).await?,
         Purpose::SetDraining(command) => {
@@ -155,7 +163,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
         Purpose::Slices | Purpose::Configuration | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
         Purpose::Channel(kind) => kind,
-        Purpose::Data { .. } | Purpose::Probe => ChannelKind::Cable,
+        Purpose::Data | Purpose::Probe => ChannelKind::Cable,
     };
     if let Some(mismatch) = describe_file_mismatch((name, membership_entries), (peer_name, &hello.membership_entries)) {
         return Err(mismatch);

@@ -1,20 +1,24 @@
 //! Dials, reads and writes the connections that outlive epochs: control channels and cable heartbeats.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use caldera_system::get_monotonic_ns;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::bulk_window::BulkWindow;
+use super::cable_health::CableHealth;
 use super::heartbeat_delta::HeartbeatBaseline;
+use super::links::SpareLinks;
 use super::membership::Membership;
 use super::tls::{ConnectError, DialRoute};
-use super::wire::{ChannelMessage, Purpose, encode_frame, read_message};
+use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Purpose, encode_frame, read_message};
 use crate::formation::{ChannelId, ChannelKind};
 
 /// The retry interval is a twentieth of the outage, within these bounds: a restarted peer is found at once, and a long
@@ -26,6 +30,12 @@ const MAX_REDIAL_INTERVAL: Duration = Duration::from_millis(400);
 pub struct ChannelHandle {
     urgent_frames: mpsc::UnboundedSender<Vec<u8>>,
     bulk_frames: mpsc::UnboundedSender<Vec<u8>>,
+    /// One for each unanswered `measure_echo`, in order.
+    echo_senders: VecDeque<oneshot::Sender<()>>,
+    /// These two are used only on a cable.
+    pub health: CableHealth,
+    pub spare_links: SpareLinks,
+    pub closed: CancellationToken,
     _close_guard: DropGuard,
 }
 
@@ -38,9 +48,34 @@ impl ChannelHandle {
     pub fn send_bulk(&self, frame: Vec<u8>) {
         let _ = self.bulk_frames.send(frame);
     }
+
+    /// An echo passes the requests on a control channel, and lets heartbeats pass on a cable.
+    fn send_echo(&self, id: ChannelId, message: &ChannelMessage) {
+        match id.kind {
+            ChannelKind::Control => self.send_urgent(encode_frame(message)),
+            ChannelKind::Cable => self.send_bulk(encode_frame(message)),
+        }
+    }
 }
 
 impl Membership {
+    /// Returns the time in which the peer sends `byte_count` bytes back, or `None` if the channel closes.
+    pub(super) async fn measure_echo(&self, id: ChannelId, byte_count: usize) -> Option<Duration> {
+        let ((sender, receiver), start) = (oneshot::channel(), Instant::now());
+        {
+            let mut state = self.lock_state();
+            let channel = state.channels.get_mut(&id)?;
+            channel.echo_senders.push_back(sender);
+            for offset in (0..byte_count.max(1)).step_by(FRAGMENT_BYTE_COUNT) {
+                let padding =
+                    Bytes::from_static(&[0; FRAGMENT_BYTE_COUNT][..FRAGMENT_BYTE_COUNT.min(byte_count - offset)]);
+                let is_last = offset + padding.len() == byte_count;
+                channel.send_echo(id, &ChannelMessage::EchoRequest { padding, is_last });
+            }
+        }
+        receiver.await.ok().map(|()| start.elapsed())
+    }
+
     pub(super) fn get_route(&self, id: ChannelId) -> DialRoute<'_> {
         let peer = &self.config.nodes[id.peer_rank];
         match self.config.find_cable(self.rank, id.peer_rank).filter(|_| id.kind == ChannelKind::Cable) {
@@ -87,7 +122,15 @@ pub async fn run_channel(
     let (urgent_frames, urgent_receiver) = mpsc::unbounded_channel();
     let (bulk_frames, bulk_receiver) = mpsc::unbounded_channel();
     let closed = CancellationToken::new();
-    let handle = ChannelHandle { urgent_frames, bulk_frames, _close_guard: closed.clone().drop_guard() };
+    let handle = ChannelHandle {
+        urgent_frames,
+        bulk_frames,
+        echo_senders: VecDeque::new(),
+        health: CableHealth::default(),
+        spare_links: SpareLinks::default(),
+        closed: closed.clone(),
+        _close_guard: closed.clone().drop_guard(),
+    };
     if !register_channel(membership, id, peer_incarnation, handle) {
         membership.record_refusal(id.peer_rank, membership.describe_second_process(id.peer_rank));
         return false;
@@ -195,6 +238,14 @@ async fn read_frames(
                 state.channels[&id].send_urgent(encode_frame(&ChannelMessage::Acknowledgement(byte_count)));
             }
             ChannelMessage::Acknowledgement(byte_count) => _ = acknowledgements.send_replace(byte_count),
+            ChannelMessage::EchoRequest { padding, is_last } => {
+                state.channels[&id].send_echo(id, &ChannelMessage::EchoReply { padding, is_last });
+            }
+            ChannelMessage::EchoReply { is_last, .. } => {
+                let channel = state.channels.get_mut(&id).filter(|_| is_last);
+                // The measurement may have been cancelled.
+                let _ = channel.and_then(|channel| channel.echo_senders.pop_front()).map(|sender| sender.send(()));
+            }
             ChannelMessage::Diverged(ranks) => {
                 state.diverged_ranks = ranks;
                 membership.divergence_notice.notify_one();

@@ -30,8 +30,8 @@ use super::upgrade::UpgradeState;
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
 use crate::config::ClusterConfig;
 use crate::formation::{
-    Action, Activity, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, Obstacle, StoreState,
-    Waiver, hash_bytes,
+    Action, Activity, Cable, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, Obstacle,
+    StoreState, Waiver, hash_bytes,
 };
 use crate::panic_guard::exit_on_panic;
 
@@ -87,13 +87,25 @@ pub struct LocalProgress {
 pub struct EpochSession {
     pub id: u64,
     pub counter: u64,
-    /// The first member leads.
     pub members: NodeSet,
+    pub leader: NodeId,
+    pub disabled_cables: Vec<Cable>,
     /// See `Epoch::may_lack_writes`.
     pub may_lack_writes: bool,
-    /// (index of the source in `members`, message), from the first message of the epoch.
+    /// (index of the source in `list_store_nodes`, message), from the first message of the epoch.
     pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
     pub ended: CancellationToken,
+}
+
+impl EpochSession {
+    /// Returns the members in the order in which the request service numbers them.
+    pub fn list_store_nodes(&self) -> Vec<NodeId> {
+        iterate_store_nodes(self.members, self.leader).collect()
+    }
+}
+
+fn iterate_store_nodes(members: NodeSet, leader: NodeId) -> impl Iterator<Item = NodeId> {
+    std::iter::once(leader).chain(members.without(leader))
 }
 
 pub(super) struct CurrentEpoch {
@@ -261,6 +273,7 @@ impl Membership {
         membership.start_reconfiguration_tasks();
         membership.handle_tick();
         membership.spawn_task(Arc::clone(&membership).run_timer());
+        membership.spawn_task(Arc::clone(&membership).run_cable_examinations());
         for (address, listener) in listeners {
             membership.spawn_task(run_acceptor(Arc::clone(&membership), address, listener));
         }
@@ -496,9 +509,18 @@ impl Membership {
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
         state.epoch =
             Some(CurrentEpoch { id, step_control: None, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
-        let Epoch { counter, members, may_lack_writes, .. } = *epoch;
+        let Epoch { counter, members, leader, disabled_cables, may_lack_writes, .. } = epoch.clone();
         // The receiver is closed only during shutdown.
-        let _ = self.sessions.send(EpochSession { id, counter, members, may_lack_writes, receiver, ended });
+        let _ = self.sessions.send(EpochSession {
+            id,
+            counter,
+            members,
+            leader,
+            disabled_cables,
+            may_lack_writes,
+            receiver,
+            ended,
+        });
     }
 
     pub(super) fn get_own_report<'a>(&self, state: &'a mut State) -> &'a mut NodeReport {
@@ -536,6 +558,8 @@ impl Membership {
         self.update_link_qualities(&mut state);
         state.formation.handle_tick(get_monotonic_ns());
         self.run_actions(&mut state, true);
+        self.update_cable_health(&mut state);
+        self.replenish_spare_links(&mut state);
         self.apply_event(&mut state, |formation, now_ns| formation.handle_coverage(covered_absences, now_ns));
         let State { formation, epoch, reports, stall_watch, .. } = &mut *state;
         let epoch_id = epoch.as_ref().map(|epoch| epoch.id);
@@ -576,12 +600,14 @@ impl State {
 
     /// Returns the node with whose heartbeats the ticks of `own_node` coincide.
     pub fn find_tick_source(&self, own_node: NodeId) -> NodeId {
-        self.formation.get_members().first().unwrap_or(own_node)
+        self.formation.get_leader().unwrap_or(own_node)
     }
 
     pub fn deliver_message(&self, epoch_id: u64, peer_rank: usize, message: Vec<u8>) {
         if let Some(epoch) = self.epoch.as_ref().filter(|epoch| epoch.id == epoch_id)
-            && let Some(member_index) = self.formation.get_members().find_position(peer_rank)
+            && let Some(leader) = self.formation.get_leader()
+            && let Some(member_index) =
+                iterate_store_nodes(self.formation.get_members(), leader).position(|node| node == peer_rank)
         {
             // The receiver is closed only if the epoch is about to end.
             let _ = epoch.inbox.send((member_index, message));

@@ -3,6 +3,7 @@
 mod acceptor;
 mod api_keys;
 mod bulk_window;
+mod cable_health;
 mod channel;
 mod drain;
 mod heartbeat_delta;
@@ -15,6 +16,8 @@ mod problem;
 mod reconfiguration;
 mod relay;
 mod saved_requests;
+#[cfg(target_os = "linux")]
+mod shared_subnet;
 mod slice_peers;
 mod stall_watch;
 mod status_view;

@@ -18,7 +18,7 @@ use super::maintenance::NodeDrainState;
 use super::membership::Membership;
 use super::saved_requests::send_query;
 pub use super::status_view::describe_identity_mismatch;
-use super::tls::{Credentials, DialRoute, unwrap_client_tls};
+use super::tls::{Credentials, DialRoute, HANDSHAKE_TIMEOUT, unwrap_client_tls};
 use super::wire::{NodeReport, Purpose, read_message};
 use crate::config::ClusterConfig;
 use crate::formation::{ChannelId, Waiver};
@@ -45,7 +45,14 @@ pub struct Diagnosis {
     pub available_memory_byte_count: u64,
     pub available_disk_byte_count: Result<u64, String>,
     /// (peer rank, result) for each cable that this node dials, which are those to lower ranks.
-    pub probes: Vec<(usize, Result<CableMeasurement, String>)>,
+    pub probes: Vec<(usize, Result<CableMeasurement, ProbeFailure>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeFailure {
+    pub message: String,
+    /// The small packets of the TCP handshake arrived, and later ones did not.
+    pub has_stalled: bool,
 }
 
 /// Measured on a TCP connection of its own, without encryption or emulation.
@@ -162,10 +169,15 @@ pub(super) async fn diagnose_node(membership: &Membership) -> Diagnosis {
     for peer_rank in
         membership.config.list_neighbors(membership.rank).into_iter().filter(|&rank| rank < membership.rank)
     {
+        let start = Instant::now();
         let result = timeout(PROBE_TIMEOUT, probe_cable(membership, peer_rank)).await;
+        // A refusal and a failed TCP handshake both take less time.
+        let has_stalled = start.elapsed() >= HANDSHAKE_TIMEOUT;
         probes.push((
             peer_rank,
-            result.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| format!("{error:#}")),
+            result
+                .unwrap_or_else(|elapsed| Err(elapsed.into()))
+                .map_err(|error| ProbeFailure { message: format!("{error:#}"), has_stalled }),
         ));
     }
     let data_directory = membership.config.get_data_directory(membership.rank);

@@ -4,7 +4,7 @@ use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 
 use super::membership::{Membership, State};
 use crate::config::ClusterConfig;
-use crate::formation::{ChannelId, ChannelKind, EndCause, EndReason, Obstacle, START_DELAY_NS};
+use crate::formation::{CableFault, ChannelId, ChannelKind, EndCause, EndReason, Obstacle, START_DELAY_NS};
 use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
 
 const MAX_NAMED_CABLE_COUNT: usize = 4;
@@ -185,6 +185,14 @@ pub fn describe_memory_errors(nodes: &[NodeStatus]) -> Option<String> {
     (!descriptions.is_empty()).then(|| format!("memory errors: {}", descriptions.join("; ")))
 }
 
+pub fn describe_disabled_links(links: &[LinkStatus]) -> Option<String> {
+    let describe_link = |link: &LinkStatus| {
+        format!("{} ({})", link.nodes.join(" to "), link.fault.unwrap_or(CableFault::Recovering).get_name())
+    };
+    let names: Vec<_> = links.iter().filter(|link| link.is_disabled).map(describe_link).collect();
+    (!names.is_empty()).then(|| format!("disabled cable: {}", names.join(", ")))
+}
+
 /// Names the node instead of its cables if it is at one end of several slow cables, and of all of them.
 pub fn describe_slow_links(links: &[LinkStatus]) -> Option<String> {
     let slow_links: Vec<_> = links.iter().filter(|link| link.is_slow()).collect();
@@ -220,6 +228,14 @@ pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
         EndCause::DataConnectionFailed { peer_rank, message } => {
             format!("got no data connection to {}: {message}", describe_node(*peer_rank))
         }
+        EndCause::FrameDamaged { peer_rank } => format!("received a damaged frame from {}", describe_node(*peer_rank)),
+        EndCause::Rerouting { disabled_cables } if disabled_cables.is_empty() => "enabled all cables".to_owned(),
+        EndCause::Rerouting { disabled_cables } => {
+            let cables = disabled_cables.iter().map(|&(a, b)| format!("{} to {}", describe_node(a), describe_node(b)));
+            format!("set the disabled cables: {}", cables.collect::<Vec<_>>().join(", "))
+        }
+        EndCause::LeaderSilent { leader } => format!("got no answer from the leader {}", describe_node(*leader)),
+        EndCause::LeaderStalling { leader } => format!("saw the leader {} pause repeatedly", describe_node(*leader)),
         EndCause::SpaceCheckStalled => "saw no progress in a check of its free disk space".to_owned(),
         EndCause::ComputeStalled => "saw no progress in a step".to_owned(),
         EndCause::StoreStalled => "saw no progress in a write to its request store".to_owned(),

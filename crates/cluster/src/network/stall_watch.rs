@@ -116,7 +116,7 @@ impl TickView<'_> {
     /// Sums over the peers for which this rank can wait. Nothing connects the steps with a follower that they exclude.
     fn sum_awaited_progress(&self) -> u64 {
         let mut nodes = self.formation.get_members();
-        let leader = nodes.first();
+        let leader = self.formation.get_leader();
         let scheduler = leader.and_then(|leader| self.get_report(leader)?.statistics.as_ref()?.scheduler.as_ref());
         if let Some(node) = scheduler.and_then(|scheduler| scheduler.excluded_node).filter(|&node| Some(node) != leader)
         {

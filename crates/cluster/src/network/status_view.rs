@@ -4,7 +4,9 @@ use caldera_system::get_monotonic_ns;
 
 use super::link_quality::LinkQuality;
 use super::membership::{Membership, State};
-use super::problem::{describe_end, describe_memory_errors, describe_slice_problem, describe_slow_links};
+use super::problem::{
+    describe_disabled_links, describe_end, describe_memory_errors, describe_slice_problem, describe_slow_links,
+};
 use super::wire::{LinkReport, NodeReport, encode_frame};
 use crate::config::CableConfig;
 use crate::formation::{ChannelId, Obstacle, Stage};
@@ -20,7 +22,7 @@ impl Membership {
         let (state, now_ns) = (self.lock_state(), get_monotonic_ns());
         let own = state.formation.get_own_announcement();
         let nodes = self.list_node_statuses(&state);
-        let (leader_rank, excluded_rank) = (state.formation.get_members().first(), state.formation.get_excluded_node());
+        let (leader_rank, excluded_rank) = (state.formation.get_leader(), state.formation.get_excluded_node());
         let full_names: Vec<_> = self.list_full_members(&state).collect();
         let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
@@ -57,6 +59,7 @@ impl Membership {
                     let name = &nodes.get(scheduler.as_ref()?.excluded_node?)?.name;
                     Some(format!("{name} stalls, so the steps do without it for now; it still saves requests"))
                 })
+                .or_else(|| describe_disabled_links(&links))
                 .or_else(|| describe_slow_links(&links))
                 .or_else(|| describe_slice_problem(&nodes))
                 .or_else(|| describe_memory_errors(&nodes)),
@@ -150,6 +153,8 @@ impl Membership {
     }
 
     pub(super) fn list_link_statuses(&self, state: &State) -> Vec<LinkStatus> {
+        let (epoch, faults) =
+            (state.formation.get_own_announcement().epoch.as_ref(), state.formation.list_cable_faults());
         let get_link_status = |(cable, (a, b)): (&CableConfig, (usize, usize))| {
             let find_report = |(rank, peer_rank): (usize, usize)| {
                 state.reports[rank].as_ref()?.links.iter().find(|link| link.peer_rank == peer_rank)
@@ -168,6 +173,8 @@ impl Membership {
                     false if reports.is_empty() => LinkState::Unknown,
                     false => LinkState::Down,
                 },
+                fault: faults.iter().find(|(ends, _)| *ends == (a.min(b), a.max(b))).map(|&(_, fault)| fault),
+                is_disabled: epoch.is_some_and(|epoch| epoch.is_cable_disabled(a, b)),
                 round_trip_us: select_lowest(|link| link.round_trip_us),
                 latency_us: select_lowest(|link| link.latency_us),
                 bandwidth_gbps: select_lowest(|link| link.probed_gbps)

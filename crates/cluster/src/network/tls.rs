@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_system::shorten_retransmission_timeout;
+use futures_util::future::{OptionFuture, select_ok};
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -14,7 +15,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::wire::{Hello, PROTOCOL_VERSION, Purpose, Welcome, read_message, write_message};
@@ -218,6 +219,24 @@ impl Credentials {
 }
 
 async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
+    let mut sockets = Vec::new();
+    #[cfg(target_os = "linux")]
+    for interface in route.source_ip.map_or(Ok(Vec::new()), super::shared_subnet::list_interfaces)? {
+        let socket = create_socket(route)?;
+        // The path of the routing table has priority.
+        sockets.extend(socket.bind_device(Some(&interface.name)).map(|()| (socket, Some(CONNECT_TIMEOUT / 20))));
+    }
+    sockets.push((create_socket(route)?, None));
+    let attempts = sockets.into_iter().map(|(socket, delay)| {
+        Box::pin(async move {
+            OptionFuture::from(delay.map(sleep)).await;
+            socket.connect(route.address).await
+        })
+    });
+    Ok(timeout(CONNECT_TIMEOUT, select_ok(attempts)).await.map_err(|_| std::io::ErrorKind::TimedOut)??.0)
+}
+
+fn create_socket(route: DialRoute<'_>) -> std::io::Result<TcpSocket> {
     let socket = if route.address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?;
     shorten_retransmission_timeout(&socket);
@@ -236,7 +255,7 @@ async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
     {
         return Err(error);
     }
-    timeout(CONNECT_TIMEOUT, socket.connect(route.address)).await.map_err(|_| std::io::ErrorKind::TimedOut)?
+    Ok(socket)
 }
 
 /// Returns the `NodeConfig::id` in the peer's certificate.

@@ -36,10 +36,8 @@ pub struct Hello {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Channel(ChannelKind),
-    /// A cable's data connection. It continues without TLS records.
-    Data {
-        epoch_id: u64,
-    },
+    /// A cable's data connection. It continues without TLS records, and with the ID of its epoch.
+    Data,
     /// A measurement of a cable. It continues without TLS records.
     Probe,
     /// Answered with a `ClusterStatus`.
@@ -92,6 +90,15 @@ pub enum ChannelMessage {
     /// Answered with `Acknowledgement` of the same count, which is that of all bulk bytes before this message.
     AcknowledgementRequest(u64),
     Acknowledgement(u64),
+    /// Answered with an `EchoReply` of the same fields. A measurement ends with the reply that has `is_last`.
+    EchoRequest {
+        padding: Bytes,
+        is_last: bool,
+    },
+    EchoReply {
+        padding: Bytes,
+        is_last: bool,
+    },
     /// The ranks whose hidden state no majority shared.
     Diverged(NodeSet),
     StepControl {
@@ -157,6 +164,10 @@ pub struct LinkReport {
     pub received_byte_count: u64,
     /// Whether the data socket holds bytes that the rank has not read.
     pub has_unread_bytes: bool,
+    /// The lost segments that the data socket has sent again.
+    pub retransmission_count: u32,
+    /// Whether the cable is much slower than this node's other cables.
+    pub is_slow: bool,
 }
 
 pub fn encode_frame(message: &impl Serialize) -> Vec<u8> {

@@ -249,10 +249,13 @@ impl SnapshotRegistry {
         let mut add = |name, help, get_value: fn(&LinkStatus) -> Option<f64>| {
             self.add_gauges(name, help, links.iter().map(|link| (get_labels(link), get_value(link))));
         };
-        add("link_slow", "1 if the cable has over 10 ms of delay or under 10 Mbit/s", |link| {
-            Some(link.is_slow().into())
-        });
+        add(
+            "link_slow",
+            "1 if the cable is much slower than the others, or has over 10 ms of delay or under 10 Mbit/s",
+            |link| Some(link.is_slow().into()),
+        );
         add("link_up", "1 if the cable is connected", |link| Some((link.state == LinkState::Up).into()));
+        add("link_disabled", "1 if the group routes around the cable", |link| Some(link.is_disabled.into()));
         add("link_latency_seconds", "One-way latency at formation", |link| Some(link.latency_us? / 1e6));
         add("link_round_trip_seconds", "Round-trip time of heartbeats", |link| Some(link.round_trip_us? / 1e6));
     }

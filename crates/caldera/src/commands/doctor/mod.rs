@@ -224,6 +224,15 @@ async fn check_group(client: &OperatorClient, arguments: &DoctorArguments, findi
     let is_in_no_group = |status: &ClusterStatus| status.state == GroupState::Forming;
     if let Some(status) = statuses.into_iter().flatten().min_by_key(is_in_no_group) {
         check_epoch(&status, findings);
+        for (link, fault) in
+            status.links.iter().filter_map(|link| Some((link, link.fault.filter(|_| link.is_disabled)?)))
+        {
+            findings.add_warning(
+                &format!("cable {}", link.nodes.join(" to ")),
+                format!("it is {}, so the group routes around it", fault.get_name()),
+                "reseat or replace the cable; the group enables it again by itself",
+            );
+        }
         if let Some(difference) = status.describe_retention_difference() {
             findings.add_warning(
                 "group",
@@ -348,9 +357,14 @@ fn check_cables(
                     );
                 }
             }
-            Err(error) => findings.add_failure(
+            Err(failure) if failure.has_stalled => findings.add_failure(
                 &subject,
-                error,
+                format!("small packets arrive, but larger ones do not: {}", failure.message),
+                "give both ports the same MTU, and any switch between them at least that MTU",
+            ),
+            Err(failure) => findings.add_failure(
+                &subject,
+                &failure.message,
                 "check that the cable joins these two ports, their addresses, and the firewall",
             ),
         }

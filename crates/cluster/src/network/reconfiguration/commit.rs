@@ -51,9 +51,7 @@ impl Membership {
     fn find_led_epoch(&self) -> Option<Epoch> {
         let state = self.lock_state();
         let own = state.formation.get_own_announcement();
-        own.epoch
-            .clone()
-            .filter(|_| own.stage == Stage::Serving && state.formation.get_members().first() == Some(self.rank))
+        own.epoch.clone().filter(|_| own.stage == Stage::Serving && state.formation.get_leader() == Some(self.rank))
     }
 
     pub(super) async fn commit_change(&self, record: &ConfigurationRecord) -> Result<()> {

@@ -100,7 +100,7 @@ impl Membership {
         let problem = self.get_status().problem;
         let mut state = self.lock_state();
         let (report, formation) = (self.get_own_report(&mut state).clone(), &state.formation);
-        let leader = formation.get_members().first().filter(|_| formation.is_serving(get_monotonic_ns()));
+        let leader = formation.get_leader().filter(|_| formation.is_serving(get_monotonic_ns()));
         Ok(ConfigurationState {
             record,
             running_version: self.config.applied_version,
