@@ -13,13 +13,16 @@ Each rule is followed by the name of its violation. The last three are speed lim
   `refusal_not_retryable`.
 - If reduced groups are permitted, the unaffected nodes serve, and an isolated node or one end of a cut connection
   refuses: `no_failover`, `split_group`.
+- While cables connect all nodes, the group disables exactly the faulty ones, and all nodes serve: `wrong_cables`,
+  `no_reroute`.
 - A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch: `spurious_outage`.
 - A confirmed cancellation or deletion is permanent: `cancellation_undone`, `deletion_undone`.
 - No node exits by itself, and the group recovers: `incident`.
 - A process that lives for 30 minutes does not grow: `memory_growth`, `descriptor_growth`, `store_growth`.
 - A 200 ms pause causes a gap under 300 ms: `long_gap`.
 - Streams continue within 3 s of a kill with an immediate restart: `slow_recovery`.
-- A failover causes a gap of at most 3 s, and the node's return one of at most 1 s: `slow_failover`, `slow_rejoin`.
+- A failover or a reroute causes a gap of at most 3 s, and the return one of at most 1 s: `slow_failover`,
+  `slow_rejoin`.
 """
 
 from collections.abc import Iterator
@@ -143,12 +146,16 @@ def check_outage(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
             yield Violation("late_refusal", f"{describe_call(call)} received {call.status} during {name}")
 
 
+def has_accepted_probe(fault: Fault, timeline: Timeline, rank: int) -> bool:
+    probes = timeline.list_probes(fault, rank)
+    return any(call.status == 200 and call.sent_at > fault.started_at + HALT_LIMIT_S for call in probes)
+
+
 def check_failover(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
     """All unaffected nodes serve by the end of the fault. Of the affected nodes, at least one refuses or is down."""
     name = describe_fault(fault)
     for rank in list_unaffected_ranks(fault):
-        probes = timeline.list_probes(fault, rank)
-        if not any(call.status == 200 and call.sent_at > fault.started_at + HALT_LIMIT_S for call in probes):
+        if not has_accepted_probe(fault, timeline, rank):
             yield Violation("no_failover", f"rank {rank} accepted no request during {name}")
     answering_ranks = {
         call.rank
@@ -157,6 +164,15 @@ def check_failover(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
     }
     if answering_ranks >= set(fault.affected_ranks):
         yield Violation("split_group", f"ranks {fault.affected_ranks} all answered calls during {name}")
+
+
+def check_reroute(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
+    name = describe_fault(fault)
+    if fault.disabled_cables != fault.faulty_cables:
+        yield Violation("wrong_cables", f"the cables {fault.disabled_cables} were disabled during {name}")
+    for rank in RANKS:
+        if not has_accepted_probe(fault, timeline, rank):
+            yield Violation("no_reroute", f"rank {rank} accepted no request during {name}")
 
 
 def check_transient_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
@@ -175,7 +191,7 @@ def check_speed(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
         gap_s = SHORT_PAUSE_S + timeline.get_pause_overhead_s(fault)
         if gap_s > PAUSE_GAP_LIMIT_S:
             yield Violation("long_gap", f"{describe_fault(fault)} caused a gap of {gap_s:.3f} s")
-    elif fault.effect == "failover":
+    elif fault.effect in ("failover", "reroute"):
         if (gap_s := timeline.get_failover_s(fault)) > FAILOVER_LIMIT_S:
             yield Violation("slow_failover", f"{describe_fault(fault)} caused a gap of {gap_s:.3f} s")
         if (gap_s := timeline.get_rejoin_s(fault)) > REJOIN_LIMIT_S:
@@ -217,6 +233,8 @@ def check_history(history: History, has_speed_limits: bool = True) -> list[Viola
             violations += check_outage(fault, timeline)
         elif fault.effect == "failover":
             violations += check_failover(fault, timeline)
+        elif fault.effect == "reroute":
+            violations += check_reroute(fault, timeline)
         elif fault.effect == "transient":
             violations += check_transient_fault(fault, timeline)
         if has_speed_limits:

@@ -41,7 +41,8 @@ class Call:
 
 # `outage`: lasts beyond the halt limit. `restart`: the node restarts at once. `transient`: must end no epoch.
 # `failover`: the other nodes must serve without one of `Fault.affected_ranks`.
-Effect = Literal["outage", "restart", "transient", "failover"]
+# `reroute`: all nodes must serve without `Fault.faulty_cables`.
+Effect = Literal["outage", "restart", "transient", "failover", "reroute"]
 
 
 @dataclass
@@ -61,6 +62,9 @@ class Fault:
     epoch_after: int | None = None
     # The node that failed, or the two ends of a connection that failed.
     affected_ranks: list[int] = field(default_factory=list)
+    # The ranks at the ends of each faulty cable, and of each that the status had as disabled before `healed_at`.
+    faulty_cables: list[list[int]] = field(default_factory=list)
+    disabled_cables: list[list[int]] = field(default_factory=list)
 
 
 @dataclass

@@ -9,6 +9,8 @@
 - `overlapping_pauses`: Two nodes pause for 600 ms each, and the second begins before the first ends.
 - `cut_*`: One or both directions of a cable, or of the control network: one pair, one node, or four nodes against
   four.
+- `cut_two_cables`, `cut_node_cables`: Any two cables, or all of one node's.
+- `*_cable`: A cable has 50 ms of latency or 2 Mbit/s, or delivers nothing for 0.6 s of each second.
 - `*_inside_frame`: A data connection forwards half of a write, and then stalls or closes, while the cable's
   heartbeats continue.
 - `*_disk`, `*_disks`: A node returns with an empty or old disk, or all die and seven return empty.
@@ -27,7 +29,7 @@ import contextlib
 import functools
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 
 from checker import FAILOVER_LIMIT_S, HALT_LIMIT_S, SHORT_PAUSE_S
 from client import Client
@@ -40,6 +42,7 @@ from proxy import Link
 OUTAGE_S = HALT_LIMIT_S + 0.4
 FAILOVER_S = FAILOVER_LIMIT_S + 0.4
 OVERLAPPING_PAUSE_S = 0.6
+FLAP_S = 0.6
 LONG_PAUSE_S = 10.0
 MAX_READMISSION_DELAY_S = 300.0
 RECOVERY_TIMEOUT_S = 60.0
@@ -84,6 +87,11 @@ class Injector:
             "pause_10_s": self.inject_long_pause,
             "cut_cable_one_way": functools.partial(self.inject_cable_cut, 1),
             "cut_cable_two_way": functools.partial(self.inject_cable_cut, 2),
+            "cut_two_cables": lambda: self.cut_cables(self.generator.sample(self.group.cables, 2), RANKS),
+            "cut_node_cables": lambda: self.inject_node_cable_cut(self.generator.choice(RANKS)),
+            "delayed_cable": functools.partial(self.inject_degraded_cable, delay_s=0.05),
+            "throttled_cable": functools.partial(self.inject_degraded_cable, bits_per_s=2e6),
+            "flapping_cable": functools.partial(self.inject_degraded_cable, is_flapping=True),
             "cut_control_one_way": functools.partial(self.inject_control_cut, 1),
             "cut_control_two_way": functools.partial(self.inject_control_cut, 2),
             "stall_inside_frame": functools.partial(self.inject_frame_cut, False),
@@ -129,6 +137,11 @@ class Injector:
         async with limit_time("all nodes serve", RECOVERY_TIMEOUT_S + delay_s):
             while not all(await asyncio.gather(*map(self.client.is_healthy, RANKS))):
                 await asyncio.sleep(0.02)
+        if await self.fetch_disabled_cables():
+            async with limit_time("all cables are enabled", RECOVERY_TIMEOUT_S + MAX_READMISSION_DELAY_S):
+                while await self.fetch_disabled_cables():
+                    await asyncio.sleep(0.02)
+            await self.wait_until_serving()
 
     async def wait_until_covered(self) -> None:
         async with limit_time("any node can be lost"):
@@ -302,7 +315,60 @@ class Injector:
 
     async def inject_cable_cut(self, direction_count: int) -> None:
         cable = self.generator.choice(self.group.cables)
-        await self.cut_links([cable], self.generator.sample(cable.ranks, direction_count))
+        await self.cut_cables([cable], self.generator.sample(cable.ranks, direction_count))
+
+    async def inject_node_cable_cut(self, rank: int) -> None:
+        await self.cut_cables([cable for cable in self.group.cables if rank in cable.ranks], RANKS)
+
+    def has_detour(self, cables: list[Link]) -> bool:
+        """Returns whether the other cables connect all nodes."""
+        pairs, reached = [set(cable.ranks) for cable in self.group.cables if cable not in cables], {0}
+        for _ in RANKS:
+            reached = reached.union(*(pair for pair in pairs if pair & reached))
+        return len(reached) == len(RANKS)
+
+    async def fetch_disabled_cables(self) -> list[list[int]]:
+        links = (await self.client.fetch_cluster_status(0)).get("links", [])
+        return sorted(sorted(link["ranks"]) for link in links if link["is_disabled"])
+
+    @contextlib.asynccontextmanager
+    async def record_cable_fault(self, cables: list[Link], is_lasting: bool = True) -> AsyncIterator[None]:
+        """The body starts the fault and waits. `cables` are then healed."""
+        async with self.record_fault("reroute", f"cables {[cable.ranks for cable in cables]}"):
+            self.faults[-1].faulty_cables = sorted(list(cable.ranks) for cable in cables if is_lasting)
+            yield
+            disabled_cables = await self.fetch_disabled_cables()
+            optional_cables = [list(cable.ranks) for cable in cables if not is_lasting]
+            self.faults[-1].disabled_cables = [cable for cable in disabled_cables if cable not in optional_cables]
+        for cable in cables:
+            cable.heal()
+
+    async def cut_cables(self, cables: list[Link], source_ranks: Collection[int]) -> None:
+        if not self.has_detour(cables):
+            return await self.cut_links(cables, source_ranks)
+        async with self.record_cable_fault(cables):
+            for cable in cables:
+                cable.cut(source_ranks)
+            await self.probe_outage(FAILOVER_S)
+
+    async def inject_degraded_cable(
+        self, delay_s: float = 0.0, bits_per_s: float | None = None, is_flapping: bool = False
+    ) -> None:
+        async def flap_cable() -> None:
+            while is_flapping:
+                cable.cut(cable.ranks)
+                await asyncio.sleep(FLAP_S)
+                cable.heal()
+                await asyncio.sleep(1 - FLAP_S)
+
+        cable = self.generator.choice(self.group.cables)
+        async with self.record_cable_fault([cable]), limit_time(f"cable {cable.ranks} is disabled"):
+            cable.delay_s, cable.bits_per_s = delay_s, bits_per_s
+            flapping = self.tasks.create_task(flap_cable())
+            while not await self.fetch_disabled_cables():
+                await asyncio.sleep(0.1)
+            await self.probe_outage(max(OUTAGE_S, time.monotonic() - self.faults[-1].started_at + 1.0))
+            flapping.cancel()
 
     async def inject_control_cut(self, direction_count: int) -> None:
         """Cuts one pair, one node from the others, or one half from the other."""
@@ -351,14 +417,17 @@ class Injector:
         self.group.start_nodes([eighth_rank])
 
     async def inject_frame_cut(self, closes_connection: bool) -> None:
+        for cable in self.group.cables:
+            cable.reset_traffic()
+        await asyncio.sleep(0.5)
         # A schedule need not use every cable.
         cables = sorted(self.group.cables, key=Link.get_traffic)[len(self.group.cables) // 2 :]
         cable = self.generator.choice(cables)
         async with limit_time(f"cable {cable.ranks} carries a frame"):
             await cable.cut_inside_frame(closes_connection)
-        async with self.record_fault("outage", f"cable {cable.ranks}", cut_ranks=cable.ranks):
-            await self.probe_outage()
-        cable.heal()
+        # A spare connection can replace a closed one.
+        async with self.record_cable_fault([cable], is_lasting=not closes_connection):
+            await self.probe_outage(FAILOVER_S)
 
     async def inject_empty_disk(self) -> None:
         rank = self.choose_rank()

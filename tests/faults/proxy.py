@@ -4,6 +4,7 @@ A cut buffers the bytes and the close of a direction, and healing delivers them 
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import cast
 
@@ -20,9 +21,12 @@ class Endpoint(asyncio.Protocol):
         self.source_rank = source_rank
         self.transport: asyncio.Transport | None = None
         self.buffer = bytearray()
+        self.delayed_chunks: deque[bytes] = deque()
+        # When the chunks so far have passed `Link.bits_per_s`.
+        self.idle_at = 0.0
         self.is_closed = False
         self.is_stalled = link.stalls_new_connections
-        self.received_byte_count = 0
+        self.read_count = 0
         self.on_truncation: Callable[[Endpoint], None] | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -43,13 +47,16 @@ class Endpoint(asyncio.Protocol):
             self.connection_lost(None)
 
     def data_received(self, data: bytes) -> None:
-        if self.link.delay_s:
-            asyncio.get_running_loop().call_later(self.link.delay_s, self.forward_data, data)
+        if self.link.delay_s or self.link.bits_per_s or self.delayed_chunks:
+            loop = asyncio.get_running_loop()
+            self.idle_at = max(self.idle_at, loop.time()) + 8 * len(data) / (self.link.bits_per_s or float("inf"))
+            self.delayed_chunks.append(data)
+            loop.call_at(self.idle_at + self.link.delay_s, lambda: self.forward_data(self.delayed_chunks.popleft()))
         else:
             self.forward_data(data)
 
     def forward_data(self, data: bytes) -> None:
-        self.received_byte_count += len(data)
+        self.read_count += 1
         self.buffer += data
         if self.on_truncation and len(self.buffer) > 1:
             # An odd offset is never a boundary of frames whose lengths are even.
@@ -98,8 +105,9 @@ class Link:
         self.endpoints: set[Endpoint] = set()
         self.cut_source_ranks: set[int] = set()
         self.stalls_new_connections = False
-        # Added in each direction. Lowering it would reorder the bytes in flight.
+        # Both apply to each direction of each connection.
         self.delay_s = 0.0
+        self.bits_per_s: float | None = None
 
     async def listen(self) -> None:
         loop = asyncio.get_running_loop()
@@ -108,8 +116,13 @@ class Link:
     def cut(self, source_ranks: Iterable[int]) -> None:
         self.cut_source_ranks.update(source_ranks)
 
+    def reset_traffic(self) -> None:
+        for endpoint in self.endpoints:
+            endpoint.read_count = 0
+
     def get_traffic(self) -> int:
-        return sum(endpoint.received_byte_count for endpoint in self.endpoints)
+        """Counts reads and not bytes, because a probe of the cable has more bytes than many frames."""
+        return sum(endpoint.read_count for endpoint in self.endpoints)
 
     async def cut_inside_frame(self, closes_connection: bool) -> None:
         """Forwards half of the next write on the busiest connection, and nothing after it.
@@ -117,7 +130,7 @@ class Link:
         Other connections, such as a cable's heartbeat, continue. New connections stall until `heal`.
         """
         truncated: asyncio.Future[Endpoint] = asyncio.get_running_loop().create_future()
-        max(self.endpoints, key=lambda endpoint: endpoint.received_byte_count).on_truncation = truncated.set_result
+        max(self.endpoints, key=lambda endpoint: endpoint.read_count).on_truncation = truncated.set_result
         endpoint = await truncated
         self.stalls_new_connections = True
         if closes_connection:
@@ -125,7 +138,7 @@ class Link:
 
     def heal(self) -> None:
         self.cut_source_ranks.clear()
-        self.stalls_new_connections = False
+        self.stalls_new_connections, self.delay_s, self.bits_per_s = False, 0.0, None
         for endpoint in list(self.endpoints):
             endpoint.is_stalled = False
             endpoint.flush()

@@ -21,7 +21,7 @@ def measure_fault(fault: Fault, timeline: Timeline) -> Iterator[tuple[str, float
         yield "Last token", timeline.get_halt_s(fault)
         if ranks := list_live_ranks(fault):
             yield "Refusal", timeline.get_refusal_s(fault, ranks)
-    if fault.effect == "failover":
+    if fault.effect in ("failover", "reroute"):
         yield "Gap", timeline.get_failover_s(fault)
         yield "Rejoin gap", timeline.get_rejoin_s(fault)
     elif fault.effect != "transient" and fault.serving_at:

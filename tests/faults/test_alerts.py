@@ -119,6 +119,12 @@ async def cut_cable(group: NodeGroup) -> None:
     next(link for link in group.cables if link.ranks == (2, FAULTY_RANK)).cut([2, FAULTY_RANK])
 
 
+async def cut_node_cables(group: NodeGroup) -> None:
+    for link in group.cables:
+        if FAULTY_RANK in link.ranks:
+            link.cut(link.ranks)
+
+
 async def cut_control_link(group: NodeGroup) -> None:
     next(link for link in group.control_links if link.ranks == (2, FAULTY_RANK)).cut([2, FAULTY_RANK])
 
@@ -168,7 +174,8 @@ FAULT_CASES: list[tuple[Callable[[NodeGroup], Awaitable[None]], int, set[Alert]]
     (kill_node, 1, {("CalderaGroupReduced", FAULTY_NODE), NODE_MISSING, SCRAPE_FAILED}),
     (kill_all_nodes, 0, {GROUP_DOWN} | {("CalderaScrapeFailed", f"node-{rank}") for rank in RANKS}),
     (isolate_node, 1, {("CalderaGroupReduced", FAULTY_NODE), NODE_MISSING}),
-    (cut_cable, 0, {GROUP_DOWN, ("CalderaCableDown", "node-2", FAULTY_NODE)}),
+    (cut_cable, 0, {("CalderaCableDown", "node-2", FAULTY_NODE)}),
+    (cut_node_cables, 0, {GROUP_DOWN} | {("CalderaCableDown", *alert[1:]) for alert in SLOW_CABLES}),
     (
         cut_control_link,
         0,
@@ -195,6 +202,7 @@ EDITED_CASES: list[tuple[str, str, Alert]] = [
     (f"caldera_memory_errors{NODE_PATTERN}", "1", ("CalderaMemoryErrors", FAULTY_NODE)),
     (f"caldera_memory_faulty{NODE_PATTERN}", "1", ("CalderaMemoryFaulty", FAULTY_NODE)),
     (f"caldera_sum_mismatches{NODE_PATTERN}", "0+1", ("CalderaSumMismatches",)),
+    (f'caldera_link_disabled.*a="node-2",b="{FAULTY_NODE}"', "1", ("CalderaCableUnstable", "node-2", FAULTY_NODE)),
     ("caldera_ended_epochs_total", "0+1", ("CalderaGroupUnstable",)),
 ]
 

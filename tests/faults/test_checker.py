@@ -256,3 +256,13 @@ def test_token_from_partial_reduction_is_reported(tmp_path: Path) -> None:
     [violation] = check_reference(history, BINARY, directory / "model.gguf", tmp_path / "records.jsonl")
     assert violation.rule == "wrong_token"
     assert "the token at index 5 differs" in violation.description
+
+
+def test_reroute_needs_every_node_and_exactly_the_faulty_cables() -> None:
+    history = create_failover_history()
+    fault = history.faults[0]
+    fault.effect, fault.affected_ranks, fault.faulty_cables = "reroute", [], [[2, 7]]
+    assert [violation.rule for violation in check_history(history)] == ["wrong_cables", "no_reroute"]
+    fault.disabled_cables = [[2, 7]]
+    inject_answering_isolated_node(history)
+    assert check_history(history) == []

@@ -1,13 +1,13 @@
 //! Seeded schedules of crashes, pauses and cuts on groups of up to 8 nodes, with virtual time.
 
 use caldera_cluster::formation::HEARTBEAT_INTERVAL_NS;
-use caldera_cluster::formation::{ChannelId, EndCause};
+use caldera_cluster::formation::{ChannelId, ChannelKind, EndCause, Epoch};
 use caldera_system::NodeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::world::{CaughtUpRule, Event, IDENTITY, LOST_WRITE, World};
+use crate::world::{CaughtUpRule, Connection, Event, IDENTITY, LOST_WRITE, World};
 
 const STEP_MS: u64 = 10;
 const HALT_LIMIT_MS: u64 = 2000;
@@ -187,14 +187,17 @@ impl Simulation {
         }
     }
 
-    /// Returns whether a group of `members` needs the node or the connection that `kind` has made fail.
-    fn is_affected(&self, members: NodeSet, kind: FaultKind) -> bool {
+    /// Returns whether `epoch` needs the node or the connection that `kind` has made fail.
+    fn is_affected(&self, epoch: &Epoch, kind: FaultKind) -> bool {
+        let members = epoch.members;
         match kind {
             FaultKind::Pause { rank } | FaultKind::Crash { rank, .. } | FaultKind::Mismatch { rank } => {
                 members.contains(rank)
             }
             FaultKind::Cut { connection, .. } => {
-                self.world.connections[connection].ranks.iter().all(|&rank| members.contains(rank))
+                let Connection { ranks, kind, .. } = *self.world.connections[connection];
+                ranks.iter().all(|&rank| members.contains(rank))
+                    && (kind == ChannelKind::Control || !epoch.disabled_cables.contains(&ranks.into()))
             }
             FaultKind::Partition { side } => !members.is_subset(side) && !(members & side).is_empty(),
             FaultKind::Instant(_) => false,
@@ -211,7 +214,7 @@ impl Simulation {
             for (rank, formation) in world.processes.iter().map(|process| &process.formation).enumerate() {
                 // Paused nodes are included: they must have no lease at the instant at which they wake.
                 let is_late = formation.has_lease(world.get_clock_ns(rank))
-                    && self.is_affected(formation.get_members(), fault.kind);
+                    && self.is_affected(world.get_epoch(rank).unwrap(), fault.kind);
                 assert!(
                     !is_late,
                     "seed {seed}: rank {rank} has a lease at {now_ms} ms, despite {fault:?} of {faults:?}"

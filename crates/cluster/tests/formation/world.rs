@@ -39,7 +39,7 @@ pub struct Process {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Connection {
     pub ranks: [usize; 2],
-    kind: ChannelKind,
+    pub kind: ChannelKind,
     pub is_open: [bool; 2],
     pub inboxes: [VecDeque<Shared<Heartbeat>>; 2],
 }

@@ -54,9 +54,31 @@ async fn second_node_leads_until_the_first_returns() {
 }
 
 #[tokio::test]
-async fn cut_cable_excludes_one_of_its_ends_and_both_sides_say_why() {
+async fn cut_cable_with_a_detour_is_disabled_until_it_is_repaired() {
     let (mut config, _directory) = create_config(3);
     close_ring(&mut config);
+    config.settings.max_missing_nodes = Some(1);
+    let proxy = Proxy::start(config.cables[1].a.address).await;
+    config.cables[1].a.dial = Some(proxy.address);
+    let nodes = start_group(&config).await;
+    for (is_cut, expected_warning, expected_link_counts) in
+        [(true, Some("disabled cable: node-1 to node-2 (down)"), [2, 1, 1]), (false, None, [2, 2, 2])]
+    {
+        proxy.set_blocked([is_cut; 2]);
+        wait_until(TIMEOUT, "the cables change", || {
+            nodes
+                .iter()
+                .map(TestNode::get_status)
+                .all(|status| status.state == GroupState::Serving && status.warning.as_deref() == expected_warning)
+        })
+        .await;
+        assert!(nodes.iter().map(|node| node.rank.0.lock().unwrap().links.len()).eq(expected_link_counts));
+    }
+}
+
+#[tokio::test]
+async fn cut_cable_without_a_detour_excludes_one_of_its_ends_and_both_sides_say_why() {
+    let (mut config, _directory) = create_config(3);
     config.settings.max_missing_nodes = Some(1);
     let proxy = Proxy::start(config.cables[1].a.address).await;
     config.cables[1].a.dial = Some(proxy.address);
