@@ -187,6 +187,7 @@ fn spawn_standby_thread(
         let set_result = |result| state.send_modify(|state| state.standby_result = Some(result));
         let Ok(Some(loader)) = receiver.recv() else { return set_result(Ok(())) };
         caldera_system::lower_thread_priority();
+        caldera_system::CpuTopology::detect().interleave_memory(&plan.rank_options.pool.cores);
         let (thread_count, start) =
             (plan.rank_options.pool.thread_count.div_ceil(THREADS_PER_STANDBY_THREAD), Instant::now());
         let result = loader.load_copies(&plan.checkpoint, thread_count).map_err(|error| error.to_string());

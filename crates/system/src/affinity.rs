@@ -1,5 +1,6 @@
 //! Which cores a thread may run on. It only affects speed, so a refusal leaves the thread as it was.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 #[cfg(target_os = "linux")]
@@ -49,8 +50,21 @@ impl SystemThread {
     pub fn set_allowed_cores(self, _cores: &[usize]) {}
 }
 
+/// The cores that the main thread had before it pinned itself, which it does only as the driver of a benchmark.
+static UNPINNED_MAIN_THREAD_CORES: OnceLock<Vec<usize>> = OnceLock::new();
+
 pub(crate) fn pin_current_thread(core: Option<usize>) {
-    core.inspect(|&core| SystemThread::CURRENT.set_allowed_cores(&[core]));
+    let Some(core) = core else { return };
+    if std::thread::current().name() == Some("main") {
+        UNPINNED_MAIN_THREAD_CORES.get_or_init(|| SystemThread::CURRENT.list_allowed_cores());
+    }
+    SystemThread::CURRENT.set_allowed_cores(&[core]);
+}
+
+/// Returns the cores of this process's unpinned threads, which `restrict_unpinned_threads` may change at any time.
+pub(crate) fn list_service_cores() -> Vec<usize> {
+    let main_thread = SystemThread(std::process::id().cast_signed());
+    UNPINNED_MAIN_THREAD_CORES.get().cloned().unwrap_or_else(|| main_thread.list_allowed_cores())
 }
 
 /// Restricts every thread of a process that is not pinned to one core, and the threads that those spawn, to `cores`.

@@ -5,6 +5,7 @@ mod aligned_buffer;
 mod bad_blocks;
 mod barrier;
 mod clock;
+mod contention;
 mod core_probe;
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
@@ -32,6 +33,7 @@ pub use aligned_buffer::AlignedBuffer;
 pub use bad_blocks::{is_unreadable_block, overwrite_blocks};
 pub use barrier::Barrier;
 pub use clock::get_monotonic_ns;
+pub use contention::RunDelayCounter;
 pub use core_probe::CoreProbe;
 #[cfg(target_os = "linux")]
 pub use interface::{Interface, find_direct_interface, list_shared_subnet_interfaces};

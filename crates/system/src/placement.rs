@@ -30,10 +30,13 @@ impl Placement {
             }
             _ => 0,
         };
+        // SMT siblings share the L2 cache that a thread's prefetched weights fill.
+        let max_thread_count = if rank_count == 1 { topology.count_physical_cores() } else { cores_per_rank };
+        let max_thread_count = max_thread_count.clamp(1, MAX_THREAD_COUNT);
         // The smaller ranks are spread out, so that they belong to different I/O threads of their peers.
         let get_thread_count = |rank: usize| {
             let spared_count = split_evenly(missing_spare_count, rank_count, rank).len();
-            requested_thread_count.unwrap_or((cores_per_rank - spared_count).clamp(1, MAX_THREAD_COUNT))
+            requested_thread_count.unwrap_or((cores_per_rank - spared_count).clamp(1, max_thread_count))
         };
         let thread_counts: Vec<usize> = (0..rank_count).map(get_thread_count).collect();
         let can_spin = cores_per_rank >= 2 && thread_counts.iter().all(|&thread_count| thread_count <= cores_per_rank);

@@ -74,6 +74,15 @@ impl CpuTopology {
         self.cores.chunk_by(|left, right| left.physical_core == right.physical_core).count()
     }
 
+    /// Orders the cores to which a thread of `original_id` may move: that core, then those of its cache, then those of its
+    /// NUMA node.
+    pub(crate) fn get_move_cost(&self, original_id: usize, target_id: usize) -> [bool; 3] {
+        let find_core = |id: usize| self.cores.iter().find(|core| core.id == id);
+        find_core(original_id).zip(find_core(target_id)).map_or([true; 3], |(original, target)| {
+            [original.numa_node != target.numa_node, original.cache != target.cache, original.id != target.id]
+        })
+    }
+
     /// Returns the NUMA nodes of `core_ids`, or of all cores if it is empty.
     pub fn list_numa_nodes(&self, core_ids: &[usize]) -> Vec<usize> {
         let cores = self.cores.iter().filter(|core| core_ids.is_empty() || core_ids.contains(&core.id));

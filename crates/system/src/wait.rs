@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::get_monotonic_ns;
+use crate::contention::avoid_contended_core;
 
 /// How compute threads wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +56,9 @@ impl Backoff {
     pub fn wait(&mut self) {
         self.wait_count = self.wait_count.wrapping_add(1);
         match self.policy {
-            WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => std::hint::spin_loop(),
+            WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => {
+                std::hint::spin_loop();
+            }
             WaitPolicy::Spin => self.yield_core(),
             WaitPolicy::Park if self.wait_count <= YIELDS_BEFORE_SLEEP => std::thread::yield_now(),
             WaitPolicy::Park | WaitPolicy::Sleep => std::thread::sleep(SLEEP_DURATION),
@@ -66,6 +69,7 @@ impl Backoff {
     /// take a slice in every wait, whatever its priority.
     fn yield_core(&mut self) {
         let now_ns = get_monotonic_ns();
+        avoid_contended_core(now_ns);
         let wait_ns = now_ns - *self.first_yield_ns.get_or_insert(now_ns);
         if now_ns < YIELD_RESUME_NS.get() && wait_ns < MAX_UNYIELDING_WAIT_NS {
             return;

@@ -35,6 +35,15 @@ fn one_rank_uses_every_numa_node_cache_and_physical_core_before_a_sibling() {
 }
 
 #[test]
+fn one_rank_gets_a_thread_for_each_physical_core_and_leaves_the_siblings_to_the_api() {
+    let placement = Placement::new(&create_workstation_topology(), 1, None);
+    assert_eq!(
+        (placement.rank_cores.concat(), placement.service_cores),
+        (Vec::from_iter(0..16), Vec::from_iter(16..32))
+    );
+}
+
+#[test]
 fn ranks_share_no_physical_core_and_stay_in_one_numa_node() {
     let topology = create_workstation_topology();
     let rank_cores = Placement::new(&topology, 8, None).rank_cores;

@@ -182,7 +182,8 @@ impl HardwareArguments {
         );
         let thread_count = match self.shared {
             true => (core_count / sharing_count).min(MAX_THREAD_COUNT),
-            false => get_default_thread_count(core_count, 1),
+            false => get_default_thread_count(core_count, 1)
+                .min(self.cores.unwrap_or_else(|| CpuTopology::detect().count_physical_cores())),
         };
         let machine_thread_count = match self.shared {
             true => Placement::new(&CpuTopology::from_core_count(core_count), sharing_count, None)

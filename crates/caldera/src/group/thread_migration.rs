@@ -121,11 +121,14 @@ impl ThreadMigrator {
         pinned_threads.map(|(thread, _)| thread).collect()
     }
 
-    /// A node that is still loading has not pinned all of its threads.
+    /// A node that is still loading has not pinned all of its threads. A thread on a service core has left a contended one.
     fn is_group_computing(&self) -> bool {
         self.process_ids.iter().enumerate().all(|(rank, process_id)| {
             let threads = process_id.map(list_pinned_threads).unwrap_or_default();
-            threads.len() == self.list_cores(&self.core_ranks, Some(rank)).len() && threads[0].0.is_runnable()
+            let cores = self.list_cores(&self.core_ranks, Some(rank));
+            threads.len() == cores.len()
+                && threads.iter().all(|(_, core)| cores.contains(core))
+                && threads[0].0.is_runnable()
         })
     }
 

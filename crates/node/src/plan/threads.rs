@@ -9,7 +9,10 @@ use caldera_system::{CpuTopology, Placement, PoolOptions, WaitPolicy};
 /// and then also fills in `settings.service_cores`.
 pub fn plan_threads(settings: &mut Settings, topology: &CpuTopology, is_on_loopback: bool) -> Result<PoolOptions> {
     let (core_count, mut cores) = (topology.get_core_count(), settings.cores.clone().unwrap_or_default());
-    let default_thread_count = if cores.is_empty() { get_default_thread_count(core_count, 1) } else { cores.len() };
+    let default_thread_count = match cores.len() {
+        0 => get_default_thread_count(core_count, 1).min(topology.count_physical_cores()),
+        pinned_count => pinned_count,
+    };
     let thread_count = settings.threads.unwrap_or(default_thread_count);
     ensure!(
         settings.service_cores.is_none() || cores.len() >= thread_count,
