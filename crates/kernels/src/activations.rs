@@ -1,5 +1,7 @@
 //! Input rows of matrix products, as `f32` and as 8-bit blocks.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use caldera_system::SharedSlice;
 
@@ -140,6 +142,14 @@ impl Activations {
 
     pub(crate) fn get_quantized_blocks(&self) -> &[QuantizedBlock] {
         &self.quantized_blocks
+    }
+
+    /// Returns `blocks` of `row` in the form that a `weight_type` matrix reads.
+    pub(crate) fn get_block_bytes(&self, weight_type: WeightType, row: usize, blocks: Range<usize>) -> &[u8] {
+        match weight_type.is_quantized() {
+            true => bytemuck::cast_slice(&self.quantized_blocks[row * self.row_stride..][blocks]),
+            false => bytemuck::cast_slice(&self.float_blocks[row * self.row_stride..][blocks]),
+        }
     }
 
     pub(crate) fn get_writer(&mut self) -> ActivationWriter<'_> {

@@ -17,6 +17,7 @@ pub mod panic_guard;
 mod placement;
 #[allow(unsafe_code)]
 mod pool;
+mod prefetch_queue;
 mod progress;
 #[allow(unsafe_code)]
 mod shared_slice;
@@ -39,11 +40,12 @@ pub use core_probe::CoreProbe;
 pub use interface::{Interface, find_direct_interface, list_shared_subnet_interfaces};
 pub use memory::{
     CACHE_LINE_BYTE_COUNT, HugeBuffer, fix_allocator_thresholds, load_into_cache, prefetch_bytes, prefetch_into_l1,
-    prefetch_line, release_free_memory,
+    prefetch_line, prefetch_value, release_free_memory,
 };
 pub use node_set::{NodeId, NodeSet, NodeSetIterator};
 pub use placement::Placement;
 pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
+pub use prefetch_queue::PrefetchQueue;
 pub use progress::{WorkCounters, record_network_poll, record_work_unit};
 pub use shared_slice::SharedSlice;
 pub use tcp::{count_retransmissions, shorten_retransmission_timeout};

@@ -145,20 +145,33 @@ pub fn load_into_cache(bytes: &[u8]) {
 /// queue is full, so use `load_into_cache` for more than a few dozen lines at once.
 #[inline]
 pub fn prefetch_bytes(bytes: &[u8]) {
-    prefetch_lines::<false>(bytes);
+    prefetch_addresses::<false>(get_addresses(bytes));
 }
 
 /// Like `prefetch_bytes`, but into the L1 cache: for bytes that are read within the next few microseconds.
 #[inline]
 pub fn prefetch_into_l1(bytes: &[u8]) {
-    prefetch_lines::<true>(bytes);
+    prefetch_addresses::<true>(get_addresses(bytes));
+}
+
+/// Like `prefetch_into_l1`, for the fields of `value`.
+#[inline]
+pub fn prefetch_value<T>(value: &T) {
+    let Range { start, end } = get_addresses(value);
+    prefetch_addresses::<true>(start - start % CACHE_LINE_BYTE_COUNT..end);
 }
 
 #[inline(always)]
-fn prefetch_lines<const IS_L1: bool>(bytes: &[u8]) {
+fn get_addresses<T: ?Sized>(value: &T) -> Range<usize> {
+    let start = std::ptr::from_ref(value).addr();
+    start..start + size_of_val(value)
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_addresses<const IS_L1: bool>(Range { start, end }: Range<usize>) {
     // `chunks` would compute the length of each line, in a dependency chain of three cycles per line.
-    for index in 0..bytes.len().div_ceil(CACHE_LINE_BYTE_COUNT) {
-        prefetch_line::<IS_L1>(bytes.as_ptr().wrapping_add(index * CACHE_LINE_BYTE_COUNT));
+    for index in 0..(end - start).div_ceil(CACHE_LINE_BYTE_COUNT) {
+        prefetch_line::<IS_L1>(std::ptr::without_provenance(start + index * CACHE_LINE_BYTE_COUNT));
     }
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::get_monotonic_ns;
 use crate::contention::avoid_contended_core;
+use crate::prefetch_queue::prefetch_queued_lines;
 
 /// How compute threads wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +58,7 @@ impl Backoff {
         self.wait_count = self.wait_count.wrapping_add(1);
         match self.policy {
             WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => {
+                prefetch_queued_lines();
                 std::hint::spin_loop();
             }
             WaitPolicy::Spin => self.yield_core(),

@@ -40,7 +40,9 @@ fn spinning_thread_leaves_a_busy_core_and_returns_when_it_is_idle() {
         scope.spawn(|| {
             SystemThread::CURRENT.set_allowed_cores(shared_core);
             let start = Instant::now();
-            while is_busy.load(Ordering::Relaxed) && start.elapsed() < MOVE_TIMEOUT {}
+            while is_busy.load(Ordering::Relaxed) && start.elapsed() < MOVE_TIMEOUT {
+                std::hint::spin_loop();
+            }
         });
         scope.spawn(|| {
             SystemThread::CURRENT.set_allowed_cores(shared_core);

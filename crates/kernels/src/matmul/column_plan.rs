@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use caldera_system::split_evenly;
+
 use super::schedule::{JobSizes, Piece, estimate_panel_cost, get_chunk_row_count};
 use crate::matrix::{Matrix, PANEL_WIDTH, Panels};
 
@@ -24,12 +26,16 @@ pub(super) struct ColumnJob<'a, const N: usize> {
     unit_count: u32,
     chunk_unit_count: u32,
     unit_cost: usize,
-    start_cost: usize,
+    pub(super) start_cost: usize,
 }
 
 impl<const N: usize> ColumnJob<'_, N> {
-    fn get_panel_count(&self) -> usize {
+    pub(super) fn get_panel_count(&self) -> usize {
         self.output_count.div_ceil(PANEL_WIDTH)
+    }
+
+    pub(super) fn get_panel_cost(&self) -> usize {
+        self.unit_cost * self.unit_count as usize
     }
 }
 
@@ -134,6 +140,21 @@ impl<'a, const N: usize> ColumnPlan<'a, N> {
         self.workload.add_job(&matrices, rows, 2 * panel_count, job.unit_cost * unit_count * panel_count);
         self.unit_count += unit_count * panel_count;
         self.jobs.push(job);
+    }
+
+    /// Divides the panels of the first `job_count` jobs evenly, and returns the cost at which each thread's part starts,
+    /// followed by the end of the last. For a job with several chunks of rows, a part has other panels of equal cost.
+    pub(super) fn split_leading_jobs(&self, job_count: usize, thread_count: usize) -> Vec<usize> {
+        let mut jobs = &self.jobs[..job_count.min(self.jobs.len())];
+        let (panel_count, mut first_panel) = (jobs.iter().map(ColumnJob::get_panel_count).sum(), 0);
+        let locate_part = |thread_index: usize| {
+            let panel_index = split_evenly(panel_count, thread_count, thread_index).start;
+            while panel_index > first_panel + jobs.first()?.get_panel_count() {
+                first_panel += jobs.split_off_first()?.get_panel_count();
+            }
+            Some(jobs[0].start_cost + (panel_index - first_panel) * jobs[0].get_panel_cost())
+        };
+        (0..=thread_count).map_while(locate_part).collect()
     }
 
     /// Visits the weights of the share of thread `thread_index`, in the order in which it reads them.

@@ -145,7 +145,7 @@ fn multiply_panel<S: Simd>(
     if part_offsets.len() > 1 {
         let [sums, remainders] = products;
         for (sums, remainders) in sums.iter_mut().zip(&remainders[..rows.len()]) {
-            sums.0.iter_mut().zip(remainders.0).for_each(|(sum, remainder)| *sum += remainder);
+            sums.add_remainder(remainders);
         }
     }
 }

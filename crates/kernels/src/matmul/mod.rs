@@ -3,8 +3,10 @@
 
 mod block;
 mod buffered;
+mod chain;
 mod column_plan;
 mod column_task;
+mod piece_queue;
 mod prefetch;
 mod project;
 mod reduce;

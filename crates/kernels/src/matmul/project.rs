@@ -2,11 +2,13 @@
 
 use std::cell::RefCell;
 
-use caldera_system::{SharedSlice, ThreadPool};
+use caldera_system::{SharedSlice, ThreadPool, split_evenly};
 
 use super::assert_readable;
+use super::chain::ChainedSplit;
 use super::column_plan::{ColumnJob, ColumnPlan};
 use super::column_task::multiply_tasks;
+use super::tile::PanelRow;
 use crate::activations::Activations;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::{Matrix, PANEL_WIDTH};
@@ -69,8 +71,38 @@ impl Kernels {
         get_job: impl Fn(usize) -> GatedProjection<'a>,
         output: &mut Activations,
     ) {
+        self.project_cached_gated(pool, input, (job_count, get_job), 0, output);
+    }
+
+    /// Like `project_gated`, but each thread starts with its `visit_cached_bytes` of the first `cached_job_count` jobs.
+    pub fn project_cached_gated<'a>(
+        self,
+        pool: &ThreadPool,
+        input: &Activations,
+        (job_count, get_job): (usize, impl Fn(usize) -> GatedProjection<'a>),
+        cached_job_count: usize,
+        output: &mut Activations,
+    ) {
         let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), pool.get_thread_count());
-        run_gated_projections(self, pool, input, &plan, output);
+        let cached_bounds = plan.split_leading_jobs(cached_job_count, pool.get_thread_count());
+        run_gated_projections(self, pool, input, &plan, &cached_bounds, output);
+    }
+
+    /// Visits the part of `matrices`, which are gate and up of each cached job, that thread `thread_index` reads in
+    /// `project_cached_gated`. It does not depend on the jobs' rows, so a thread can load it before those are known.
+    pub fn visit_cached_bytes<'a>(
+        self,
+        matrices: impl Iterator<Item = [&'a Matrix; 2]> + Clone,
+        thread_index: usize,
+        thread_count: usize,
+        mut visit: impl FnMut(&'a [u8]),
+    ) {
+        let panels =
+            matrices.flat_map(|pair| (0..pair[0].get_layout().get_panel_count()).map(move |index| (pair, index)));
+        let part = split_evenly(panels.clone().count(), thread_count, thread_index);
+        for (pair, index) in panels.skip(part.start).take(part.len()) {
+            pair.into_iter().for_each(|matrix| visit(matrix.get_panels().select(index..index + 1).get_bytes()));
+        }
     }
 
     /// Visits the weights that thread `thread_index` reads in `project` with the same jobs, in order.
@@ -83,7 +115,10 @@ impl Kernels {
         mut visit: impl FnMut(&'a [u8]),
     ) {
         let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), thread_count);
-        plan.visit_bytes(thread_index, thread_count, &mut visit);
+        match ChainedSplit::new(&plan, thread_count) {
+            Some(split) => split.visit_bytes(thread_index, &mut visit),
+            None => plan.visit_bytes(thread_index, thread_count, &mut visit),
+        }
     }
 
     /// Visits the weights that thread `thread_index` reads in `project_gated` with the same jobs, in order.
@@ -127,6 +162,20 @@ fn run_projections(
         }
     }
     let output = SharedSlice::new(output);
+    let store = move |job: &ColumnJob<'_, 1>, panel_index: usize, index: usize, values: &PanelRow| {
+        let first_column = panel_index * PANEL_WIDTH;
+        let start = job.rows[index] as usize * stride + job.output_offset + first_column;
+        let width = PANEL_WIDTH.min(job.output_count - first_column);
+        // SAFETY: the outputs of the jobs' rows are disjoint, and each panel of each row is stored exactly once.
+        let target = unsafe { output.get_mut(start..start + width) };
+        match <&mut [f32; PANEL_WIDTH]>::try_from(&mut *target) {
+            Ok(target) => *target = values.0,
+            Err(_) => target.copy_from_slice(&values.0[..width]),
+        }
+    };
+    if let Some(split) = ChainedSplit::new(plan, pool.get_thread_count()) {
+        return split.multiply_jobs(kernels, pool, input, store);
+    }
     let jobs = plan.jobs.as_slice();
     plan.workload.run_pieces(pool, plan.workload.cost, plan.unit_count, move |piece| {
         dispatch!(kernels, |simd| multiply_tasks(
@@ -135,17 +184,7 @@ fn run_projections(
             jobs,
             piece,
             #[inline(always)]
-            |task, index, [values]| {
-                let first_column = task.panel_index * PANEL_WIDTH;
-                let start = task.job.rows[index] as usize * stride + task.job.output_offset + first_column;
-                let width = PANEL_WIDTH.min(task.job.output_count - first_column);
-                // SAFETY: the outputs of the jobs' rows are disjoint, and each panel of each row is in exactly one task.
-                let target = unsafe { output.get_mut(start..start + width) };
-                match <&mut [f32; PANEL_WIDTH]>::try_from(&mut *target) {
-                    Ok(target) => *target = values.0,
-                    Err(_) => target.copy_from_slice(&values.0[..width]),
-                }
-            }
+            |task, index, [values]| store(task.job, task.panel_index, index, values)
         ));
     });
 }
@@ -155,6 +194,7 @@ fn run_gated_projections(
     pool: &ThreadPool,
     input: &Activations,
     plan: &ColumnPlan<'_, 2>,
+    cached_bounds: &[usize],
     output: &mut Activations,
 ) {
     let get_rows = |job: &ColumnJob<'_, 2>| job.output_offset..job.output_offset.saturating_add(job.rows.len());
@@ -174,7 +214,7 @@ fn run_gated_projections(
     }
     let writer = output.get_writer();
     let jobs = plan.jobs.as_slice();
-    plan.workload.run_pieces(pool, plan.workload.cost, plan.unit_count, move |piece| {
+    plan.workload.run_pieces_after_cached(pool, cached_bounds, plan.workload.cost, plan.unit_count, move |piece| {
         dispatch!(kernels, |simd| multiply_tasks(
             simd,
             input,

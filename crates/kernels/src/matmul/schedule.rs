@@ -1,12 +1,10 @@
 //! Distribution of work over threads. No choice made here affects a result.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrayvec::ArrayVec;
-use caldera_system::{MAX_THREAD_COUNT, ThreadPool, split_evenly};
-use crossbeam_utils::CachePadded;
+use caldera_system::{PrefetchQueue, ThreadPool, split_evenly};
 
+use super::piece_queue::PieceQueues;
 use crate::matrix::Panels;
 
 /// Costs are in units of about 0.15 ns. Below this cost, a fork-join and its cache misses take longer than they save.
@@ -69,11 +67,11 @@ pub(super) struct JobSizes {
 
 /// The part of a batch of jobs that one thread processes in one go.
 pub(super) struct Piece {
-    /// The thread whose share contains the piece.
+    /// The thread that processes the piece.
     pub(super) thread_index: usize,
     /// A range of the *items* that a split by column distributes.
     pub(super) items: Range<usize>,
-    /// The end of the thread share that contains `items`.
+    /// The end of the consecutive items that the thread expects to process.
     pub(super) share_end: usize,
     /// `None` selects all rows.
     pub(super) rows: Option<Range<usize>>,
@@ -182,6 +180,20 @@ impl JobSizes {
         task_count: usize,
         task: impl Fn(Piece) + Sync,
     ) {
+        self.run_pieces_after_cached(pool, &[], item_count, task_count, task);
+    }
+
+    /// Like `run_pieces`, but in a split by column, thread `i` first processes the items from `cached_bounds[i]` to
+    /// `cached_bounds[i + 1]`, whose weights it has prefetched. Those bounds are empty or ascend from 0.
+    #[inline]
+    pub(super) fn run_pieces_after_cached(
+        self,
+        pool: &ThreadPool,
+        cached_bounds: &[usize],
+        item_count: usize,
+        task_count: usize,
+        task: impl Fn(Piece) + Sync,
+    ) {
         let thread_count = pool.get_thread_count();
         let piece_count = match self.choose_split(thread_count) {
             Split::None => return task(self.get_share(item_count, 0, thread_count)),
@@ -195,18 +207,29 @@ impl JobSizes {
         if piece_count < 2 {
             return pool.run(move |thread_index| task(self.get_share(item_count, thread_index, thread_count)));
         }
-        let mut cursors = ArrayVec::<CachePadded<AtomicUsize>, MAX_THREAD_COUNT>::new();
-        cursors.extend((0..thread_count).map(|_| CachePadded::default()));
-        pool.run(|thread_index| {
-            for owner in (thread_index..thread_count).chain(0..thread_index) {
-                // Unlike an increment, a load does not take the line from the other threads that check it.
-                while cursors[owner].load(Ordering::Relaxed) < piece_count
-                    && let piece_index = cursors[owner].fetch_add(1, Ordering::Relaxed)
-                    && piece_index < piece_count
-                {
-                    task(self.get_share(item_count, owner, thread_count).select_part(piece_count, piece_index));
-                }
+        let first_item = cached_bounds.last().copied().unwrap_or(0);
+        let get_share = move |thread_index: usize| match self.get_share(item_count, thread_index, thread_count) {
+            share if share.rows.is_some() => share,
+            share => {
+                let items = split_evenly(item_count - first_item, thread_count, thread_index);
+                Piece { items: first_item + items.start..first_item + items.end, ..share }
             }
+        };
+        let get_piece =
+            move |index: usize| get_share(index / piece_count).select_part(piece_count, index % piece_count);
+        PieceQueues::with_equal_shares(thread_count, piece_count, |queues| {
+            pool.run(move |thread_index| {
+                if let (Some(&[start, end]), share @ Piece { rows: None, .. }) =
+                    (cached_bounds.get(thread_index..thread_index + 2), get_share(thread_index))
+                {
+                    PrefetchQueue::with_thread_queue(PrefetchQueue::clear);
+                    task(Piece { items: start..end, share_end: end, ..share });
+                }
+                while let Some(pieces) = queues.claim_piece(thread_index) {
+                    let share_end = get_piece(pieces.end - 1).items.end;
+                    task(Piece { thread_index, share_end, ..get_piece(pieces.start) });
+                }
+            });
         });
     }
 }

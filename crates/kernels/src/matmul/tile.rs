@@ -22,6 +22,12 @@ impl PanelRow {
     pub(super) fn load<S: Simd>(&self, simd: S) -> [S::F32; 2] {
         [simd.load_f32(&self.0), simd.load_f32(&self.0[LANE_COUNT..])]
     }
+
+    /// Adds the product with the remainder form of the same input row.
+    #[inline(always)]
+    pub(super) fn add_remainder(&mut self, remainders: &Self) {
+        self.0.iter_mut().zip(remainders.0).for_each(|(sum, remainder)| *sum += remainder);
+    }
 }
 
 /// Returns the greatest row count whose accumulators fit in registers. Quantized types need two sets of them.

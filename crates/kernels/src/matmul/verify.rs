@@ -28,11 +28,25 @@ impl<'a> PanelVerifier<'a> {
     /// Reads the remaining lines, and records a mismatch. `panels` are those of `new`.
     #[inline(always)]
     pub(super) fn verify_panels<S: Simd>(&mut self, simd: S, panels: Panels<'_>) {
-        self.sum.add_lines(simd, self.unread_lines);
+        panels.verify_checksum(self.finish_checksum(simd));
+    }
+
+    /// Reads the remaining lines, and returns the checksum of all.
+    #[inline(always)]
+    pub(super) fn finish_checksum<S: Simd>(&mut self, simd: S) -> u32 {
+        self.sum.add_lines(simd, std::mem::take(&mut self.unread_lines));
+        self.sum.get_checksum()
+    }
+}
+
+impl Panels<'_> {
+    /// Records a mismatch unless `actual` is the checksum of all lines.
+    #[inline(always)]
+    pub(super) fn verify_checksum(self, actual: u32) {
         let mut expected = 0_u32;
-        for &checksum in panels.checksums {
+        for &checksum in self.checksums {
             expected = expected.wrapping_add(u32::from_le_bytes(checksum));
         }
-        panels.mismatch_flag.record_check(self.sum.get_checksum() == expected);
+        self.mismatch_flag.record_check(actual == expected);
     }
 }

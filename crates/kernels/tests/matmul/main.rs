@@ -6,6 +6,7 @@ mod project;
 mod reduce;
 mod remainder;
 mod residual;
+mod splits;
 mod support;
 mod vector_math;
 mod weights;

@@ -100,7 +100,8 @@ impl MicroBatch {
         let (is_gathered, own_rows) = (local_rows.is_some(), local_rows.unwrap_or(0..self.input.rows.len()));
         let checksum_difference = self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
         if let Stage::Mlp(layer_index) = stage {
-            self.mlp.route_rows(context, layer_index, &self.input, own_rows);
+            self.mlp.route_rows(context, layer_index, &self.input, own_rows.clone());
+            self.experts.prefetch_experts(context, layer_index, &self.mlp.routes, own_rows, self.input.rows.len());
         }
         if let Some(scattered_rows) = self.scattered_rows.as_ref().filter(|_| is_gathered) {
             scattered_rows.encode_rows(

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use caldera_kernels::Projection;
-use caldera_system::load_into_cache;
+use caldera_system::{PrefetchQueue, load_into_cache};
 use crossbeam_utils::CachePadded;
 
 use super::Stage;
@@ -28,53 +28,23 @@ pub struct UpcomingReads<'a> {
     pub stage: Stage,
 }
 
-/// Address ranges in the order of their use.
-#[derive(Default)]
-struct RangeQueue {
-    ranges: Vec<Range<usize>>,
-    next_index: usize,
-    byte_count: usize,
-}
-
-impl RangeQueue {
-    fn clear(&mut self) {
-        self.ranges.clear();
-        (self.next_index, self.byte_count) = (0, 0);
+/// Returns false if `queue` is exhausted. `buffers` are the memory that contains its addresses.
+fn load_next_bytes(queue: &mut PrefetchQueue, buffers: &[&[u8]]) -> bool {
+    let Some(Range { start, end }) = queue.pop_addresses(CALL_BYTE_COUNT) else { return false };
+    for buffer in buffers {
+        let offsets = [start, end].map(|address| address.wrapping_sub(buffer.as_ptr().addr()));
+        load_into_cache(buffer.get(offsets[0]..offsets[1]).unwrap_or_default());
     }
-
-    /// Appends as much of `bytes` as `max_byte_count` allows, and returns whether more would fit.
-    fn push_bytes(&mut self, bytes: &[u8], max_byte_count: usize) -> bool {
-        let (start, byte_count) = (bytes.as_ptr().addr(), bytes.len().min(max_byte_count - self.byte_count));
-        match self.ranges.last_mut() {
-            Some(last) if last.end == start => last.end += byte_count,
-            _ => self.ranges.extend((byte_count > 0).then_some(start..start + byte_count)),
-        }
-        self.byte_count += byte_count;
-        self.byte_count < max_byte_count
-    }
-
-    /// Returns false if the queue is exhausted. `buffers` are the memory that contains the ranges.
-    fn prefetch_next_bytes(&mut self, buffers: &[&[u8]]) -> bool {
-        let Some(range) = self.ranges.get_mut(self.next_index) else { return false };
-        let end = range.end.min(range.start + CALL_BYTE_COUNT);
-        let addresses = [std::mem::replace(&mut range.start, end), end];
-        for buffer in buffers {
-            let offsets = addresses.map(|address| address.wrapping_sub(buffer.as_ptr().addr()));
-            load_into_cache(buffer.get(offsets[0]..offsets[1]).unwrap_or_default());
-        }
-        self.next_index += usize::from(end == range.end);
-        true
-    }
+    true
 }
 
 #[derive(Default)]
 struct ThreadQueues {
-    /// The stage for which `weights` was filled.
+    /// The stage for which the thread's own `PrefetchQueue`, which has the weights, was filled.
     stage: Option<Stage>,
-    weights: RangeQueue,
     /// The layer for which `kv` was filled. It spans both reductions before that layer's attention.
     kv_layer_index: Option<usize>,
-    kv: RangeQueue,
+    kv: PrefetchQueue,
 }
 
 #[derive(Default)]
@@ -98,12 +68,13 @@ impl Prefetcher {
         if queues.stage.replace(reads.stage) != Some(reads.stage) {
             let thread = PoolThread { index: thread_index, count: self.threads.len() };
             load_into_cache(bytemuck::cast_slice(reads.stage.get_norm_weight(reads.shard)));
-            reads.list_weights(thread, &mut queues.weights);
+            PrefetchQueue::with_thread_queue(|queue| reads.list_weights(thread, queue));
             reads.list_kv(thread, &mut queues);
             return true;
         }
-        queues.weights.prefetch_next_bytes(&[reads.shard.weights.get_arena(), reads.get_router_bytes()])
-            || queues.kv.prefetch_next_bytes(&reads.states.list_buffers())
+        let weights = [reads.shard.weights.get_arena(), reads.get_router_bytes()];
+        PrefetchQueue::with_thread_queue(|queue| load_next_bytes(queue, &weights))
+            || load_next_bytes(&mut queues.kv, &reads.states.list_buffers())
     }
 }
 
@@ -114,7 +85,7 @@ impl UpcomingReads<'_> {
         self.shard.weights.layers[layer_index].router.as_ref().map_or(&[], |router| router.matrix.get_bytes())
     }
 
-    fn list_weights(&self, thread: PoolThread, queue: &mut RangeQueue) {
+    fn list_weights(&self, thread: PoolThread, queue: &mut PrefetchQueue) {
         let Self { shard, rows, .. } = *self;
         queue.clear();
         let push = &mut |bytes: &[u8]| _ = queue.push_bytes(bytes, MAX_WEIGHT_BYTE_COUNT);

@@ -3,11 +3,18 @@
 use std::ops::Range;
 
 use caldera_kernels::{Activations, PANEL_WIDTH};
-use caldera_system::split_evenly;
+use caldera_system::{PrefetchQueue, WaitPolicy, prefetch_value, split_evenly};
 
 use super::mlp::{create_channel_buffer, describe_down_job, describe_gated_job, list_channel_counts};
 use super::{LayerContext, Route, StageOutput};
 use crate::{Mlp, ModelShard};
+
+/// The weights of experts that one thread prefetches while rows are gathered. See journal/expert-prefetch.md.
+const MAX_CACHED_BYTE_COUNT: usize = 1 << 20;
+/// With more rows for each expert of a layer, arithmetic hides the reads.
+const MAX_CACHED_MEAN_ROW_COUNT: usize = 4;
+/// No thread steals a part of a prefetched expert, so there is at most one for this many routes.
+const MIN_ROUTES_PER_CACHED_EXPERT: usize = 6;
 
 /// The product of one row and one part of an expert.
 #[derive(Clone, Copy)]
@@ -49,7 +56,11 @@ pub struct Experts {
     /// The width of each rank's part of an expert.
     channel_counts: Vec<usize>,
     /// One for each part.
-    next_pair_indexes: Vec<usize>,
+    next_pair_indexes: Vec<u32>,
+    /// The parts that `prefetch_experts` has chosen for the next `group_pairs`.
+    cached_parts: Vec<usize>,
+    /// The count of those that have pairs. They are the first jobs.
+    cached_job_count: usize,
 }
 
 impl Experts {
@@ -68,7 +79,49 @@ impl Experts {
             channel_rows,
             channel_counts: list_channel_counts(shard, ffn_size),
             next_pair_indexes: vec![0; 2 * expert_count],
+            cached_parts: Vec::new(),
+            cached_job_count: 0,
         }
+    }
+
+    /// Makes the threads load some experts of `own_rows`, whose `routes` are known, while they wait for the others of
+    /// `row_count` rows.
+    pub fn prefetch_experts(
+        &mut self,
+        context: &LayerContext,
+        layer_index: usize,
+        routes: &[Route],
+        own_rows: Range<usize>,
+        row_count: usize,
+    ) {
+        let (&LayerContext { shard, pool, .. }, parts) = (context, &mut self.cached_parts);
+        let (experts, thread_count) = (&shard.weights.layers[layer_index].experts, pool.get_thread_count());
+        parts.clear();
+        let will_spin = own_rows.len() < row_count && pool.get_wait_policy() == WaitPolicy::Spin;
+        let is_bound_by_memory = routes.len() <= MAX_CACHED_MEAN_ROW_COUNT * experts.len();
+        let Some(first_expert) = experts.first().filter(|_| will_spin && is_bound_by_memory) else { return };
+        let active_count = routes.len() / row_count;
+        let own_routes = &routes[own_rows.start * active_count..own_rows.end * active_count];
+        let max_count = (thread_count * MAX_CACHED_BYTE_COUNT / (2 * first_expert.gate.get_bytes().len()))
+            .min(routes.len() / MIN_ROUTES_PER_CACHED_EXPERT);
+        // A row's last experts tend to have the fewest rows, so memory bounds them the most.
+        for part_index in own_routes.iter().rev().map(|route| 2 * route.expert_index as usize) {
+            if parts.len() < max_count && !parts.contains(&part_index) {
+                parts.push(part_index);
+            }
+        }
+        if parts.is_empty() {
+            return;
+        }
+        let matrices = parts.iter().map(|part_index| &experts[part_index / 2]).map(|mlp| [&mlp.gate, &mlp.up]);
+        pool.run(|thread_index| {
+            PrefetchQueue::with_thread_queue(|queue| {
+                queue.clear();
+                let push = |bytes| _ = queue.push_bytes(bytes, usize::MAX);
+                shard.kernels.visit_cached_bytes(matrices.clone(), thread_index, thread_count, push);
+            });
+        });
+        context.timer.borrow_mut().record_planning();
     }
 
     /// Decides which pairs of a micro-batch this rank computes. Those of all ranks cover each slice of each route once.
@@ -88,7 +141,9 @@ impl Experts {
         let mut is_computed = vec![false; self.next_pair_indexes.len()];
         for (&(expert_index, _), parts) in experts.iter().zip(assigned_parts) {
             for (part_index, is_assigned) in (2 * expert_index..).zip([parts.has_own_part, parts.has_standby_part]) {
-                is_computed[part_index] = is_assigned && find_part(shard, layer_index, part_index).is_some();
+                // The kernels have evicted the descriptors, and their plans would miss the cache for one after another.
+                is_computed[part_index] =
+                    is_assigned && find_part(shard, layer_index, part_index).map(prefetch_value).is_some();
             }
         }
         pairs.clear();
@@ -112,16 +167,21 @@ impl Experts {
         pairs.iter().for_each(|pair| self.next_pair_indexes[pair.part_index as usize] += 1);
         self.jobs.clear();
         let mut start = 0;
-        for (part_index, entry) in self.next_pair_indexes.iter_mut().enumerate() {
-            let pair_count = std::mem::replace(entry, start);
-            self.jobs.extend((pair_count > 0).then_some((part_index, start..start + pair_count)));
-            start += pair_count;
+        self.cached_parts.retain(|&part_index| self.next_pair_indexes[part_index] > 0);
+        self.cached_job_count = self.cached_parts.len();
+        for part_index in self.cached_parts.drain(..).chain(0..self.next_pair_indexes.len()) {
+            let pair_count = std::mem::take(&mut self.next_pair_indexes[part_index]) as usize;
+            if pair_count > 0 {
+                self.jobs.push((part_index, start..start + pair_count));
+                start += pair_count;
+            }
         }
+        self.jobs.iter().for_each(|(part_index, pairs)| self.next_pair_indexes[*part_index] = pairs.start as u32);
         self.rows.resize(pairs.len(), 0);
         self.multipliers.resize(pairs.len(), 0.0);
         for pair in pairs {
             let index = &mut self.next_pair_indexes[pair.part_index as usize];
-            (self.rows[*index], self.multipliers[*index]) = (pair.row, pair.multiplier);
+            (self.rows[*index as usize], self.multipliers[*index as usize]) = (pair.row, pair.multiplier);
             *index += 1;
         }
     }
@@ -150,17 +210,19 @@ impl Experts {
         input: &Activations,
         job_indexes: Range<usize>,
     ) {
+        let cached_job_count = if job_indexes == (0..self.jobs.len()) { self.cached_job_count } else { 0 };
         let jobs = &self.jobs[job_indexes];
         let parts = jobs.iter().map(|&(part_index, _)| get_part(context.shard, layer_index, part_index));
         let matrices = parts.flat_map(|mlp| [&mlp.gate, &mlp.up, &mlp.down]);
-        let byte_count: usize = matrices.map(|matrix| matrix.get_layout().get_byte_count()).sum();
+        let byte_count: usize = matrices.map(|matrix| matrix.get_bytes().len()).sum();
         context.timer.borrow_mut().times.expert_byte_count += byte_count as u64;
         context.timer.borrow_mut().record_planning();
         let get_job = |index: usize| {
             let (part_index, ref pairs) = jobs[index];
             describe_gated_job(get_part(context.shard, layer_index, part_index), &self.rows[pairs.clone()], pairs.start)
         };
-        context.shard.kernels.project_gated(context.pool, input, jobs.len(), get_job, &mut self.channels);
+        let LayerContext { shard, pool, .. } = context;
+        shard.kernels.project_cached_gated(pool, input, (jobs.len(), get_job), cached_job_count, &mut self.channels);
         context.record_part(|times| &mut times.mlp_ns);
     }
 
