@@ -8,7 +8,8 @@ use caldera_checkpoint::{
     Checkpoint, GeneratedShape, MixerTensors, OpenOptions, ReadBuffers, Tensor, WeightTypeMix, generate_model,
 };
 use caldera_kernels::{Matrix, MatrixSource, WeightType};
-use caldera_model::{LoadOptions, MixerWeights, Partition, RankShare, RankWeights};
+use caldera_model::{LoadOptions, MixerWeights, Partition, RankShare, RankWeights, StandbyWeights};
+use caldera_system::NodeSet;
 
 /// Has every weight type, K-quant blocks that 8 ranks cut, and matrices that take several jobs.
 fn create_checkpoint(seed: u64) -> Checkpoint {
@@ -162,4 +163,31 @@ fn embedding_rows_of_an_odd_byte_count_are_contiguous() {
     let mut row = vec![0.0; 96];
     load_weights(&checkpoint, &get_share(&checkpoint, 0, 1), None).embedding.read_row(8031, &mut row);
     assert_eq!(row, checkpoint.get_tensors().embedding.select_rows(8031..8032).read_values().unwrap());
+}
+
+#[test]
+fn standby_cache_is_read_only_if_it_is_intact_and_of_the_same_model_and_share() {
+    let directory = tempfile::tempdir().unwrap();
+    let is_from_cache = |checkpoint: &Checkpoint, rank| {
+        let partition = Partition::with_work_shares(checkpoint.get_config(), &[1; 4], NodeSet::from_count(4)).unwrap();
+        let share = partition.get_share(rank);
+        let [(actual, is_rewritten), (expected, _)] = [Some(directory.path()), None].map(|cache_directory| {
+            let weights = load_weights(checkpoint, share, cache_directory);
+            let standby = StandbyWeights::load_with_cache(checkpoint, share, cache_directory, 1, &|_| {}).unwrap();
+            let is_rewritten = weights.standby.get_or_init(|| standby).wait_for_cache_write();
+            (weights, is_rewritten)
+        });
+        assert!(actual.list_buffers() == expected.list_buffers());
+        !is_rewritten
+    };
+    let checkpoint = create_checkpoint(1);
+    assert_eq!([1, 1, 2, 2].map(|rank| is_from_cache(&checkpoint, rank)), [false, true, false, true]);
+    let path = directory.path().join("standby.shard");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_eq!([2, 2].map(|rank| is_from_cache(&checkpoint, rank)), [false, true]);
+    assert!(!is_from_cache(&create_checkpoint(2), 2));
+    StandbyWeights::remove_cache(directory.path());
+    assert!(!path.exists() && directory.path().join("weights.shard").exists());
 }

@@ -77,6 +77,7 @@ pub struct RankOptions {
 pub struct Rank {
     executor: StepExecutor,
     leader_loop: LeaderLoop,
+    cache_directory: Option<PathBuf>,
     work_shares: Vec<usize>,
     /// The link model of the last epoch, and the time of that epoch's end.
     calibration: Option<(LinkModel, u64)>,
@@ -128,6 +129,9 @@ impl Rank {
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let standby_nodes = options.has_standby_copies.then_some(options.rank).into_iter().collect();
         let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares, standby_nodes)?;
+        if !options.has_standby_copies {
+            options.cache_directory.as_deref().into_iter().for_each(StandbyWeights::remove_cache);
+        }
         let load_options =
             LoadOptions { cache_directory: options.cache_directory.clone(), thread_count: load_thread_count, progress };
         let shard =
@@ -154,6 +158,7 @@ impl Rank {
         Ok(Self {
             executor: StepExecutor::new(RankContext { pool, monitor, group }, runner, kv_store),
             leader_loop: LeaderLoop::new(options.scheduler, cost_models),
+            cache_directory: options.cache_directory,
             work_shares: options.work_shares,
             calibration: None,
             group_shape: None,
@@ -172,7 +177,7 @@ impl Rank {
     pub fn create_standby_loader(&self) -> Option<StandbyLoader> {
         let shard = self.executor.get_runner().get_shard();
         (shard.share.has_standby_copies && !is_standby_loaded(shard))
-            .then(|| StandbyLoader::new(shard, self.get_monitor()))
+            .then(|| StandbyLoader::new(shard, self.get_monitor(), self.cache_directory.clone()))
     }
 
     /// Call it between epochs.

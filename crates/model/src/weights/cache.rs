@@ -1,4 +1,4 @@
-//! The packed-shard cache: a copy of the arena on disk.
+//! The packed-shard cache: a copy of an arena on disk. A rank has one for its own weights, and one for its standby copies.
 //!
 //! The file holds the arena, then one keyed checksum for each chunk, then the key. A missing, partial, stale or corrupt
 //! file is a cache miss, so the file needs no atomic replacement.
@@ -20,6 +20,7 @@ use super::assemble::ArenaPlan;
 /// Change the version whenever equal model files and regions give another arena for a reason other than `pack_matrix`.
 const KEY_CONTEXT: &str = "caldera packed shard v3";
 const FILE_NAME: &str = "weights.shard";
+pub(super) const STANDBY_FILE_NAME: &str = "standby.shard";
 const CHUNK_BYTE_COUNT: usize = 2 << 20;
 /// Bounds the dirty pages behind which the request store's `fsync` on the same file system can queue.
 const CHUNKS_PER_SYNC: usize = 4;
@@ -30,6 +31,7 @@ type Digest = [u8; 32];
 
 pub(super) struct ShardCache {
     directory: PathBuf,
+    file_name: &'static str,
     key: Digest,
 }
 
@@ -44,7 +46,15 @@ impl ShardCache {
         for weight_type in WeightType::ALL {
             hasher.update(&pack_sample_matrix(weight_type));
         }
-        Ok(Self { directory: directory.to_owned(), key: hasher.finalize().into() })
+        Ok(Self { directory: directory.to_owned(), file_name: FILE_NAME, key: hasher.finalize().into() })
+    }
+
+    pub fn for_standby_copies(
+        directory: &Path,
+        checkpoint: &Checkpoint,
+        plan: &ArenaPlan,
+    ) -> Result<Self, CheckpointError> {
+        Ok(Self { file_name: STANDBY_FILE_NAME, ..Self::new(directory, checkpoint, plan)? })
     }
 
     fn compute_checksum(&self, chunk_index: usize, chunk: &[u8]) -> Digest {
@@ -53,7 +63,7 @@ impl ShardCache {
 
     /// Returns whether `arena` was filled and verified. Otherwise its content is undefined.
     pub fn read_arena(&self, arena: &mut [u8], thread_count: usize, add_progress: &(dyn Fn(usize) + Sync)) -> bool {
-        let path = self.directory.join(FILE_NAME);
+        let path = self.directory.join(self.file_name);
         let Ok(file) = File::open(&path) else { return false };
         let mut trailer = vec![0; (arena.len().div_ceil(CHUNK_BYTE_COUNT) + 1) * size_of::<Digest>()];
         if file.read_exact_at(&mut trailer, arena.len() as u64).is_err() || !trailer.ends_with(&self.key) {
@@ -78,7 +88,7 @@ impl ShardCache {
             caldera_system::lower_thread_priority();
             let result = self.write_arena(&arena, &thread_is_cancelled);
             if let Err(error) = &result {
-                let path = self.directory.join(FILE_NAME);
+                let path = self.directory.join(self.file_name);
                 tracing::warn!("cannot write the weight cache {}: {error}", path.display());
                 // Frees the space of a partial file, if there is one.
                 let _ = fs::remove_file(path);
@@ -91,21 +101,14 @@ impl ShardCache {
     /// Returns false, and leaves the file incomplete, if the write is cancelled or `arena` is damaged.
     fn write_arena(&self, arena: &Arena, is_cancelled: &AtomicBool) -> io::Result<bool> {
         fs::create_dir_all(&self.directory)?;
-        let mut file = File::create(self.directory.join(FILE_NAME))?;
-        let file_system = rustix::fs::fstatvfs(&file)?;
-        let free_byte_count = file_system.f_bavail * file_system.f_frsize;
-        let reserved_byte_count = MIN_FREE_BYTE_COUNT.min(file_system.f_blocks * file_system.f_frsize / 100);
-        let required_byte_count = arena.get_bytes().len() as u64 + reserved_byte_count;
-        if free_byte_count < required_byte_count {
-            return Err(io::Error::other(format!(
-                "{required_byte_count} bytes must be free, but {free_byte_count} are"
-            )));
-        }
+        let mut file = File::create(self.directory.join(self.file_name))?;
         let mut trailer = Vec::new();
         for (chunk_index, chunk) in arena.get_bytes().chunks(CHUNK_BYTE_COUNT).enumerate() {
             if is_cancelled.load(Ordering::Relaxed) {
                 return Ok(false);
             }
+            // The other cache may be written at the same time.
+            check_free_space(&file, arena.get_bytes().len() - chunk_index * CHUNK_BYTE_COUNT)?;
             trailer.extend(self.compute_checksum(chunk_index, chunk));
             file.write_all(chunk)?;
             if (chunk_index + 1).is_multiple_of(CHUNKS_PER_SYNC) {
@@ -125,6 +128,17 @@ impl ShardCache {
         trailer.extend(self.key);
         file.write_all(&trailer).map(|()| true)
     }
+}
+
+fn check_free_space(file: &File, unwritten_byte_count: usize) -> io::Result<()> {
+    let file_system = rustix::fs::fstatvfs(file)?;
+    let free_byte_count = file_system.f_bavail * file_system.f_frsize;
+    let reserved_byte_count = MIN_FREE_BYTE_COUNT.min(file_system.f_blocks * file_system.f_frsize / 100);
+    let required_byte_count = unwritten_byte_count as u64 + reserved_byte_count;
+    if free_byte_count < required_byte_count {
+        return Err(io::Error::other(format!("{required_byte_count} bytes must be free, but {free_byte_count} are")));
+    }
+    Ok(())
 }
 
 /// The result is part of the key, so a change of the packed layout invalidates the cache without a version change.

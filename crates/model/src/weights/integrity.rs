@@ -109,6 +109,8 @@ impl RankWeights {
         has_diverged: bool,
     ) -> Result<Vec<WeightLocation>, ModelError> {
         let unwritten_cache = self.cache_writer.take().and_then(|writer| writer.cancel_write());
+        // The next start writes this cache again.
+        drop(self.standby.get().and_then(|standby| standby.take_cache_writer()));
         let (plans, mut locations) = ([ArenaPlan::new, plan_standby_arena], Vec::new());
         let mut has_reloaded_router = false;
         for ((arena, create_plan), is_standby) in self.list_arenas().zip(plans).zip([false, true]) {
@@ -123,7 +125,7 @@ impl RankWeights {
             }
             has_reloaded_router |=
                 units.iter().any(|&(index, _)| index > 0 && plan.replicated_regions.contains(&index));
-            // SAFETY: only `self` has views of the arenas, since the cache's writer has ended.
+            // SAFETY: only `self` has views of the arenas, since the caches' writers have ended.
             unsafe { arena.reload_units(&plan.regions, &units) }?;
         }
         let unit_count = locations.len();
