@@ -106,7 +106,14 @@ pub fn verify_records(
         let RequestRecord { session_index, turn_index, .. } = records[*index];
         println!("record {index} (session {session_index}, turn {turn_index}): {difference}");
     }
-    ensure!(differences.is_empty(), "{} of {} records differ from the reference", differences.len(), records.len());
+    ensure!(
+        differences.is_empty(),
+        "{} of {} records differ from the reference, which has {} precision and KV type {}",
+        differences.len(),
+        records.len(),
+        numerics.precision,
+        numerics.kv_type
+    );
     let failed_count = records.iter().filter(|record| record.error.is_some()).count();
     if failed_count > 0 {
         println!("{failed_count} records ended with an error, and were compared up to their last token");

@@ -92,3 +92,29 @@ fn bad_input_is_refused() {
         assert!(!output.status.success() && message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn init_writes_all8_only_for_a_4_bit_model_of_a_measured_family() {
+    use {Architecture::*, WeightType::*};
+    for (name, architecture, weight_type, options, expected) in [
+        ("trained", Llama, Q4_0, &[][..], Some("all8")),
+        ("trained", Llama, Q4_0, &["--kv-type", "K12V8"], Some("k12v8")),
+        ("trained", Llama, Q8_0, &[], None),
+        ("trained", Qwen2, Q4_0, &[], None),
+        ("tiny", Llama, Q4_0, &[], None),
+    ] {
+        let (directory, weight_types) = (tempfile::tempdir().unwrap(), WeightTypeMix::Uniform(weight_type));
+        let (path, tiny) = (directory.path().join("model.gguf"), GeneratedShape::from_name("tiny").unwrap());
+        generate_model(&path, &GeneratedShape { name: name.to_owned(), architecture, weight_types, ..tiny }, 1)
+            .unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_caldera"));
+        command
+            .current_dir(&directory)
+            .args(["init", "--output", "site", "--node", "a=127.0.0.1", "--model"])
+            .arg(&path);
+        let output = command.args(options).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let config = caldera_cluster::ClusterConfig::load(&directory.path().join("site/cluster.toml")).unwrap();
+        assert_eq!(config.settings.kv_type.as_deref(), expected, "{name}, {architecture:?}, {weight_type}");
+    }
+}

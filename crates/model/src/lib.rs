@@ -18,7 +18,7 @@ pub use local_group::InProcessGroup;
 pub use mixers::{
     LayerState, LayerStates, MixerWeights, get_kv_shape, list_layer_states, predict_mixer_row_byte_count,
 };
-pub use numerics::{Numerics, Precision, PrecisionError};
+pub use numerics::{Numerics, Precision, PrecisionError, recommend_kv_type};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
 pub use placement::Assignment;
 pub use shard::ModelShard;

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use caldera_checkpoint::{AttentionKind, Checkpoint, ModelConfig};
-use caldera_kernels::{ActivationForms, KvType};
+use caldera_checkpoint::{Architecture, AttentionKind, Checkpoint, GeneratedShape, ModelConfig};
+use caldera_kernels::{ActivationForms, KvType, WeightType};
 
 use crate::ModelError;
 
@@ -71,6 +71,20 @@ impl FromStr for Precision {
         let is_match = |precision: &Self| precision.to_string().eq_ignore_ascii_case(name.trim());
         Self::ALL.into_iter().find(is_match).ok_or_else(|| PrecisionError(name.to_owned()))
     }
+}
+
+/// Returns the KV type for a new installation, if it differs from the default. Trained 4-bit weights of these architectures
+/// were measured with it, in `journal/attention-8bit.md`. A file of random weights belongs to no such family.
+pub fn recommend_kv_type(checkpoint: &Checkpoint) -> Option<KvType> {
+    use WeightType::*;
+    let is_measured = matches!(
+        checkpoint.get_config().architecture,
+        Architecture::Llama | Architecture::GraniteMoe | Architecture::SmolLm3
+    );
+    // A Q4_K_M file has Q5_0 matrices if their widths are no multiple of 256.
+    let is_4_bit =
+        matches!(checkpoint.get_tensors().find_main_weight_type(), Q4_0 | Q4_1 | Q4K | IQ4NL | IQ4XS | MXFP4 | Q5_0);
+    (is_measured && is_4_bit && GeneratedShape::from_name(checkpoint.get_name()).is_err()).then_some(KvType::All8)
 }
 
 /// With the model and a request's tokens, these determine the logits.

@@ -12,10 +12,13 @@ use caldera_cluster::{
     NodeConfig, Settings, create_private_directory, format_id_name, normalize_name, replace_file,
 };
 use caldera_collective::TopologyKind;
+use caldera_kernels::KvType;
+use caldera_model::{Numerics, recommend_kv_type};
 use caldera_server::ServerOptions;
 use clap::{ArgGroup, Args};
 use rustls_pki_types::ServerName;
 
+use crate::model_source::open_headers;
 use crate::table::format_table;
 use crate::text_file::read_text_file;
 
@@ -43,6 +46,9 @@ pub struct InitArguments {
     /// Likewise, a small model with the same tokenizer, which proposes tokens
     #[arg(long, value_name = "PATH", requires = "nodes")]
     draft_model: Option<PathBuf>,
+    /// The format of the KV cache [default: all8 if this machine has the model, and that is a 4-bit model of a measured family]
+    #[arg(long, value_name = "TYPE", requires = "nodes")]
+    kv_type: Option<KvType>,
     /// Which pairs of machines get a cable
     #[arg(long, value_name = "mesh|cliques|cube|ring", default_value = "mesh", requires = "nodes")]
     topology: TopologyKind,
@@ -235,6 +241,21 @@ fn list_api_names(output: &Path, given_names: &[String]) -> Result<Vec<String>> 
     Ok(read_text_file(&path)?.split_whitespace().map(str::to_owned).collect())
 }
 
+/// The model need not be on this machine, and nothing is downloaded. The nodes report a model that they cannot read.
+fn choose_kv_type(InitArguments { model, kv_type, .. }: &InitArguments) -> Result<Option<KvType>> {
+    let is_local = |source: &&str| !source.starts_with("hf:") || caldera_hub::is_cached(source).unwrap_or(false);
+    let source = model.as_deref().and_then(Path::to_str).filter(is_local);
+    let Some(checkpoint) = source.and_then(|source| open_headers(source, None).ok()) else { return Ok(*kv_type) };
+    Numerics::resolve(&checkpoint, None, *kv_type)?;
+    let recommended_type = recommend_kv_type(&checkpoint).filter(|_| kv_type.is_none());
+    if let Some(kv_type) = recommended_type {
+        println!(
+            "The cluster file has kv_type = \"{kv_type}\". `caldera kv-quality` measures its loss on your own text.\n"
+        );
+    }
+    Ok(kv_type.or(recommended_type))
+}
+
 fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
     let InitArguments { nodes, cluster_port, api_port, data_dir, model, draft_model, .. } = arguments;
     model.iter().chain(draft_model).try_for_each(|model| GeneratedModel::parse_name(model).map(drop))?;
@@ -257,6 +278,7 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
         settings: Settings {
             model: model.clone(),
             draft_model: draft_model.clone(),
+            kv_type: choose_kv_type(arguments)?.map(String::from),
             max_missing_nodes: arguments.max_missing_nodes,
             ..Settings::default()
         },
