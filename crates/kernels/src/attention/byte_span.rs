@@ -3,15 +3,20 @@
 //! Keys and values consist of blocks of 32 tokens by 32 channels. A block has 8 steps of two columns, and a step multiplies
 //! each column by four bytes of each query's row. See `journal/attention-8bit.md`.
 
-use caldera_system::prefetch_line;
-
-use super::format::{BLOCK_LINE_COUNT, BLOCK_STEP_COUNT, SCALE_BYTE_COUNT};
-use super::partial::get_partial_line_count;
-use super::softmax::{TileScratch, TileStatistics, WEIGHT_SET_GROUP_COUNT, compute_byte_weights};
+use super::format::{BLOCK_LINE_COUNT, BLOCK_STEP_COUNT};
+use super::groups::SpanGroups;
+use super::partial::TileOutput;
+use super::softmax::{
+    TileScratch, TileStatistics, WEIGHT_SET_GROUP_COUNT, compute_byte_weights, get_weight_word_index,
+};
 use super::span::{QUERY_STRIDE, SCALE_LINE_COUNT, Tile, WEIGHT_STRIDE, unroll};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
-use crate::simd::{Simd, VECTOR_BYTE_COUNT};
+use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
+
+const MAX_PREFETCH_TILE_COUNT: usize = 4;
+/// Replaces the groups of a set past the last one.
+static ZERO_LINES: [Line; BLOCK_LINE_COUNT] = [Line([0.0; LANE_COUNT]); BLOCK_LINE_COUNT];
 
 /// The sums of one query, of which only the first `ByteKernel::COLUMN_COUNT` are used.
 type Columns<S> = [<S as Simd>::I32; 2];
@@ -24,8 +29,11 @@ pub(super) struct ByteKernel<'a, S: Simd, const SIZE: usize, const IS_LAST: bool
     group_count: usize,
     /// The blocks of a group's keys, and of its values.
     block_count: usize,
-    /// Each step prefetches this many bytes of the next span, so all tiles together read it at an even rate.
-    prefetch_stride: usize,
+    /// For each block, the tile prefetches this many lines of the next span's group, so the first tiles together read it at an
+    /// even rate.
+    prefetch_line_count: usize,
+    first_prefetch_line: usize,
+    next_groups: &'a SpanGroups<'a>,
     line_sum: S::I32,
 }
 
@@ -39,15 +47,19 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         let block_count = layout.padded_size.min(MAX_HEAD_SIZE) / BLOCK_WIDTH;
         // The unchecked accesses depend on this.
         assert!(layout.byte_count == (SCALE_LINE_COUNT + 2 * block_count * BLOCK_LINE_COUNT) * VECTOR_BYTE_COUNT);
+        let (next_groups, share_shift) =
+            (tile.next_groups.unwrap_or(tile.groups), tile.tile_count.clamp(1, MAX_PREFETCH_TILE_COUNT).ilog2());
+        assert!(next_groups.get_layout().byte_count == layout.byte_count);
+        let is_prefetching = tile.next_groups.is_some() && tile.tile_index < 1 << share_shift;
+        let prefetch_line_count = if is_prefetching { BLOCK_LINE_COUNT >> share_shift } else { 0 };
         let mut kernel = Self {
             simd,
             tile,
             group_count: tile.token_counts[SIZE - 1].div_ceil(GROUP_TOKEN_COUNT).min(SPAN_GROUP_COUNT),
             block_count,
-            prefetch_stride: match tile.next_groups.is_some() && tile.tile_index < tile.tile_count.max(1) {
-                true => (Self::COLUMN_COUNT * VECTOR_BYTE_COUNT).div_ceil(tile.tile_count.max(1)),
-                false => 0,
-            },
+            prefetch_line_count,
+            first_prefetch_line: SCALE_LINE_COUNT + 2 * block_count * tile.tile_index * prefetch_line_count,
+            next_groups,
             line_sum: simd.splat_i32(0),
         };
         kernel.compute_scores(scratch);
@@ -59,40 +71,28 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         }
     }
 
-    /// Returns what the pass over the columns from `first_column` on reads. The blocks of the values follow those of the keys.
+    /// Returns the lines from the first to the last that a pass over the columns from `first_column` on reads. The blocks of the
+    /// values follow those of the keys.
     #[inline(always)]
-    fn select_pass(&self, group_index: usize, block_index: usize, first_column: usize) -> BlockPass<'a> {
-        let Tile { groups, next_groups, tile_index, .. } = *self.tile;
+    fn begin_pass(&self, group_index: usize, block_index: usize, first_column: usize) -> &'a [Line] {
         assert!(block_index < 2 * self.block_count);
-        let pass_index = (2 * (2 * tile_index * self.block_count + block_index) + first_column) / Self::COLUMN_COUNT;
-        let prefetch_offset = SCALE_BYTE_COUNT + pass_index * BLOCK_STEP_COUNT * self.prefetch_stride;
-        let mut prefetch_address = next_groups.unwrap_or(groups).get_group(group_index).get_address(prefetch_offset);
-        if Self::COLUMN_COUNT == 2 && self.prefetch_stride > VECTOR_BYTE_COUNT {
-            // A step prefetches at most one line. A branch there would make the compiler spill all its operands.
-            for _ in 0..BLOCK_STEP_COUNT {
-                prefetch_line::<false>(prefetch_address);
-                prefetch_address = prefetch_address.wrapping_add(VECTOR_BYTE_COUNT);
-            }
+        let (group, next_group) = (self.tile.groups.get_group(group_index), self.next_groups.get_group(group_index));
+        let first_line = self.first_prefetch_line + (2 * block_index + first_column) * (self.prefetch_line_count / 2);
+        for index in 0..self.prefetch_line_count * Self::COLUMN_COUNT / 4 {
+            // SAFETY: the shares of the prefetching tiles add up to the blocks of a group.
+            unsafe { next_group.prefetch_lines(first_line + 2 * index, 2) };
         }
-        BlockPass {
-            // SAFETY: a group has `2 * block_count` blocks after its scales.
-            lines: unsafe {
-                groups.get_group(group_index).get_lines(SCALE_LINE_COUNT + block_index * BLOCK_LINE_COUNT)
-            },
-            first_column,
-            prefetch_address,
-            is_summed: IS_LAST && (S::HAS_BYTE_DOT || group_index < self.group_count),
-        }
+        // SAFETY: a group has `2 * block_count` blocks after its scales.
+        let block = unsafe { group.get_lines::<BLOCK_LINE_COUNT>(SCALE_LINE_COUNT + block_index * BLOCK_LINE_COUNT) };
+        &block[first_column..][..BLOCK_LINE_COUNT - 2 + Self::COLUMN_COUNT]
     }
 
     #[inline(always)]
-    fn load_columns(&mut self, pass: &BlockPass, step_index: usize) -> Columns<S> {
-        let address = pass.prefetch_address.wrapping_add(step_index * self.prefetch_stride.min(VECTOR_BYTE_COUNT));
-        prefetch_line::<false>(address);
+    fn load_columns(&mut self, lines: &[Line], step_index: usize) -> Columns<S> {
         let mut columns = [self.simd.splat_i32(0); 2];
         for (index, column) in columns[..Self::COLUMN_COUNT].iter_mut().enumerate() {
-            *column = self.simd.load_operand(&pass.lines[2 * step_index + pass.first_column + index]);
-            if pass.is_summed {
+            *column = self.simd.load_operand(&lines[2 * step_index + index]);
+            if IS_LAST {
                 self.line_sum = self.simd.add_i32(self.line_sum, *column);
             }
         }
@@ -124,20 +124,20 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         for pass_index in 0..2 * self.group_count / Self::COLUMN_COUNT {
             let (group_index, first_column) =
                 (pass_index * Self::COLUMN_COUNT / 2, pass_index * Self::COLUMN_COUNT % 2);
-            if let (0, Some(next_groups)) = (self.tile.tile_index, self.tile.next_groups) {
-                for column in first_column..first_column + Self::COLUMN_COUNT {
-                    prefetch_line::<false>(next_groups.get_group(group_index).get_address(column * VECTOR_BYTE_COUNT));
-                }
+            if self.tile.tile_index == 0 {
+                // SAFETY: a group starts with its scales.
+                unsafe { self.next_groups.get_group(group_index).prefetch_lines(0, SCALE_LINE_COUNT) };
             }
             let mut sums = [[simd.splat_i32(0); 2]; SIZE];
             for (sums, query) in sums.iter_mut().zip(queries) {
                 *sums = [simd.splat_i32(query.bias_correction); 2];
             }
             for block_index in 0..self.block_count {
-                let pass = self.select_pass(group_index, block_index, first_column);
-                let words = &bytemuck::cast_slice(queries)[block_index * BLOCK_STEP_COUNT..];
+                let lines = self.begin_pass(group_index, block_index, first_column);
+                let words = &bytemuck::cast_slice(queries)[block_index * BLOCK_STEP_COUNT..]
+                    [..(SIZE - 1) * QUERY_STRIDE + BLOCK_STEP_COUNT];
                 unroll!(STEP in [0, 1, 2, 3, 4, 5, 6, 7] {
-                    let keys = self.load_columns(&pass, STEP);
+                    let keys = self.load_columns(lines, STEP);
                     self.add_products::<QUERY_STRIDE>(
                         &mut sums,
                         keys,
@@ -161,8 +161,8 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
 
     #[inline(always)]
     fn compute_outputs(&mut self, scratch: &TileScratch, statistics: &TileStatistics<SIZE>, partials: &mut [Line]) {
-        let (simd, line_count) = (self.simd, get_partial_line_count(self.tile.groups.get_layout()));
-        let partials = &mut partials[..SIZE * line_count];
+        let mut output =
+            TileOutput::new(self.simd, self.tile.groups.get_layout(), statistics, partials, self.tile.is_merged);
         for pass_index in 0..2 * self.block_count / Self::COLUMN_COUNT {
             let first_line = pass_index * Self::COLUMN_COUNT;
             let (block_index, first_column) = (self.block_count + first_line / 2, first_line % 2);
@@ -170,17 +170,8 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
                 true => self.multiply_values(scratch, block_index, first_column),
                 false => self.multiply_value_sets(scratch, block_index, first_column),
             };
-            unroll!(QUERY in [0, 1, 2, 3, 4, 5, 6, 7] {
-                if let Some(sums) = sums.get(QUERY) {
-                    let scale = simd.splat_f32(statistics.weight_scales.get_value(QUERY));
-                    let lines = &mut partials[QUERY * line_count + first_line..][..Self::COLUMN_COUNT];
-                    for (line, &sum) in lines.iter_mut().zip(sums) {
-                        line.0 = simd.to_array_f32(simd.mul_f32(simd.convert_to_f32(sum), scale));
-                    }
-                }
-            });
+            output.write_sums(self.simd, &sums, first_line, Self::COLUMN_COUNT);
         }
-        statistics.write_lines(line_count, partials);
     }
 
     #[inline(always)]
@@ -194,13 +185,14 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         // `offsets` are the sums of zero weights.
         let (mut sums, mut offsets) = ([[zero; 2]; SIZE], [zero; 2]);
         for group_index in 0..self.group_count {
-            let pass = self.select_pass(group_index, block_index, first_column);
+            let lines = self.begin_pass(group_index, block_index, first_column);
+            let words = scratch.get_byte_weights::<SIZE>(group_index, 1);
             unroll!(STEP in [0, 1, 2, 3, 4, 5, 6, 7] {
-                let values = self.load_columns(&pass, STEP);
+                let values = self.load_columns(lines, STEP);
                 self.add_products::<WEIGHT_STRIDE>(
                     &mut sums,
                     values,
-                    scratch.get_byte_weights::<SIZE>(group_index, STEP),
+                    &words[get_weight_word_index::<SIZE>(0, STEP)..],
                     #[inline(always)]
                     |sum, weights, values| simd.dot_u8_i8(sum, weights, values),
                 );
@@ -229,18 +221,22 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         let mut sums = [[zero; 2]; SIZE];
         for set_index in 0..self.group_count.div_ceil(WEIGHT_SET_GROUP_COUNT) {
             let first_group = set_index * WEIGHT_SET_GROUP_COUNT % SPAN_GROUP_COUNT;
-            let mut passes = [self.select_pass(first_group, block_index, first_column); WEIGHT_SET_GROUP_COUNT];
+            let mut passes = [self.begin_pass(first_group, block_index, first_column); WEIGHT_SET_GROUP_COUNT];
             unroll!(GROUP in [1, 2, 3] {
-                passes[GROUP] = self.select_pass(first_group + GROUP, block_index, first_column);
+                passes[GROUP] = self.begin_pass(first_group + GROUP, block_index, first_column);
+                if first_group + GROUP >= self.group_count {
+                    passes[GROUP] = &ZERO_LINES[..passes[0].len()];
+                }
             });
-            for step_index in 0..BLOCK_STEP_COUNT {
+            let words = scratch.get_byte_weights::<SIZE>(first_group, WEIGHT_SET_GROUP_COUNT);
+            unroll!(STEP in [0, 1, 2, 3, 4, 5, 6, 7] {
                 let mut pair_sums = [[zero; 2]; SIZE];
                 unroll!(GROUP in [0, 1, 2, 3] {
-                    let values = self.load_columns(&passes[GROUP], step_index);
+                    let values = self.load_columns(passes[GROUP], STEP);
                     self.add_products::<WEIGHT_STRIDE>(
                         &mut pair_sums,
                         values,
-                        scratch.get_byte_weights::<SIZE>(first_group + GROUP, step_index),
+                        &words[get_weight_word_index::<SIZE>(GROUP, STEP)..],
                         #[inline(always)]
                         |sum, weights, values| simd.dot_u7_i8_pairs(sum, weights, values),
                     );
@@ -250,17 +246,10 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
                         sums[index] = simd.add_pairs(sums[index], pair_sums[index]);
                     }
                 }
-            }
+                // Without this, the compiler delays the additions, and spills their terms.
+                std::hint::black_box(&mut sums);
+            });
         }
         sums
     }
-}
-
-#[derive(Clone, Copy)]
-struct BlockPass<'a> {
-    lines: &'a [Line; BLOCK_LINE_COUNT],
-    first_column: usize,
-    prefetch_address: *const u8,
-    /// False for a group past the span's last one, which repeats the first with zero weights.
-    is_summed: bool,
 }

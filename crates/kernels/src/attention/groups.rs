@@ -11,12 +11,6 @@ use crate::simd::Simd;
 pub(super) struct Group<'a>(&'a [Line]);
 
 impl<'a> Group<'a> {
-    /// The result may lie outside the group.
-    #[inline(always)]
-    pub(super) fn get_address(self, byte_offset: usize) -> *const u8 {
-        self.0.as_ptr().cast::<u8>().wrapping_add(byte_offset)
-    }
-
     /// # Safety
     /// The lines must be within the group.
     #[inline(always)]

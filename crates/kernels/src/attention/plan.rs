@@ -9,7 +9,7 @@ use super::cache::KvCache;
 use super::format::{GroupLayout, KvType};
 use super::gather::DeferredSpans;
 use super::head::get_hadamard_order;
-use super::partial::get_partial_line_count;
+use super::partial::{get_partial_line_count, get_run_length};
 use super::queue::JobQueues;
 use super::rope::Rope;
 use super::schedule::{JobBatch, PlannedSequence, Schedule, StoreJob};
@@ -83,8 +83,9 @@ pub struct AttentionPlan {
     pub(super) queues: JobQueues,
     /// For each node: the last call that merged any of its spans, and the end of the spans in `shared_states`.
     pub(super) merge_positions: Vec<CachePadded<AtomicU64>>,
-    /// For each query: the merged result of its first spans, which one segment passes to the next.
+    /// For each query: the state and the total of its first spans, which one segment passes to the next.
     pub(super) shared_states: Vec<Line>,
+    pub(super) shared_totals: Vec<Line>,
     /// This field and the next have one entry per thread of the pool.
     pub(super) scratches: Vec<ThreadScratch>,
     pub(super) deferred_spans: Vec<CachePadded<DeferredSpans>>,
@@ -124,6 +125,7 @@ impl AttentionPlan {
             queues: JobQueues::default(),
             merge_positions: Vec::new(),
             shared_states: Vec::new(),
+            shared_totals: Vec::new(),
             scratches: Vec::new(),
             deferred_spans: Vec::new(),
             head_groups,
@@ -173,6 +175,9 @@ impl AttentionPlan {
         self.merge_positions.clear();
         self.merge_positions.resize_with(schedule.nodes.len(), CachePadded::default);
         grow_lines(&mut self.shared_states, schedule.queries.len() * get_partial_line_count(&step.layout));
+        if schedule.nodes.iter().any(|node| node.spans.end > get_run_length(&step.layout)) {
+            grow_lines(&mut self.shared_totals, self.shared_states.len());
+        }
         self.scratches.resize_with(thread_count, ThreadScratch::new);
         self.deferred_spans.resize_with(thread_count, CachePadded::default);
     }

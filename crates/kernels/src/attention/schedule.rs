@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::format::GroupLayout;
+use super::format::{GroupLayout, KvType};
 use super::{GROUP_TOKEN_COUNT, MAX_TILE_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, SPAN_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
 
@@ -312,7 +312,8 @@ impl Schedule {
         let end_position = self.queries[node.queries.end - 1].position + 1;
         let query_count = node.queries.len() as f64;
         let byte_count = (batch.layout.byte_count / GROUP_TOKEN_COUNT) as f64;
-        let query_cost = SOFTMAX_COST + DOT_COST * (batch.layout.padded_size / BLOCK_WIDTH) as f64;
+        let dot_cost = if batch.layout.kv_type == KvType::All8 { DOT_COST / 2.0 } else { DOT_COST };
+        let query_cost = SOFTMAX_COST + dot_cost * (batch.layout.padded_size / BLOCK_WIDTH) as f64;
         let token_cost = (byte_count * MEMORY_COST).max(byte_count * LOAD_COST + query_count * query_cost);
         let mut total_cost = self.cumulative_costs[self.span_jobs.len()] + query_count * batch.get_head_cost();
         for span_index in node.spans.clone() {

@@ -2,8 +2,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::format::{QuantizedHead, get_storage_bias};
-use super::partial::{EXPONENT_LANE, MIN_EXPONENT, SUM_LANE};
+use super::format::{BLOCK_STEP_COUNT, QuantizedHead, get_storage_bias};
+use super::partial::MIN_EXPONENT;
 use super::reduce::{INTEGER_SUM, MAX, SUM, reduce_tile};
 use super::winograd::add_self_products;
 use super::{
@@ -13,7 +13,6 @@ use super::{
 use crate::activations::BLOCK_WIDTH;
 use crate::checksum::LineSum;
 use crate::simd::{LANE_COUNT, Simd};
-use crate::vector_math::ROUNDING_BIAS;
 
 const LANE_INDEXES: [f32; LANE_COUNT] = [0., 1., 2., 3., 4., 5., 6., 7., 8., 9., 10., 11., 12., 13., 14., 15.];
 /// The minimax polynomial of 2^x on [-0.5, 0.5], from degree 3 down. Its relative error is below 7.5e-5.
@@ -52,7 +51,7 @@ pub(super) struct TileScratch {
     /// The scores of each query, which the softmax replaces with weights.
     pub(super) scores: [SpanLines; MAX_TILE_SIZE],
     pub(super) value_scales: SpanLines,
-    /// Indexed `[group][query]`, with the tile's query count as the stride. For 8-bit weights, see `get_byte_weights`.
+    /// Indexed `[group][query]`, with the tile's query count as the stride. For 8-bit weights, see `get_weight_word_index`.
     pub(super) weights: [GroupWeights; SPAN_GROUP_COUNT * MAX_TILE_SIZE],
     /// The self products of the first column of each group's keys, and of each block's values.
     pub(super) key_products: [Line; SPAN_GROUP_COUNT],
@@ -84,23 +83,34 @@ impl TileScratch {
         }
     }
 
-    /// Returns words of which the first has four weights of query 0, for one step of a group. The two groups of a page
-    /// share an element of `weights`.
+    /// Returns the words from the first 8-bit weight of `first_group` to the last of `group_count` groups.
     #[inline(always)]
-    pub(super) fn get_byte_weights<const SIZE: usize>(&self, group_index: usize, step_index: usize) -> &[i32] {
-        let words = bytemuck::cast_slice(&self.weights.as_chunks::<SIZE>().0[group_index / 2]);
-        &words[step_index / 2 * 4 + group_index % 2 * 2 + step_index % 2..]
+    pub(super) fn get_byte_weights<const SIZE: usize>(&self, first_group: usize, group_count: usize) -> &[i32] {
+        let words = &bytemuck::cast_slice(&self.weights)[get_weight_word_index::<SIZE>(first_group, 0)..];
+        &words[..=get_weight_word_index::<SIZE>(group_count - 1, BLOCK_STEP_COUNT - 1) + (SIZE - 1) * LANE_COUNT]
     }
+}
+
+/// Returns the word of `TileScratch::weights` with the four 8-bit weights of query 0 for one step of a group. The two groups of
+/// a page share a line.
+#[inline(always)]
+pub(super) fn get_weight_word_index<const SIZE: usize>(group_index: usize, step_index: usize) -> usize {
+    group_index / 2 * SIZE * LANE_COUNT + step_index / 2 * 4 + group_index % 2 * 2 + step_index % 2
 }
 
 /// The value of query `i` of a tile of `SIZE` queries is in the lanes from `i * 16 / SIZE` on.
 #[derive(Clone, Copy)]
-pub(super) struct QueryLanes<const SIZE: usize>([f32; LANE_COUNT]);
+pub(super) struct QueryLanes<const SIZE: usize>(pub(super) [f32; LANE_COUNT]);
 
 impl<const SIZE: usize> QueryLanes<SIZE> {
     #[inline(always)]
     pub(super) fn get_value(&self, query_index: usize) -> f32 {
         self.0[query_index * (LANE_COUNT / SIZE)]
+    }
+
+    #[inline(always)]
+    pub(super) fn set_value(&mut self, query_index: usize, value: f32) {
+        self.0[query_index * (LANE_COUNT / SIZE)] = value;
     }
 }
 
@@ -112,18 +122,6 @@ pub(super) struct TileStatistics<const SIZE: usize> {
     pub(super) bias_corrections: QueryLanes<SIZE>,
     /// The bits of the self products of the weights, for Winograd's inner product.
     pub(super) self_products: QueryLanes<SIZE>,
-}
-
-impl<const SIZE: usize> TileStatistics<SIZE> {
-    /// Writes the last line of each query's partial result, which has `line_count` lines.
-    #[inline(always)]
-    pub(super) fn write_lines(&self, line_count: usize, partials: &mut [Line]) {
-        for index in 0..SIZE {
-            let Line(lanes) = &mut partials[(index + 1) * line_count - 1];
-            lanes[EXPONENT_LANE] = self.exponents.get_value(index);
-            lanes[SUM_LANE] = self.probability_sums.get_value(index);
-        }
-    }
 }
 
 #[inline(always)]
@@ -140,7 +138,7 @@ fn compute_exponents<S: Simd, const SIZE: usize>(
     exponents
 }
 
-/// Like `compute_weights`, for 8-bit weights. They are written up to the end of the last query's last set.
+/// Like `compute_weights`, for 8-bit weights.
 #[inline(always)]
 pub(super) fn compute_byte_weights<S: Simd, const SIZE: usize>(
     simd: S,
@@ -182,9 +180,6 @@ pub(super) fn compute_byte_weights<S: Simd, const SIZE: usize>(
             let high_bytes = simd.interleave_to_i16(integers[1], integers[3]);
             target.0 = simd.to_array_i32(simd.or_i32(low_bytes, simd.shift_left_i32(high_bytes, 8)));
         }
-    }
-    if !S::HAS_BYTE_DOT && page_count % 2 == 1 {
-        pages[page_count] = [GroupWeights::zeroed(); SIZE];
     }
     TileStatistics {
         exponents,
@@ -370,18 +365,14 @@ fn compute_probabilities<S: Simd, const COUNT: usize>(
     scores: &[Line; COUNT],
     exponent: f32,
 ) -> [S::F32; COUNT] {
-    let bias = simd.splat_f32(ROUNDING_BIAS + 127.0);
-    let (mut fractions, mut powers) = ([bias; COUNT], [bias; COUNT]);
+    let [mut fractions, mut powers] = [[simd.splat_f32(0.0); COUNT]; 2];
     for (fraction, line) in fractions.iter_mut().zip(scores) {
         // Unlike a subtraction, the addition takes the score as a memory operand.
         let difference = simd.add_f32(simd.splat_f32(0.0 - exponent), simd.load_f32(&line.0));
         *fraction = simd.max_f32(simd.splat_f32(MIN_EXPONENT), difference);
     }
     for (fraction, power) in fractions.iter_mut().zip(&mut powers) {
-        // The low bits of `biased` hold the exponent field of 2^round(fraction).
-        let biased = simd.add_f32(*fraction, bias);
-        *fraction = simd.sub_f32(*fraction, simd.sub_f32(biased, bias));
-        *power = simd.cast_bits_to_f32(simd.shift_left_i32(simd.to_bits(biased), 23));
+        (*fraction, *power) = simd.split_exponent(*fraction);
     }
     let mut results = [simd.splat_f32(EXP2_COEFFICIENTS[0]); COUNT];
     for &coefficient in &EXP2_COEFFICIENTS[1..] {
@@ -390,7 +381,7 @@ fn compute_probabilities<S: Simd, const COUNT: usize>(
         }
     }
     for (result, &power) in results.iter_mut().zip(&powers) {
-        *result = simd.mul_f32(*result, power);
+        *result = simd.scale_by_power(*result, power);
     }
     results
 }

@@ -8,7 +8,7 @@
 use super::byte_span::ByteKernel;
 use super::format::{KEY_QUAD_CHANNEL_COUNT, KvType, QuantizedHead, SCALE_BYTE_COUNT, unpack_vector};
 use super::groups::{Group, SpanGroups};
-use super::partial::get_partial_line_count;
+use super::partial::TileOutput;
 use super::softmax::{GroupWeights, TileScratch, TileStatistics, compute_weights};
 use super::winograd::{MIN_TILE_COUNT, add_crossed_product, has_headroom, is_winograd_enabled};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, MAX_TILE_SIZE, SPAN_GROUP_COUNT};
@@ -43,6 +43,8 @@ pub(super) struct Tile<'a> {
     pub(super) tile_count: usize,
     /// The last tile reads every group of the span, and adds its lines to `TileScratch::line_sum`.
     pub(super) is_last: bool,
+    /// Whether the results merge into those in `partials`, instead of replacing them.
+    pub(super) is_merged: bool,
 }
 
 /// Returns how many of `query_count` queries the next tile takes: a power of two whose sums fit in registers.
@@ -331,21 +333,20 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
 
     #[inline(always)]
     fn compute_outputs(&self, scratch: &mut TileScratch, statistics: &TileStatistics<SIZE>, partials: &mut [Line]) {
-        let (simd, line_count) = (self.simd, get_partial_line_count(self.tile.groups.get_layout()));
+        let simd = self.simd;
         let (sum_count, column_count) = (const { get_sum_count::<S>(SIZE) }, const { get_sum_count::<S>(SIZE) }.min(2));
-        let partials = &mut partials[..SIZE * line_count];
+        let mut output =
+            TileOutput::new(simd, self.tile.groups.get_layout(), statistics, partials, self.tile.is_merged);
         for block_index in 0..self.block_count {
             unroll!(COLUMN in [0, 1] {
                 if COLUMN.is_multiple_of(column_count) {
-                    let sums = match self.needs_self_products(scratch) {
+                    let mut sums = match self.needs_self_products(scratch) {
                         true => self.multiply_values::<true>(scratch, block_index, COLUMN),
                         false => self.multiply_values::<false>(scratch, block_index, COLUMN),
                     };
-                    for (index, sums) in sums.iter().enumerate() {
+                    for (index, sums) in sums.iter_mut().enumerate() {
                         let correction = simd.to_bits(simd.splat_f32(statistics.bias_corrections.get_value(index)));
-                        let scale = simd.splat_f32(statistics.weight_scales.get_value(index));
-                        let lines = &mut partials[index * line_count + 2 * block_index + COLUMN..][..column_count];
-                        for (column, line) in lines.iter_mut().enumerate() {
+                        for column in 0..column_count {
                             let mut sum = correction;
                             if IS_WINOGRAD && column == 0 {
                                 let self_product = simd.splat_f32(statistics.self_products.get_value(index));
@@ -354,13 +355,13 @@ impl<'a, S: Simd, const SIZE: usize, const KEY_QUAD: usize, const VALUE_QUAD: us
                             for part_index in 0..sum_count / column_count {
                                 sum = simd.add_i32(sum, sums[part_index * column_count + column]);
                             }
-                            line.0 = simd.to_array_f32(simd.mul_f32(simd.convert_to_f32(sum), scale));
+                            sums[column] = sum;
                         }
                     }
+                    output.write_sums(simd, &sums, 2 * block_index + COLUMN, column_count);
                 }
             });
         }
-        statistics.write_lines(line_count, partials);
     }
 
     /// Returns the weighted sums of the values for the columns of `block_index` from `first_column` on. A block has two

@@ -16,7 +16,7 @@ use super::format::QuantizedHead;
 use super::gather::{DeferredSpans, GatherScratch, SpanRange};
 use super::groups::SpanGroups;
 use super::head::BATCH_HEAD_COUNT;
-use super::partial::{get_partial_line_count, merge_partials};
+use super::partial::{QueryResults, get_partial_line_count, get_run_length};
 use super::rows::RowScratch;
 use super::schedule::{Query, Schedule, SpanJob, SpanNode};
 use super::softmax::TileScratch;
@@ -35,6 +35,8 @@ pub(super) struct ThreadScratch {
     queries: Vec<QuantizedHead>,
     /// The states of `finished_queries`, followed by those of the segment that is being merged.
     states: Vec<Line>,
+    /// The totals of that segment.
+    totals: Vec<Line>,
     /// Queries whose outputs are written together.
     finished_queries: Vec<Query>,
     gather: GatherScratch,
@@ -47,6 +49,7 @@ impl ThreadScratch {
             tile: Zeroable::zeroed(),
             queries: Vec::new(),
             states: Vec::new(),
+            totals: Vec::new(),
             finished_queries: Vec::new(),
             gather: GatherScratch::default(),
         }
@@ -145,13 +148,8 @@ impl<'a, S: Simd> Worker<'a, S> {
         let remaining_jobs = loop {
             let next_groups = if jobs.len() > 1 { Some(self.get_groups(&span_jobs[jobs.start + 1])) } else { None };
             self.visit_checksums(&span_jobs[jobs.start], prefetch_into_l1);
-            self.compute_span(node, segment.spans.end, &groups, next_groups.as_ref());
+            self.compute_span(&segment, is_deferred, &groups, next_groups.as_ref());
             self.verify_span(&span_jobs[jobs.start]);
-            if is_deferred {
-                self.deferred_line_count += node.queries.len() * self.line_count;
-            } else {
-                self.merge_span(node, segment.spans.end, self.deferred_line_count);
-            }
             segment.spans.end += 1;
             match (self.call.queues.pop_job(self.thread_index), next_groups) {
                 (Some(remaining), Some(next)) if segment.spans.end < node.spans.end => {
@@ -230,21 +228,30 @@ impl<'a, S: Simd> Worker<'a, S> {
         queries.iter().take_while(|query| query.count_spans() <= span_index).count()
     }
 
-    /// Writes the partial results of the queries of `node` after those of the deferred segments.
+    /// Computes the span after `segment`. Its results go to the deferred ones if `is_deferred`, and otherwise to the states.
     #[inline(always)]
     fn compute_span(
         &mut self,
-        node: &SpanNode,
-        span_index: usize,
+        segment: &SpanRange,
+        is_deferred: bool,
         groups: &SpanGroups,
         next_groups: Option<&SpanGroups>,
     ) {
         caldera_system::record_work_unit();
+        let (node, span_index) = (&self.schedule.nodes[segment.node_index], segment.spans.end);
         let queries = &self.schedule.queries[node.queries.clone()];
         let mut query_index = self.count_skipped_queries(node, span_index);
-        let ThreadScratch { tile: tile_scratch, queries: heads, .. } = self.scratch;
-        let partials = &mut self.deferred.partials;
-        grow_lines(partials, self.deferred_line_count + queries.len() * self.line_count);
+        let (simd, node_line_count) = (self.simd, queries.len() * self.line_count);
+        let (is_merged, partials) = if is_deferred {
+            let is_merged = !segment.has_own_partials(&self.call.step.layout, span_index);
+            self.deferred_line_count += if is_merged { 0 } else { node_line_count };
+            grow_lines(&mut self.deferred.partials, self.deferred_line_count);
+            (is_merged, &mut self.deferred.partials[self.deferred_line_count - node_line_count..])
+        } else {
+            let (lines, _) = self.get_state_ranges(node);
+            (self.select_results(node, query_index).begin_span(simd, span_index), &mut self.scratch.states[lines])
+        };
+        let (tile_scratch, heads) = (&mut self.scratch.tile, &self.scratch.queries);
         let heads = &heads[node.queries.start - self.prepared_queries.start..];
         let tile_count = (queries.len() - query_index) / get_tile_size::<S>(usize::MAX);
         if let Some(next_groups) = next_groups {
@@ -263,13 +270,14 @@ impl<'a, S: Simd> Worker<'a, S> {
                 tile_index,
                 tile_count,
                 is_last: query_index + tile_size == queries.len(),
+                is_merged,
                 queries: &heads[query_index..][..tile_size],
                 token_counts: &token_counts,
             };
-            let targets = &mut partials[self.deferred_line_count + query_index * self.line_count..];
-            // Unlike the lines of a span that merges at once, these were last used in another call.
-            if self.deferred_line_count > 0 {
-                prefetch_into_l1(bytemuck::cast_slice(&targets[..tile_size * self.line_count]));
+            let targets = &mut partials[query_index * self.line_count..][..tile_size * self.line_count];
+            // These lines were last used in another call.
+            if is_deferred && !is_merged {
+                prefetch_into_l1(bytemuck::cast_slice(targets));
             }
             tile.compute_partials(self.simd, tile_scratch, targets);
             tile_index += 1;
@@ -287,6 +295,17 @@ impl<'a, S: Simd> Worker<'a, S> {
         )
     }
 
+    /// Returns the results of the queries of `node` from `first_query` on.
+    #[inline(always)]
+    fn select_results(&mut self, node: &SpanNode, first_query: usize) -> QueryResults<'_> {
+        let ((lines, _), first_line) = (self.get_state_ranges(node), first_query * self.line_count);
+        QueryResults {
+            layout: &self.call.step.layout,
+            totals: &mut self.scratch.totals[first_line..lines.len()],
+            states: &mut self.scratch.states[lines][first_line..],
+        }
+    }
+
     #[inline(always)]
     fn encode_merge_position(&self, end_span: usize) -> u64 {
         self.call.call_index << SPAN_BIT_COUNT | end_span as u64
@@ -298,29 +317,21 @@ impl<'a, S: Simd> Worker<'a, S> {
         let node = &self.schedule.nodes[segment.node_index];
         let (lines, shared_lines) = self.get_state_ranges(node);
         grow_lines(&mut self.scratch.states, lines.end);
+        grow_lines(&mut self.scratch.totals, lines.len());
         let predecessor = if segment.spans.start == node.spans.start { node.parent } else { Some(segment.node_index) };
         let Some(predecessor) = predecessor else { return true };
         let position = self.call.merge_positions[predecessor].load(Ordering::Acquire);
         let is_complete = position == self.encode_merge_position(segment.spans.start);
         if is_complete {
+            if segment.spans.start > get_run_length(&self.call.step.layout) {
+                // SAFETY: as below.
+                let totals = unsafe { self.call.shared_totals.get(shared_lines.clone()) };
+                self.scratch.totals[..lines.len()].copy_from_slice(totals);
+            }
             // SAFETY: the preceding segment has written these lines, and later ones wait for `finish_segment`.
             self.scratch.states[lines].copy_from_slice(unsafe { self.call.shared_states.get(shared_lines) });
         }
         is_complete
-    }
-
-    /// Merges the partial results that start at `DeferredSpans::partials[first_line]` into the states of `node`.
-    #[inline(always)]
-    fn merge_span(&mut self, node: &SpanNode, span_index: usize, first_line: usize) {
-        let skipped_line_count = self.count_skipped_queries(node, span_index) * self.line_count;
-        let (lines, _) = self.get_state_ranges(node);
-        let states = &mut self.scratch.states[lines][skipped_line_count..];
-        let partials = &self.deferred.partials[first_line + skipped_line_count..][..states.len()];
-        if span_index == 0 {
-            states.copy_from_slice(partials);
-        } else {
-            merge_partials(self.simd, self.line_count, states, partials);
-        }
     }
 
     /// Passes the states of `segment`, which has been merged, to the next segments or to the output.
@@ -328,13 +339,20 @@ impl<'a, S: Simd> Worker<'a, S> {
     fn finish_segment(&mut self, segment: &SpanRange) {
         let node = &self.schedule.nodes[segment.node_index];
         if node.is_leaf && segment.spans.end == node.spans.end {
-            self.scratch.finished_queries.extend(&self.schedule.queries[node.queries.clone()]);
+            let (simd, queries) = (self.simd, &self.schedule.queries[node.queries.clone()]);
+            self.select_results(node, 0).finish_queries(simd, queries);
+            self.scratch.finished_queries.extend(queries);
             if self.scratch.finished_queries.len() >= BATCH_HEAD_COUNT {
                 self.write_finished_queries();
             }
             return;
         }
         let (lines, shared_lines) = self.get_state_ranges(node);
+        if segment.spans.end > get_run_length(&self.call.step.layout) {
+            // SAFETY: as below.
+            let totals = unsafe { self.call.shared_totals.get_mut(shared_lines.clone()) };
+            totals.copy_from_slice(&self.scratch.totals[..lines.len()]);
+        }
         // SAFETY: the segments of these queries access the lines in position order, and the next waits for this store.
         unsafe { self.call.shared_states.get_mut(shared_lines) }.copy_from_slice(&self.scratch.states[lines]);
         let position = self.encode_merge_position(segment.spans.end);
@@ -353,9 +371,14 @@ impl<'a, S: Simd> Worker<'a, S> {
                 backoff.wait();
             }
             let node = &self.schedule.nodes[segment.node_index];
-            for (index, span_index) in segment.spans.clone().enumerate() {
-                self.merge_span(node, span_index, segment.first_line + index * node.queries.len() * self.line_count);
+            let (simd, partials) = (self.simd, std::mem::take(&mut self.deferred.partials));
+            let results = partials[segment.first_line..].chunks_exact(node.queries.len() * self.line_count);
+            for (span_index, lines) in segment.list_partial_spans(&self.call.step.layout).zip(results) {
+                let first_query = self.count_skipped_queries(node, span_index);
+                let lines = &lines[first_query * self.line_count..];
+                self.select_results(node, first_query).add_partials(simd, span_index, lines);
             }
+            self.deferred.partials = partials;
             self.finish_segment(&segment);
         }
     }

@@ -93,6 +93,11 @@ unsafe impl Simd for Avx512 {
         }
         convert_to_f32(vector: __m512i) -> __m512 { _mm512_cvtepi32_ps(vector) }
         round_to_i32(vector: __m512) -> __m512i { _mm512_cvtps_epi32(vector) }
+        split_exponent(x: __m512) -> (__m512, __m512) {
+            let integers = _mm512_roundscale_ps::<_MM_FROUND_NO_EXC>(x);
+            (_mm512_sub_ps(x, integers), integers)
+        }
+        scale_by_power(vector: __m512, power: __m512) -> __m512 { _mm512_scalef_ps(vector, power) }
         widen_f16(bits: &[u16; LANE_COUNT]) -> __m512 { _mm512_cvtph_ps(_mm256_loadu_si256(bits.as_ptr().cast())) }
         widen_i8(values: &[i8; LANE_COUNT]) -> __m512i { _mm512_cvtepi8_epi32(_mm_loadu_si128(values.as_ptr().cast())) }
         widen_i16(values: &[i16; LANE_COUNT]) -> __m512i {

@@ -13,6 +13,8 @@ pub(crate) mod avx512;
 pub(crate) mod neon;
 pub(crate) mod portable;
 
+use crate::vector_math::ROUNDING_BIAS;
+
 pub(crate) const LANE_COUNT: usize = 16;
 pub(crate) const VECTOR_BYTE_COUNT: usize = 64;
 
@@ -101,6 +103,23 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
     }
     /// Rounds to nearest, ties to even. The result is backend-specific for NaN and outside the range of `i32`.
     fn round_to_i32(self, vector: Self::F32) -> Self::I32;
+
+    /// Returns `x - n` for the nearest integer `n`, ties to even, and 2^n in the form that `scale_by_power` takes. `x` is within
+    /// ±100 or NaN, and the sign of a zero is backend-specific.
+    #[inline(always)]
+    fn split_exponent(self, x: Self::F32) -> (Self::F32, Self::F32) {
+        // The low bits of `biased` hold the exponent field of 2^n.
+        let bias = self.splat_f32(ROUNDING_BIAS + 127.0);
+        let biased = self.add_f32(x, bias);
+        (
+            self.sub_f32(x, self.sub_f32(biased, bias)),
+            self.cast_bits_to_f32(self.shift_left_i32(self.to_bits(biased), 23)),
+        )
+    }
+    #[inline(always)]
+    fn scale_by_power(self, vector: Self::F32, power: Self::F32) -> Self::F32 {
+        self.mul_f32(vector, power)
+    }
 
     /// Widens 16 IEEE half-precision values.
     fn widen_f16(self, bits: &[u16; LANE_COUNT]) -> Self::F32;

@@ -76,6 +76,34 @@ fn position_63999_is_accurate_on_any_thread_count() {
     assert_eq!(convert_to_bits(&outputs[0]), convert_to_bits(&outputs[1]));
 }
 
+/// A run has 2,048 tokens. The chunks and the shared prefixes end before, at and after the end of one.
+#[test]
+fn runs_of_spans_give_the_golden_value_on_any_thread_count() {
+    let layer = Layer::new(KvType::All8, 32, &[3], Halves);
+    let (qkv, pages) = (generate_values(23, 10_300 * layer.get_row_width()), Vec::from_iter(0..161));
+    let ranges = [1792..1793, 2048..2050, 4352..4353, 6080..6146, 8192..8193, 10_238..10_243];
+    let create_branch =
+        |start: usize| [&pages[..start / 64], &[161 + start as u32 / 64, 162 + start as u32 / 64]].concat();
+    let tables =
+        ranges.clone().map(|range| if range.start % 64 == 0 { create_branch(range.start) } else { pages.clone() });
+    let chunks =
+        ranges.into_iter().zip(&tables).map(|(positions, pages)| Chunk { qkv: &qkv, pages, positions, heads: 0..3 });
+    let (chunks, kernel_sets): (Vec<_>, _) = (chunks.collect(), Kernels::list_available());
+    for (thread_count, &kernels) in [1, 2, 3, 5, 14, 23].into_iter().zip(kernel_sets.iter().cycle()) {
+        let mut driver = Driver::new(&layer, kernels, thread_count, 300);
+        driver.run_batch(&[Chunk { qkv: &qkv, pages: &pages, positions: 0..10_238, heads: 0..0 }]);
+        let outputs = driver.run_batch(&chunks);
+        for (chunk, output) in chunks.iter().zip(&outputs) {
+            assert_eq!(driver.run_batch(std::slice::from_ref(chunk))[0], *output, "{thread_count} threads");
+            if thread_count == 1 {
+                assert_close_to_naive(&layer, &qkv, chunk.positions.start, &output[..96]);
+            }
+        }
+        let hash = hash_words(convert_to_bits(&outputs.concat()).into_iter());
+        assert_eq!(hash, 0x8468_cce9_dcfd_517b, "{kernels:?}, {thread_count} threads: {hash:#x}");
+    }
+}
+
 /// Equal heads with one non-zero channel become constant vectors in the Hadamard transform. All weights are then equal
 /// and all integers are at their limits, which gives the greatest integer sums.
 #[test]
@@ -341,7 +369,11 @@ fn threads_read_a_shared_prefix_once_and_in_equal_shares() {
 /// Layer 0 stays poisoned, so any result that one call leaves for the next makes the output NaN.
 #[test]
 fn nested_prefixes_on_many_threads_use_no_result_of_the_previous_call() {
-    let layer = Layer::new(KvType::default(), 32, &[3], Halves);
+    [KvType::K12V8, KvType::All8].into_iter().for_each(check_nested_prefixes);
+}
+
+fn check_nested_prefixes(kv_type: KvType) {
+    let layer = Layer::new(kv_type, 32, &[3], Halves);
     let qkv = generate_values(12, 4610 * layer.get_row_width());
     let pages: Vec<u32> = (0..73).collect();
     let create_branch = |page_count: usize| [&pages[..page_count], &[100 + page_count as u32]].concat();
