@@ -131,7 +131,9 @@ allocator arena did not reuse the free memory of the first.
 
 **Fix.** One task does both. The peak was then between 528 and 530 MiB in 40 of 40 starts. The test's bounds are unchanged.
 
-## Still open
+## What that left
+
+[A later change](request-memory.md) addresses the following.
 
 The plan has no term for requests: their bodies, prompts, grammars and unread results. Their own limits add up to over 1 GiB, so reserving them would refuse small machines that
 work. Refusing new requests by resident memory would not suffice, since a new leader must load all saved ones. A fix needs one byte budget for the group, taken at

@@ -343,8 +343,7 @@ fn node_that_was_absent_during_the_upgrade_joins_with_its_api_keys() {
 
 /// A limit on the size of its files makes the second node's writes fail, as an exhausted quota does.
 #[test]
-#[should_panic(expected = "the group answers beside a full disk")]
-fn known_issue_group_without_failover_answers_beside_a_disk_that_stays_full() {
+fn group_without_failover_refuses_beside_a_full_disk_and_loses_nothing() {
     let mut site = Site::install(2, "mesh", "kv_disk = 0");
     site.start_node(0);
     let script = "trap '' XFSZ; exec \"$0\" node --config site/bundles/ws1/cluster.toml --name ws1 --exit-with-parent";
@@ -357,13 +356,20 @@ fn known_issue_group_without_failover_answers_beside_a_disk_that_stays_full() {
     let reply: Value = site.send_completion(0, &body).json().unwrap();
     let path = format!("/v1/requests/{}", reply["id"].as_str().unwrap());
     assert_eq!(site.send_get(0, &path).unwrap().status(), 200);
-    prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(1 << 17), maximum: Some(1 << 17) }).unwrap();
-    for _ in 0..1000 {
-        let _ = site.http.post(site.get_url(0, "/v1/completions")).json(&body).timeout(HALT_TIMEOUT).send();
-        wait_until(2 * HALT_TIMEOUT, "the group answers beside a full disk", || {
-            site.send_get(0, &path).unwrap().status() == 200
-        });
-    }
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(1 << 17), maximum: None }).unwrap();
+    let mut paths = vec![path];
+    let refusal = (0..1000).find_map(|_| {
+        let request = site.http.post(site.get_url(0, "/v1/completions")).header("Prefer", "respond-async");
+        let reply: Value = request.json(&body).send().unwrap().json().unwrap();
+        paths.extend(reply["id"].as_str().map(|id| format!("/v1/requests/{id}")));
+        reply.get("error").cloned()
+    });
+    assert_eq!(refusal.expect("the disk never filled")["retryable"], true);
+    assert!(paths.iter().all(|path| [200, 503].contains(&site.send_get(0, path).unwrap().status().as_u16())));
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
+    wait_until(TIMEOUT, "the group has every acknowledged request", || {
+        paths.iter().all(|path| site.send_get(0, path).unwrap().status() == 200)
+    });
 }
 
 /// The files equal those of another installation, so only the operator can decide.

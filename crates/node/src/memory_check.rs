@@ -3,6 +3,8 @@
 use anyhow::{Result, bail};
 use bytesize::{ByteSize, MIB};
 
+use crate::peak_memory::{MIN_REQUEST_BYTE_COUNT, REQUEST_BYTE_COUNT};
+
 /// Covers the variation of the measured peak between two starts, in the limit that a refusal names.
 const PEAK_MARGIN_PERCENT: u64 = 5;
 
@@ -39,7 +41,7 @@ pub(super) struct MemoryCheck {
 impl MemoryCheck {
     pub fn check_measurement(&self, ProcessMemory { peak, resident }: ProcessMemory) -> Result<()> {
         let Self { available_memory, weight_memory, kv_memory, predicted_peak } = *self;
-        let lower_bound = peak.max(resident + weight_memory + kv_memory);
+        let lower_bound = peak.max(ByteSize(predicted_peak.0 + MIN_REQUEST_BYTE_COUNT - REQUEST_BYTE_COUNT));
         if lower_bound <= available_memory {
             return Ok(());
         }
@@ -52,8 +54,8 @@ impl MemoryCheck {
         };
         bail!(
             "this rank needs over {lower_bound}, and {available_memory} are available: building the tokenizer took {peak} \
-             and left {resident}, beside {weight_memory} of weights and {kv_memory} of KV memory; set memory_limit to at \
-             least {}MiB with a kv_memory of {}{alternative}",
+             and left {resident}, beside {weight_memory} of weights, {kv_memory} of KV memory and the smallest steps; set \
+             memory_limit to at least {}MiB with a kv_memory of {}{alternative}",
             serving_peak.max(add_margin(peak)).div_ceil(MIB),
             kv_memory.0
         )
@@ -72,8 +74,8 @@ mod tests {
     }
 
     #[test]
-    fn only_a_measured_lower_bound_refuses_a_start() {
-        let results = [(299, 1), (300, 1), (649, 500), (650, 500)]
+    fn start_needs_the_peak_of_the_tokenizer_and_that_of_the_smallest_steps() {
+        let results = [(299, 1), (300, 1), (729, 500), (730, 500)]
             .map(|(limit_mib, kv_mib)| check_settings(ByteSize::mib(limit_mib), ByteSize::mib(kv_mib)).is_ok());
         assert_eq!(results, [false, true, false, true]);
     }

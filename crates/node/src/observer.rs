@@ -125,6 +125,7 @@ impl LocalNode for Observer {
         let RankOptions { kernels, pool, .. } = &plan.rank_options;
         kernels.get_name().clone_into(&mut report.kernels);
         report.thread_count = pool.thread_count;
+        report.request_byte_count = Some(plan.request_byte_count);
         let source_progress = match report.slices.as_ref().filter(|_| !plan.checkpoint.has_files()) {
             Some(slices) => slices.stored_byte_count as f64 / slices.required_byte_count.max(1) as f64,
             None => plan.checkpoint.get_hash_progress(),

@@ -1,5 +1,5 @@
 //! Predicts the peak of a node's memory beyond weights, KV and disk queues. The constants are fitted to the measurements
-//! in journal/bug-memory-exceeds-limit.md, so they size the steps and never refuse a start.
+//! in journal/bug-memory-exceeds-limit.md, so they refuse a start only with the measured size of the tokenizer.
 
 use caldera_checkpoint::ModelConfig;
 use caldera_engine::{
@@ -11,6 +11,9 @@ use caldera_model::{RankShare, predict_mixer_row_byte_count};
 /// The program while it loads, and with the links, the store and the requests of a serving node.
 const LOADING_PROGRAM_BYTE_COUNT: usize = 14 << 20;
 const SERVING_PROGRAM_BYTE_COUNT: usize = 72 << 20;
+/// The part of `SERVING_PROGRAM_BYTE_COUNT` that is for unfinished requests. A tight limit reduces it to the minimum.
+pub const REQUEST_BYTE_COUNT: u64 = 24 << 20;
+pub const MIN_REQUEST_BYTE_COUNT: u64 = 4 << 20;
 /// For each token of the vocabulary, while the tokenizer is built and afterwards.
 const LOADING_BYTE_COUNT_PER_TOKEN: usize = 3420;
 const SERVING_BYTE_COUNT_PER_TOKEN: usize = 1024;

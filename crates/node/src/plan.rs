@@ -45,6 +45,8 @@ pub struct NodePlan {
     pub queue_byte_count: usize,
     /// The draft model or MTP layer, with its KV.
     pub draft_byte_count: usize,
+    /// See `MemoryPlan::request_byte_count`.
+    pub request_byte_count: usize,
     memory_check: Option<MemoryCheck>,
     /// The default of `memory_limit`: what was available before this process loaded any weight.
     default_memory_limit: ByteSize,
@@ -65,12 +67,13 @@ impl NodePlan {
         load_text_model(&self.settings, &self.checkpoint)
     }
 
-    /// Returns a warning if even the smallest steps are predicted to exceed the memory.
+    /// Returns a warning if even the smallest steps leave little memory for requests.
     pub fn describe_memory_shortage(&self) -> Option<String> {
         let MemoryCheck { predicted_peak, available_memory, .. } = self.memory_check?;
         (predicted_peak > available_memory).then(|| {
             format!(
-                "with a full KV cache, this rank may peak at {predicted_peak}, and {available_memory} are available"
+                "this rank has only {} for unfinished requests, because {available_memory} are available instead of {predicted_peak}",
+ByteSize(self.request_byte_count as u64)
             )
         })
     }
@@ -193,6 +196,7 @@ impl NodePlan {
             buffer_byte_count: buffer_byte_count + memory.latent_byte_count,
             queue_byte_count: memory.queue_byte_count,
             draft_byte_count,
+            request_byte_count: memory.request_byte_count,
             memory_check: memory.check,
             default_memory_limit,
         })

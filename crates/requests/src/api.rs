@@ -290,6 +290,9 @@ pub enum RequestError {
     /// 503.
     #[error("the group is draining, and neither accepts a new request nor continues an interrupted one")]
     Draining,
+    /// 429.
+    #[error("the queue is full: the unfinished requests fill the memory that memory_limit leaves for them")]
+    MemoryFull,
 }
 
 impl RequestError {
@@ -299,7 +302,7 @@ impl RequestError {
             Self::Unavailable => "group_unavailable",
             Self::Draining => "group_draining",
             Self::NotFound => "request_not_found",
-            Self::Refused(Refusal::QueueFull { .. }) => "queue_full",
+            Self::Refused(Refusal::QueueFull { .. }) | Self::MemoryFull => "queue_full",
             Self::Refused(Refusal::ContextLengthExceeded { .. }) => "context_length_exceeded",
             Self::Refused(Refusal::KvCapacityExceeded { .. }) => "kv_capacity_exceeded",
             Self::Refused(Refusal::NonFiniteValue) => "non_finite_value",
@@ -385,7 +388,7 @@ pub trait RequestBackend: Send + Sync {
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;
 
-    /// Returns `RequestListing::order`, also of an erased request. It reads this node's store, so call it after a listing.
+    /// Returns `RequestListing::order`, also of an erased request.
     async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError>;
 
     /// `get_request`, which first saves that a running request is not interrupted when its streams close.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::api::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, StreamEvent, Token};
 use crate::listing::ListingPage;
 use crate::message::{Call, CallId, Event, Message, Operation, Reply, TokenWindow};
+use crate::record::Version;
 use crate::usage::Usage;
 
 /// A new epoch sends this many of a stream's latest tokens again, so that a divergence is detected. It covers the tokens
@@ -82,6 +83,7 @@ struct ClientCall {
     partial_snapshot: Option<RequestSnapshot>,
     unread_page: Option<ListingPage>,
     unread_usage: Option<Vec<Usage>>,
+    unread_order: Option<Version>,
     stream: Option<Stream>,
     subscription: Subscription,
     /// The latest `TokenWindow::end_index` that the leader was given.
@@ -218,6 +220,7 @@ impl Clients {
             partial_snapshot: None,
             unread_page: None,
             unread_usage: None,
+            unread_order: None,
             window_end_index: self.window_token_count,
             subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
             stream,
@@ -248,6 +251,11 @@ impl Clients {
     /// Returns the result of a `ListUsage` call that has its reply.
     pub fn take_usage(&mut self, call_id: CallId) -> Option<Vec<Usage>> {
         self.clients.get_mut(&call_id)?.unread_usage.take()
+    }
+
+    /// Returns the result of a `FindOrder` call that has its reply.
+    pub fn take_order(&mut self, call_id: CallId) -> Option<Version> {
+        self.clients.get_mut(&call_id)?.unread_order.take()
     }
 
     /// Returns the result of a `List` call that has its reply.
@@ -357,8 +365,11 @@ impl Clients {
         match message {
             Message::Serve => self.start_serving(now),
             Message::Reply { call_id, reply } => self.handle_reply(call_id, reply),
-            Message::Usage { call_id, totals } => self.handle_usage(call_id, totals),
-            Message::Listing { call_id, page } => self.handle_listing(call_id, page),
+            Message::Usage { call_id, totals } => {
+                self.handle_result(call_id, |client| client.unread_usage = Some(totals))
+            }
+            Message::Listing { call_id, page } => self.handle_result(call_id, |client| client.unread_page = Some(page)),
+            Message::Order { call_id, order } => self.handle_result(call_id, |client| client.unread_order = order),
             Message::Events(events) => {
                 events.into_iter().for_each(|(call_id, event)| self.handle_event(call_id, event))
             }
@@ -391,19 +402,12 @@ impl Clients {
         }
     }
 
-    fn handle_usage(&mut self, call_id: CallId, totals: Vec<Usage>) {
+    /// Takes the answer to a call that has no snapshot. `store_result` keeps it for the reader.
+    fn handle_result(&mut self, call_id: CallId, store_result: impl FnOnce(&mut ClientCall)) {
         if let Some(client) = self.clients.get_mut(&call_id) {
-            client.unread_usage = Some(totals);
-            self.due_wakers.extend(client.waker.take());
+            store_result(client);
             client.set_reply(Ok(None));
-        }
-    }
-
-    fn handle_listing(&mut self, call_id: CallId, page: ListingPage) {
-        if let Some(client) = self.clients.get_mut(&call_id) {
-            client.unread_page = Some(page);
             self.due_wakers.extend(client.waker.take());
-            client.set_reply(Ok(None));
         }
     }
 

@@ -75,11 +75,22 @@ pub struct StoreProgress {
     pub is_busy: bool,
 }
 
+/// What the members have left for requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GroupResources {
+    /// The least memory that a node has planned for unfinished requests. `None` sets no limit.
+    pub request_byte_count: Option<usize>,
+    /// A member's store has released its disk reserve. Generation pauses, which leaves that space to reads and deletions.
+    pub is_disk_exhausted: bool,
+}
+
 /// What a serving leader publishes after each input. Both fields describe the same instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaderLoad {
     /// The requests that run, scheduled or not, or whose latest state is not yet synced on every member.
     pub running_count: usize,
+    /// `running_count` without the batch requests and those that no client reads.
+    pub attended_count: usize,
     /// The leader has applied `RequestService::set_draining(true)`. If `running_count` is 0 too, no request starts.
     pub is_draining: bool,
 }

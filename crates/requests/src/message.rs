@@ -61,6 +61,8 @@ pub(crate) enum Operation {
         filter: Arc<RequestFilter>,
         after: Option<RequestId>,
     },
+    /// Answered with `Message::Order`.
+    FindOrder,
     /// Caches these tokens in spare time, as part of the request.
     Prefill(Vec<u32>),
     Get,
@@ -146,6 +148,10 @@ pub(crate) enum Message {
         call_id: CallId,
         totals: Vec<Usage>,
     },
+    Order {
+        call_id: CallId,
+        order: Option<Version>,
+    },
     /// The events of one step for the streams of the destination node.
     Events(Vec<(CallId, Event)>),
     /// Tokens to keep in memory, and to write only if the epoch ends before the leader saves them.
@@ -160,7 +166,7 @@ impl Message {
     /// Returns whether `Clients::handle_message` takes it.
     pub fn is_for_clients(&self) -> bool {
         use Message::*;
-        matches!(self, Serve | Reply { .. } | Listing { .. } | Usage { .. } | Events(_) | Deleted(_))
+        matches!(self, Serve | Reply { .. } | Listing { .. } | Usage { .. } | Order { .. } | Events(_) | Deleted(_))
     }
 }
 

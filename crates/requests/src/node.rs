@@ -7,7 +7,7 @@ use std::time::Duration;
 use caldera_engine::{GenerationEvent, SchedulerHandle};
 
 use crate::api::RequestId;
-use crate::epoch::{RequestEpochEnd, StoreState};
+use crate::epoch::{GroupResources, RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::ServiceSettings;
@@ -89,6 +89,12 @@ impl RequestNode {
     pub fn set_draining(&mut self, is_draining: bool) {
         if let Some(leader) = &mut self.leader {
             leader.is_draining = is_draining;
+        }
+    }
+
+    pub fn set_resources(&mut self, resources: GroupResources) {
+        if let Some(leader) = &mut self.leader {
+            leader.set_resources(resources);
         }
     }
 
@@ -261,6 +267,7 @@ impl RequestNode {
             Message::Serve
             | Message::Reply { .. }
             | Message::Usage { .. }
+            | Message::Order { .. }
             | Message::Listing { .. }
             | Message::Events(_)
             | Message::Deleted(_) => self.outputs.push(Output::Deliver(message)),

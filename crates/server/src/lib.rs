@@ -77,6 +77,10 @@ pub trait GroupView: Send + Sync {
     fn get_node_mode(&self) -> NodeMode {
         NodeMode::Normal
     }
+    /// Returns the bytes that this node has planned for unfinished requests, once it knows them.
+    fn get_request_memory(&self) -> Option<usize> {
+        None
+    }
     /// Saved requests continue, and new ones are refused.
     fn is_draining(&self) -> bool;
     /// Returns the name of a node whose disk is too full for new requests.

@@ -45,6 +45,10 @@ impl GroupView for NodeView {
         }
     }
 
+    fn get_request_memory(&self) -> Option<usize> {
+        self.membership.get_request_memory()
+    }
+
     fn is_draining(&self) -> bool {
         self.membership.get_current().is_draining()
     }

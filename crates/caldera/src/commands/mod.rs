@@ -18,6 +18,7 @@ mod requests;
 mod status;
 mod store;
 mod tokenize;
+mod tune_routes;
 mod up;
 mod usage;
 
@@ -71,7 +72,8 @@ pub enum Command {
     Doctor(doctor::DoctorArguments),
     /// Refuse new requests on every node, and wait until the running ones have ended
     ///
-    /// The group drains until every member has restarted, or until `caldera drain --cancel`.
+    /// The group drains until every member has restarted, or until `caldera drain --cancel`. With --node, the group
+    /// keeps serving.
     Drain(drain::DrainArguments),
     /// Form a group without a node that is down. No process restarts, and the node rejoins by itself
     ///
@@ -86,6 +88,9 @@ pub enum Command {
     KvQuality(kv_quality::KvQualityArguments),
     /// Print the token IDs of prompts and conversations
     Tokenize(tokenize::TokenizeArguments),
+    /// Shorten the retransmission timeout of the routes to the peers, before Linux 6.15. It needs root
+    #[command(hide = true)]
+    TuneRoutes(tune_routes::TuneRoutesArguments),
     /// Compile one grammar for the parent process
     #[command(name = COMPILATION_COMMAND, hide = true)]
     CompileGrammar,
@@ -115,6 +120,7 @@ impl Command {
             Self::Logits(arguments) => logits::run(arguments),
             Self::KvQuality(arguments) => kv_quality::run(arguments),
             Self::Tokenize(arguments) => tokenize::run(arguments),
+            Self::TuneRoutes(arguments) => tune_routes::run(&arguments),
             Self::CompileGrammar => Ok(caldera_grammar::serve_compilation()?),
         }
     }

@@ -57,7 +57,7 @@ fn drain_lasts_until_every_member_has_restarted() {
 }
 
 #[test]
-fn ended_drain_does_not_return_with_an_absent_node() {
+fn drain_of_an_absent_member_lasts_until_it_is_cancelled_and_does_not_return() {
     let mut site = start_site(4, "mesh", 1);
     get_text(site.run_on_machine(1, "drain"), true);
     site.send_signal(3, Signal::STOP);
@@ -67,6 +67,8 @@ fn ended_drain_does_not_return_with_an_absent_node() {
         site.start_node(index);
     }
     wait_until_group_forms(&site, Some(3));
+    assert_eq!(site.get_status(0).state, caldera_cluster::GroupState::Draining);
+    get_text(site.run_on_machine(1, "drain --cancel"), true);
     site.send_signal(3, Signal::CONT);
     wait_until_group_forms(&site, None);
     assert_eq!(list_error_codes(&site), vec![Value::Null; 4]);
@@ -213,8 +215,7 @@ fn flipped_bit_in_a_saved_cancellation_does_not_end_a_later_drain() {
 }
 
 #[test]
-#[should_panic(expected = "the drain has ended")]
-fn known_issue_drain_outlasts_a_pause_of_the_last_member_that_has_not_restarted() {
+fn drain_outlasts_a_pause_of_the_last_member_that_has_not_restarted() {
     let mut site = start_site(3, "mesh", 1);
     get_text(site.run_on_machine(0, "drain"), true);
     for index in [0, 2] {
@@ -228,4 +229,26 @@ fn known_issue_drain_outlasts_a_pause_of_the_last_member_that_has_not_restarted(
     site.send_signal(1, Signal::CONT);
     wait_until_group_forms(&site, None);
     assert_eq!(list_error_codes(&site), vec![json!("group_draining"); 3], "the drain has ended");
+}
+
+#[test]
+fn drain_can_skip_batch_and_unread_requests_which_continue_after_a_restart() {
+    let mut site = Site::start(2, "mesh", SLOW_LINKS);
+    let mut unread_stream = site.open_stream(1, 10, 20_000);
+    unread_stream.read_tokens(1).unwrap();
+    site.stop_node(1, Signal::KILL);
+    site.start_node(1);
+    site.wait_until_serving();
+    let body = json!({"prompt": [5], "max_tokens": 20_000, "ignore_eos": true, "stream": true, "service_tier": "flex"});
+    let _batch_stream = site.send_completion(0, &body).error_for_status().unwrap();
+    let read_stream = site.open_stream(0, 10, 20_000);
+    get_text(site.run_on_machine(0, "drain --skip-unattended --timeout-s 6"), false);
+    get_text(site.run_on_machine(0, &format!("requests cancel {}", read_stream.id)), true);
+    let text = get_text(site.run_on_machine(0, "drain --skip-unattended --timeout-s 20"), true);
+    assert!(text.contains("2 batch or unread requests"), "{text}");
+    (0..2).for_each(|index| assert!(site.stop_node(index, Signal::TERM)));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    let text = get_text(site.run_on_machine(0, "requests list"), true);
+    assert_eq!(text.matches("running").count(), 2, "{text}");
 }

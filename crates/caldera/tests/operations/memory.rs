@@ -5,7 +5,7 @@ use std::ops::Range;
 use caldera_cluster::ByteSize;
 use caldera_node::NodePlan;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::faults::SLOW_LINKS;
 use crate::site::*;
@@ -117,7 +117,7 @@ fn node_omits_default_standby_copies_that_would_exceed_its_limit() {
     (0..2).for_each(|index| site.start_node(index));
     site.wait_until_serving();
     let log = std::fs::read_to_string(site.get_path("ws1.log")).unwrap();
-    assert!(log.contains("too little memory for standby copies") && !log.contains("may peak"), "{log}");
+    assert!(log.contains("too little memory for standby copies") && !log.contains("for unfinished requests"), "{log}");
     score_prompts(&site);
     assert_peak_within_limit(&site, 1, memory_limit);
 }
@@ -147,34 +147,60 @@ fn kv_transfer_to_a_restarted_node_adds_little_memory_under_a_tight_limit() {
     assert!(peak <= memory_limit.min(initial_peak + ByteSize::mib(20)), "the peak rose from {initial_peak} to {peak}");
 }
 
-/// See journal/bug-memory-exceeds-limit.md.
-#[test]
-#[should_panic(expected = "ws0 used")]
-fn known_issue_waiting_requests_stay_within_the_memory_limit_of_the_leader() {
-    let memory_limit = ByteSize::mib(180);
-    let site = Site::start(
-        2,
-        "mesh",
-        &format!("memory_limit = {}\nkv_disk = 0\nqueue_limit = 1000\n{SLOW_LINKS}", memory_limit.0),
-    );
-    assert!(read_peak_memory(&site, 0) <= memory_limit, "the start exceeded the limit");
-    let body = json!({"prompt": vec![300; 60_000], "n": 16, "max_tokens": 5000, "ignore_eos": true, "stream": true});
+/// Sends `body` 1,000 times over all its choices. The first `min_accepted_count` calls must be accepted.
+fn assert_waiting_requests_fit(memory_limit: ByteSize, path: &str, body: Value, min_accepted_count: usize) {
+    let settings = format!("memory_limit = {}\nkv_disk = 0\nqueue_limit = 1000\n{SLOW_LINKS}", memory_limit.0);
+    let mut site = Site::start(2, "mesh", &settings);
     let mut streams = Vec::new();
-    for _ in 0..60 {
-        streams.push(site.send_completion(0, &body).error_for_status().unwrap());
-        assert_peak_within_limit(&site, 0, memory_limit);
+    for call_index in 0..1000 / body["n"].as_u64().unwrap() as usize {
+        let response = site.http.post(site.get_url(0, path)).json(&body).send().unwrap();
+        if response.status() == 429 && call_index >= min_accepted_count {
+            assert_eq!(response.json::<Value>().unwrap()["error"]["code"], "queue_full");
+        } else {
+            streams.push(response.error_for_status().unwrap());
+        }
     }
+    println!("{} calls were accepted", streams.len());
+    (0..2).for_each(|index| assert_peak_within_limit(&site, index, memory_limit));
+    // The next leader loads all of them at once.
+    site.stop_node(0, Signal::KILL);
+    site.start_node(0);
+    site.wait_until_serving();
+    (0..2).for_each(|index| assert_peak_within_limit(&site, index, memory_limit));
 }
 
-/// See journal/bug-memory-exceeds-limit.md.
 #[test]
-#[should_panic(expected = "ws1 used")]
-fn known_issue_node_stays_within_a_limit_between_its_lower_bound_and_its_predicted_peak() {
+fn waiting_requests_stay_within_the_memory_limit_of_the_leader() {
+    let body = json!({"prompt": vec![300; 60_000], "n": 16, "max_tokens": 5000, "ignore_eos": true, "stream": true});
+    assert_waiting_requests_fit(ByteSize::mib(180), "/v1/completions", body, 1);
+}
+
+#[test]
+fn waiting_grammars_stay_within_the_memory_limit_of_the_leader() {
+    let properties: serde_json::Map<_, _> =
+        (0..40).map(|index| (format!("field_{index}"), json!({"type": "string", "minLength": 200}))).collect();
+    let schema = json!({"type": "object", "required": Vec::from_iter(properties.keys()), "properties": properties});
+    let format = json!({"type": "json_schema", "json_schema": {"name": "claims", "schema": schema}});
+    let messages = json!([{"role": "user", "content": "List the claims."}]);
+    let body = json!({"messages": messages, "response_format": format, "n": 8, "stream": true});
+    assert_waiting_requests_fit(ByteSize::mib(180), "/v1/chat/completions", body, 2);
+}
+
+#[test]
+fn node_stays_within_the_least_limit_that_its_measurement_accepts() {
     // The weights raise the plan's least limit above the peak of the tokenizer.
     let shape = "narrow-96 --layers 2 --vocabulary-size 150000 --weight-type f32";
     let mut site = Site::install_with_shape(shape, 2, "mesh", "kv_disk = 0\nstandby_copies = false");
     site.edit_config(1, |config| config.settings.kv_memory = Some(ByteSize::mib(4)));
-    let memory_limit = start_with_least_memory_limit(&mut site, 500..700);
+    // The weights, the KV and the tokenizer fit in this limit, but no step does.
+    site.edit_config(1, |config| config.settings.memory_limit = Some(ByteSize::mib(570)));
+    let message = get_text(site.run_on_machine(1, "node --name ws1"), false);
+    let lower_bound: ByteSize =
+        message.split_once("needs over ").unwrap().1.split(',').next().unwrap().parse().unwrap();
+    let memory_limit = lower_bound + ByteSize::mib(3);
+    site.edit_config(1, |config| config.settings.memory_limit = Some(memory_limit));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
     score_prompts(&site);
     assert_peak_within_limit(&site, 1, memory_limit);
 }

@@ -205,8 +205,7 @@ fn zero_rows_at_the_end_of_a_file_must_be_padding() {
 }
 
 #[test]
-#[should_panic(expected = "k_proj.weight_scale_inv")]
-fn known_issue_mimo_flash_loads_with_fp8_scales_for_each_kv_head() {
+fn mimo_flash_with_fp8_scales_for_each_kv_head_is_refused() {
     let config = json!({
         "model_type": "mimo_v2_flash", "vocab_size": 256, "hidden_size": 128, "intermediate_size": 128, "num_hidden_layers": 1,
         "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 192, "v_head_dim": 128, "max_position_embeddings": 4096,
@@ -248,5 +247,5 @@ fn known_issue_mimo_flash_loads_with_fp8_scales_for_each_kv_head() {
         open_path(directory.path())
     };
     assert!(open_with_scales(6).is_ok(), "a uniform grid is refused");
-    open_with_scales(8).unwrap();
+    assert_refused(open_with_scales(8), "k_proj.weight_scale_inv");
 }

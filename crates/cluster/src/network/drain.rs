@@ -2,15 +2,16 @@
 //!
 //! A node holds a drain only if the operator's command reached this process, or the process was a member before that
 //! command. So a drain ends once all members have restarted, also one at a time, and until then it covers them all.
-//! Only a cancellation is saved on disk, since an absent node may hold the cancelled drain after all others have restarted.
+//! The members save who holds it, and any cancellation, since an absent node may hold the cancelled drain after all others have restarted.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use caldera_system::get_monotonic_ns;
+use caldera_system::{NodeSet, get_monotonic_ns};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use super::drain_holders::HolderFile;
 use super::membership::{Membership, State};
 use crate::config::MIN_FAILOVER_NODE_COUNT;
 use crate::durable_file::replace_file;
@@ -34,6 +35,8 @@ pub struct DrainReply {
     pub command: DrainCommand,
     /// The requests that run, scheduled or not. Only a serving leader that has applied a drain reports it.
     pub running_count: Option<usize>,
+    /// Likewise `LeaderLoad::attended_count`.
+    pub attended_count: Option<usize>,
 }
 
 /// The complement detects damage, after which a higher `sequence` would supersede later drains.
@@ -45,6 +48,14 @@ fn parse_cancellation(text: &str) -> Option<u64> {
     text.split_once(' ')?.0.parse().ok().filter(|&sequence| text == format_cancellation(sequence))
 }
 
+/// Returns the latest drain of which one of `nodes` knows a holder that has not restarted, even an absent one.
+fn find_held_command(state: &State, nodes: NodeSet) -> Option<DrainCommand> {
+    nodes
+        .iter()
+        .filter_map(|node| state.reports[node].as_ref()?.drain_holders.find_held_command(&state.formation))
+        .max()
+}
+
 impl Membership {
     pub fn is_draining(&self) -> bool {
         self.find_drain_command(&self.lock_state()).is_draining
@@ -54,8 +65,27 @@ impl Membership {
         self.config.get_data_directory(self.rank).join("drain-cancellation")
     }
 
-    /// Must be called before the first `report_prepared`. A missing or damaged file has no effect.
+    fn join_node_names(&self) -> String {
+        Vec::from_iter(self.config.nodes.iter().map(|node| node.name.as_str())).join(" ")
+    }
+
+    /// Outside an epoch, a node may hold a drain that has ended, so it records nothing.
+    fn record_drain_holders(&self, state: &mut State, command: DrainCommand, nodes: NodeSet) {
+        let known = &state.reports[self.rank].as_ref().expect("a node has its own report").drain_holders;
+        let holders = known.add_holders(command, nodes.iter(), &state.formation);
+        if holders != *known && !state.formation.get_members().is_empty() {
+            let directory = self.config.get_data_directory(self.rank);
+            state.drain_holder_file.save_holders(&holders, &directory, &self.join_node_names());
+            self.get_own_report(state).drain_holders = holders;
+        }
+    }
+
+    /// Also loads the holders. Must be called before the first `report_prepared`. A missing or damaged file has no effect.
     pub async fn load_drain_cancellation(&self) {
+        let (directory, node_names) = (self.config.get_data_directory(self.rank), self.join_node_names());
+        if let Ok(holders) = spawn_blocking(move || HolderFile::load_holders(&directory, &node_names)).await {
+            self.get_own_report(&mut self.lock_state()).drain_holders = holders;
+        }
         let path = self.get_cancellation_path();
         let read_sequence = move || parse_cancellation(&std::fs::read_to_string(path).ok()?);
         if let Ok(Some(sequence)) = spawn_blocking(read_sequence).await {
@@ -89,12 +119,19 @@ impl Membership {
             state.is_drain_pending = state.formation.get_own_announcement().epoch.is_none();
             state.drain_epoch_counter = state.drain_epoch_counter.max(self.find_latest_epoch_counter(&state));
             self.get_own_report(&mut state).drain_start_counter = state.drain_epoch_counter;
+            let members = state.formation.get_members();
+            self.record_drain_holders(&mut state, command, members);
         }
         let command = self.update_drain_state(&mut state);
         let load = self.local.get_requests().and_then(|requests| requests.get_leader_load());
         let load = load.filter(|load| load.is_draining && state.formation.is_serving(get_monotonic_ns()));
         drop(state);
-        DrainReply { status: self.get_status(), command, running_count: load.map(|load| load.running_count) }
+        DrainReply {
+            status: self.get_status(),
+            command,
+            running_count: load.map(|load| load.running_count),
+            attended_count: load.map(|load| load.attended_count),
+        }
     }
 
     /// Returns the counter of the latest epoch of which this node or a connected peer knows.
@@ -105,7 +142,8 @@ impl Membership {
 
     pub(super) fn find_drain_command(&self, state: &State) -> DrainCommand {
         let nodes = state.formation.get_members().with(self.rank);
-        nodes.iter().filter_map(|node| Some(state.reports[node].as_ref()?.drain_command)).max().unwrap_or_default()
+        let commands = nodes.iter().filter_map(|node| Some(state.reports[node].as_ref()?.drain_command));
+        commands.chain(find_held_command(state, state.formation.get_members())).max().unwrap_or_default()
     }
 
     /// A drain has ended if a group has served without this node, and no peer still holds it. If the command arrived
@@ -118,8 +156,12 @@ impl Membership {
         let was_absent = self.config.nodes.len() >= MIN_FAILOVER_NODE_COUNT
             && peers.any(|peer| peer.merged_epoch_counter > previous_counter && (peer.is_caught_up || !was_pending));
         let mut peer_reports = epoch.members.without(self.rank).iter().filter_map(|node| state.reports[node].as_ref());
-        if was_absent && !peer_reports.any(|report| report.drain_command.is_draining) {
+        if was_absent
+            && !peer_reports.any(|report| report.drain_command.is_draining)
+            && find_held_command(state, epoch.members.without(self.rank)).is_none()
+        {
             self.get_own_report(state).drain_command.is_draining = false;
+            self.record_drain_holders(state, DrainCommand::default(), NodeSet::EMPTY);
         }
         state.first_epoch_counter.get_or_insert(epoch.counter);
         self.update_drain_state(state);
@@ -145,8 +187,11 @@ impl Membership {
         // A report from before this epoch may have a drain that `review_drain_at_epoch_start` has since ended. Each
         // report arrives with an announcement.
         let joined_nodes = state.formation.get_members().iter().filter(|&node| get_epoch(node) == get_epoch(self.rank));
-        let reports = joined_nodes.filter_map(|node| state.reports[node].as_ref());
-        let holders = reports.filter(|report| report.drain_command == command);
+        let holds_command =
+            |&node: &usize| state.reports[node].as_ref().is_some_and(|report| report.drain_command == command);
+        let holder_nodes: NodeSet = joined_nodes.filter(holds_command).collect();
+        self.record_drain_holders(state, command, holder_nodes);
+        let holders = holder_nodes.iter().filter_map(|node| state.reports[node].as_ref());
         if let Some(start_counter) = holders.map(|report| report.drain_start_counter).min()
             && state.first_epoch_counter.is_some_and(|counter| counter <= start_counter)
         {

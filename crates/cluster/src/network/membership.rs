@@ -136,6 +136,7 @@ pub(super) struct State {
     pub drain_epoch_counter: u64,
     /// This node has been in no epoch since its drain command arrived.
     pub is_drain_pending: bool,
+    pub drain_holder_file: Arc<super::drain_holders::HolderFile>,
     /// The first epoch of this process.
     pub first_epoch_counter: Option<u64>,
     pub last_formation_ns: Option<u64>,
@@ -237,6 +238,7 @@ impl Membership {
             diverged_ranks: NodeSet::EMPTY,
             drain_epoch_counter: 0,
             is_drain_pending: false,
+            drain_holder_file: Arc::default(),
             first_epoch_counter: None,
             last_formation_ns: None,
             api_key_frames: Vec::new(),
@@ -567,10 +569,12 @@ impl Membership {
         if let Some(cause) = stall_watch.detect_stall(&view, progress) {
             self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
         }
+        self.get_own_report(&mut state).recent_store_stall_ns = state.stall_watch.get_recent_store_stall_ns();
         let is_stalled = state.stall_watch.is_stalled();
         self.apply_event(&mut state, |formation, now_ns| formation.handle_stall_state(is_stalled, now_ns));
         state.update_straggler();
         self.update_withdrawal(&mut state);
+        self.update_group_resources(&mut state);
         self.update_drain_state(&mut state);
         match &mut state.end_log_tick_count {
             Some(tick_count @ 1..) => *tick_count -= 1,

@@ -6,6 +6,8 @@ mod bulk_window;
 mod cable_health;
 mod channel;
 mod drain;
+mod drain_holders;
+mod group_resources;
 mod heartbeat_delta;
 mod link_quality;
 mod links;

@@ -1,5 +1,6 @@
 //! Decides from the members' reports whether this node's work hangs.
 
+use std::collections::VecDeque;
 use std::mem::replace;
 
 use caldera_system::{NodeId, NodeSet};
@@ -16,6 +17,10 @@ const EPOCH_LOOP_STALL_TIMEOUT_S: u32 = 5;
 
 /// Two ticks above the base timeout, so that a peer that stalls in the same write has reported it.
 const LONE_STALL_TIMEOUT_NS: u64 = 1_800_000_000;
+/// A node leaves only for a stall above this multiple of the peers' median `get_recent_store_stall_ns`.
+const LONE_STALL_FACTOR: u64 = 3;
+/// One minute.
+const RECENT_TICK_COUNT: usize = 300;
 
 /// What a node knows at one tick.
 pub struct TickView<'a> {
@@ -37,6 +42,8 @@ pub struct StallWatch {
     /// `TickView::sum_awaited_progress` at the previous tick.
     awaited_progress_count: u64,
     network_poll_count: u64,
+    /// The store's stalled time at each recent tick.
+    store_stalls_ns: VecDeque<u64>,
 }
 
 impl StallWatch {
@@ -73,8 +80,16 @@ impl StallWatch {
             record_disk(&mut self.space_check, progress.space_check).then_some(EndCause::SpaceCheckStalled),
             record_step(&mut self.compute, progress.compute.is_busy).then_some(EndCause::ComputeStalled),
         ];
-        let is_too_slow = is_serving && self.store.get_stalled_ns() >= LONE_STALL_TIMEOUT_NS && view.can_others_serve();
+        self.store_stalls_ns.push_front(self.store.get_stalled_ns());
+        self.store_stalls_ns.truncate(RECENT_TICK_COUNT);
+        let max_stall_ns = LONE_STALL_TIMEOUT_NS.max(LONE_STALL_FACTOR * view.find_median_peer_stall_ns());
+        let is_too_slow = is_serving && self.store.get_stalled_ns() >= max_stall_ns && view.can_others_serve();
         causes.into_iter().flatten().next().or(is_too_slow.then_some(EndCause::StoreTooSlow))
+    }
+
+    /// Returns the longest time without progress of the store, in the last `RECENT_TICK_COUNT` ticks.
+    pub fn get_recent_store_stall_ns(&self) -> u64 {
+        self.store_stalls_ns.iter().copied().max().unwrap_or(0)
     }
 
     /// Returns whether some work has made no progress for the base timeout.
@@ -91,6 +106,14 @@ impl TickView<'_> {
         formation.get_excluded_node().is_none()
             && formation.check_group_without(self.node).is_ok()
             && !formation.get_members().without(self.node).iter().any(is_stalled)
+    }
+
+    fn find_median_peer_stall_ns(&self) -> u64 {
+        let peers = self.formation.get_members().without(self.node);
+        let mut stalls_ns =
+            Vec::from_iter(peers.iter().filter_map(|peer| Some(self.reports[peer].as_ref()?.recent_store_stall_ns)));
+        stalls_ns.sort_unstable();
+        stalls_ns.get(stalls_ns.len() / 2).copied().unwrap_or(0)
     }
 
     fn get_report(&self, node: NodeId) -> Option<&NodeReport> {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::drain::DrainCommand;
+use super::drain_holders::DrainHolders;
 use super::upgrade::UpgradeState;
 use crate::formation::{ChannelKind, Heartbeat, Waiver};
 
@@ -132,7 +133,14 @@ pub struct NodeReport {
     pub drain_command: DrainCommand,
     /// The counter of the latest epoch when `drain_command` was issued.
     pub drain_start_counter: u64,
+    /// The processes that this node has seen draining.
+    pub drain_holders: DrainHolders,
     pub is_disk_nearly_full: bool,
+    /// This node's part of `GroupResources`.
+    pub is_disk_exhausted: bool,
+    pub request_byte_count: Option<usize>,
+    /// See `StallWatch::get_recent_store_stall_ns`.
+    pub recent_store_stall_ns: u64,
     /// Why the latest copy of the saved requests to this node failed, while it is excluded.
     pub store_copy_problem: Option<String>,
     pub load_progress: f64,

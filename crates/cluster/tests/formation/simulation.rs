@@ -283,26 +283,27 @@ fn pauses_of_half_a_second_end_no_epoch() {
 }
 
 /// TCP delivers nothing until the third retransmission, and doubles its timeout after each one.
-fn assert_epoch_survives_three_losses(retransmission_timeout_ms: u64) {
+fn assert_outcome_of_three_losses(retransmission_timeout_ms: u64, is_same_epoch_expected: bool) {
     for seed in 0..50 {
         let mut simulation = Simulation::start_tolerant_group(seed);
         let epoch = simulation.world.get_epoch(0).cloned();
         let end_ms = 1000 + (1 + 2 + 4) * retransmission_timeout_ms;
         simulation.faults.push(Fault { kind: FaultKind::Cut { connection: 0, side: 0 }, start_ms: 1000, end_ms });
         simulation.run_until(end_ms + HALT_LIMIT_MS);
-        assert_eq!(simulation.world.get_epoch(0), epoch.as_ref(), "seed {seed}: packet loss ended the epoch");
+        assert_eq!(simulation.world.get_epoch(0) == epoch.as_ref(), is_same_epoch_expected, "seed {seed}");
+        simulation.run_until(end_ms + HALT_LIMIT_MS + RECOVERY_LIMIT_MS);
+        assert!(simulation.world.get_epoch(0).is_some(), "seed {seed}: no epoch followed");
     }
 }
 
 #[test]
 fn three_losses_of_a_segment_end_no_epoch() {
-    assert_epoch_survives_three_losses(50);
+    assert_outcome_of_three_losses(50, true);
 }
 
 #[test]
-#[should_panic(expected = "packet loss ended the epoch")]
-fn known_issue_three_losses_of_a_segment_end_no_epoch_before_linux_6_15() {
-    assert_epoch_survives_three_losses(200);
+fn three_losses_with_the_default_retransmission_timeout_act_like_a_short_cut() {
+    assert_outcome_of_three_losses(200, false);
 }
 
 #[test]
@@ -334,39 +335,58 @@ fn repeated_overlapping_pauses_of_620_ms_end_no_epoch_and_no_lease() {
 
 /// See journal/bug-overlapping-pauses-give-503.md.
 #[test]
-#[should_panic(expected = "refuses at")]
-fn known_issue_pauses_without_a_round_trip_between_them_end_no_lease() {
-    assert_service_during_overlapping_pauses(620, 6, STEP_MS);
+fn pauses_without_a_round_trip_between_them_end_leases_only_while_they_last() {
+    let mut refusal_count = 0;
+    for seed in 0..500 {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let end_ms = add_overlapping_pauses(&mut simulation, seed, 620, 6, STEP_MS);
+        while simulation.now_ms < end_ms + RECOVERY_LIMIT_MS {
+            simulation.run_until(simulation.now_ms + STEP_MS);
+            refusal_count += usize::from(find_refusing_rank(&simulation).is_some());
+        }
+        assert_eq!(find_refusing_rank(&simulation), None, "seed {seed}: {:?}", simulation.faults);
+    }
+    assert!(refusal_count > 0, "a lease outlasted its echoes, as it must not after a cut");
 }
 
-/// Two nodes pause in each round. All nodes run for `interval_ms` between two rounds.
+fn find_refusing_rank(simulation: &Simulation) -> Option<usize> {
+    let world = &simulation.world;
+    (0..world.processes.len()).find(|&rank| !world.processes[rank].formation.is_serving(world.get_clock_ns(rank)))
+}
+
+/// Two nodes pause in each round. All nodes run for `interval_ms` between two rounds. Returns the end of the last.
+fn add_overlapping_pauses(
+    simulation: &mut Simulation,
+    seed: u64,
+    pause_ms: u64,
+    round_count: usize,
+    interval_ms: u64,
+) -> u64 {
+    let (mut first_rank, mut first_ms) = (seed as usize % 3, 1000 + simulation.random.random_range(0..20) * STEP_MS);
+    for _ in 0..round_count {
+        let second_ms = first_ms + simulation.random.random_range(0..pause_ms / STEP_MS) * STEP_MS;
+        for (rank, start_ms) in [(first_rank, first_ms), ((first_rank + 1) % 3, second_ms)] {
+            simulation.faults.push(Fault { kind: FaultKind::Pause { rank }, start_ms, end_ms: start_ms + pause_ms });
+        }
+        (first_rank, first_ms) = (second_ms as usize % 3, second_ms + pause_ms + interval_ms);
+    }
+    first_ms
+}
+
 fn assert_service_during_overlapping_pauses(pause_ms: u64, round_count: usize, interval_ms: u64) {
     for seed in 0..500 {
         let mut simulation = Simulation::start_tolerant_group(seed);
         let epoch = simulation.world.get_epoch(0).cloned();
-        let (mut first_rank, mut first_ms) =
-            (seed as usize % 3, 1000 + simulation.random.random_range(0..20) * STEP_MS);
-        for _ in 0..round_count {
-            let second_ms = first_ms + simulation.random.random_range(0..pause_ms / STEP_MS) * STEP_MS;
-            for (rank, start_ms) in [(first_rank, first_ms), ((first_rank + 1) % 3, second_ms)] {
-                simulation.faults.push(Fault {
-                    kind: FaultKind::Pause { rank },
-                    start_ms,
-                    end_ms: start_ms + pause_ms,
-                });
-            }
-            (first_rank, first_ms) = (second_ms as usize % 3, second_ms + pause_ms + interval_ms);
-        }
+        let first_ms = add_overlapping_pauses(&mut simulation, seed, pause_ms, round_count, interval_ms);
         while simulation.now_ms < first_ms + 2900 {
             simulation.run_until(simulation.now_ms + STEP_MS);
-            for (rank, process) in simulation.world.processes.iter().enumerate() {
-                let is_serving = process.formation.is_serving(simulation.world.get_clock_ns(rank));
-                assert!(
-                    is_serving,
-                    "seed {seed}: rank {rank} refuses at {} ms: {:?}",
-                    simulation.now_ms, simulation.faults
-                );
-            }
+            assert_eq!(
+                find_refusing_rank(&simulation),
+                None,
+                "seed {seed}: at {} ms: {:?}",
+                simulation.now_ms,
+                simulation.faults
+            );
         }
         assert_eq!(simulation.world.get_epoch(0), epoch.as_ref(), "seed {seed}: {:?}", simulation.faults);
     }

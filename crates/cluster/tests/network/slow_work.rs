@@ -96,8 +96,7 @@ async fn others_serve_without_the_only_node_whose_store_keeps_stalling() {
 
 /// See journal/bug-calls-wait-without-a-bound.md.
 #[tokio::test]
-#[should_panic(expected = "a node left although all stores stall")]
-async fn known_issue_no_node_leaves_if_all_stores_stall_at_different_times() {
+async fn no_node_leaves_if_all_stores_stall_at_different_times() {
     assert_eq!(run_store_stalls(1, [0, 2, 1, 1].chunks(1)).await, None, "a node left although all stores stall");
 }
 

@@ -220,7 +220,9 @@ impl<'a> BatchPlanner<'a> {
 fn limit_decode_rows(workload: &Workload, indexes: &mut Vec<usize>, prompt_count: usize) {
     let max_row_count = workload.options.max_step_row_count - prompt_count.min(1);
     let sampled_row_limit = workload.get_sampled_row_limit();
-    let max_sequence_count = sampled_row_limit - prompt_count.min(sampled_row_limit / 4);
+    let prompt_row_count = prompt_count.min(1) * workload.options.max_step_row_count / 4;
+    let max_sequence_count = (sampled_row_limit - prompt_count.min(sampled_row_limit / 4))
+        .min(workload.options.max_step_row_count - prompt_row_count);
     let count_rows = |&index: &usize| 1 + workload.sequences[index].lookahead.get_token_count();
     if indexes.len() <= max_sequence_count && indexes.iter().map(count_rows).sum::<usize>() <= max_row_count {
         return;

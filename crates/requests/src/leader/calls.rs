@@ -40,6 +40,10 @@ impl Leader {
                 self.query_store(Pending::ListUsage(call), command);
             }
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
+            Operation::FindOrder => {
+                let range = ReadRange { id: call.call.request_id, includes_body: true, first_index: u32::MAX };
+                self.query_store(Pending::FindOrder(call), StoreCommand::Read(vec![range]));
+            }
             Operation::List { .. } => self.start_listing(call),
             Operation::Delete => self.start_deletion(call),
             Operation::DeleteTombstones(ref filter) => self.start_tombstone_deletion(Arc::clone(filter), call),
@@ -53,6 +57,15 @@ impl Leader {
 
     pub(super) fn send_reply(&mut self, call: &RankCall, reply: Reply) {
         self.outbox.push((call.rank, Message::Reply { call_id: call.call.call_id, reply }));
+    }
+
+    pub(super) fn send_order(&mut self, RankCall { rank, call }: RankCall, record: Option<&Update>) {
+        let fields = record.and_then(|record| match &record.body {
+            Some(body) => Some((body.request.owner.0, body.order)),
+            None => record.state.header.as_ref().map(|header| (header.account.owner_hash, header.order)),
+        });
+        let order = fields.filter(|&(owner_hash, _)| owner_hash == call.owner.0).map(|(_, order)| order);
+        self.outbox.push((rank, Message::Order { call_id: call.call_id, order }));
     }
 
     /// The check precedes the write, so a refusal has nothing to undo. A tombstone for a refused request could return on
@@ -100,9 +113,9 @@ impl Leader {
         let choices = [(call.call.request_id, first_request)].into_iter().chain(later_choices);
         let (ids, records): (Vec<_>, Vec<_>) =
             choices.map(|(id, request)| (id, self.insert_new_entry(id, request))).unzip();
-        if let Err(refusal) = self.admit_generations(&ids) {
+        if let Err(error) = self.admit_generations(&ids) {
             self.entries.retain(|id, _| !ids.contains(id));
-            return self.send_reply(&call, Err(RequestError::Refused(refusal)));
+            return self.send_reply(&call, Err(error));
         }
         self.get_entry(call.call.request_id).deferred_calls.push(call);
         self.start_write(records, Vec::new());
@@ -266,6 +279,7 @@ impl Leader {
             }
             Operation::List { .. }
             | Operation::ListUsage(_)
+            | Operation::FindOrder
             | Operation::ExtendWindow { .. }
             | Operation::DeleteTombstones(_) => {
                 unreachable!("these calls have no request")
@@ -338,7 +352,7 @@ impl Leader {
             return Ok(());
         }
         if !skips_admission {
-            self.admit_generations(&[id]).map_err(RequestError::Refused)?;
+            self.admit_generations(&[id])?;
         }
         let phase = self.get_entry(id).create_phase_without_crashes(0);
         self.write_phase(id, phase);

@@ -42,9 +42,12 @@ impl Leader {
     }
 
     /// Admits all of `ids` or none.
-    pub(super) fn admit_generations(&mut self, ids: &[RequestId]) -> Result<(), Refusal> {
-        self.scheduler.check_admission(&Vec::from_iter(ids.iter().map(|id| self.entries[id].create_generation(0))))?;
-        if self.get_isolated_id().is_none() {
+    pub(super) fn admit_generations(&mut self, ids: &[RequestId]) -> Result<(), RequestError> {
+        let generations = Vec::from_iter(ids.iter().map(|id| self.entries[id].create_generation(0)));
+        self.scheduler.check_admission(&generations).map_err(RequestError::Refused)?;
+        drop(generations);
+        self.check_request_memory(ids)?;
+        if self.get_isolated_id().is_none() && !self.resources.is_disk_exhausted {
             for &id in ids {
                 let generation = self.register_generation(id);
                 self.scheduler.restore(generation);
@@ -84,6 +87,7 @@ impl Leader {
         for entry in self.entries.values().filter(|entry| entry.state.is_running()) {
             let may_run = isolated_id.map_or(entry.isolation != Isolation::AwaitingTrial, |id| id == entry.id)
                 && entry.shortage_deadline.is_none()
+                && !self.resources.is_disk_exhausted
                 && entry.held_phase.is_none();
             if may_run != entry.generation_id.is_some() {
                 changes.push((may_run, entry.body.order, entry.id));

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use caldera_engine::ServiceClass;
+
 use super::Leader;
 use super::entry::Entry;
 use super::subscription::Subscriber;
@@ -39,6 +41,15 @@ impl Leader {
                 self.write_phase(id, Phase::Interrupted { last_delivered_index });
             }
         }
+    }
+
+    /// Returns whether a client waits for `entry`, or may be about to reattach or resume its stream.
+    pub(super) fn is_attended(&self, entry: &Entry) -> bool {
+        let is_epoch_new = self.serving_since.is_none_or(|since| self.now < since + DRAIN_RESUME_TIMEOUT);
+        let has_reader = !entry.is_running_without_stream()
+            || !entry.deferred_calls.is_empty()
+            || self.delayed_interruptions.contains_key(&entry.id);
+        entry.body.request.policy.class != ServiceClass::Batch && (has_reader || is_epoch_new)
     }
 
     fn is_interruptible(&self, id: RequestId) -> bool {

@@ -13,6 +13,7 @@ mod interruption;
 mod isolation;
 mod read_barrier;
 mod release;
+mod resources;
 mod runs;
 mod saving;
 mod shortage;
@@ -33,7 +34,7 @@ use self::read_barrier::ReadBarrier;
 use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
 use crate::api::RequestId;
-use crate::epoch::LeaderLoad;
+use crate::epoch::{GroupResources, LeaderLoad};
 use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
@@ -71,6 +72,7 @@ enum Pending {
     FindDuplicates(RankCall),
     SaveTokens { started_at: Duration, awaited_count: usize },
     ListUsage(RankCall),
+    FindOrder(RankCall),
     InspectMarkers,
     ListDeletionMarkers,
     ListExpired,
@@ -104,6 +106,7 @@ pub(crate) struct Leader {
     pub now: Duration,
     /// Applies to the calls of every node, in addition to their own `Admission`.
     pub is_draining: bool,
+    resources: GroupResources,
     /// (deadline, last delivered index) of each request whose last stream closed during a drain.
     delayed_interruptions: BTreeMap<RequestId, (Duration, i64)>,
     /// Interrupted requests whose cancellation generates their lost tokens after the drain.
@@ -167,6 +170,7 @@ impl Leader {
             scheduler,
             now,
             is_draining: false,
+            resources: GroupResources::default(),
             delayed_interruptions: BTreeMap::new(),
             delayed_cancellations: BTreeSet::new(),
             outbox: Vec::new(),
@@ -208,8 +212,9 @@ impl Leader {
     pub fn get_load(&self) -> Option<LeaderLoad> {
         let entries =
             self.entries.values().filter(|entry| entry.state.is_running() || entry.unconfirmed_write_count > 0);
+        let attended_count = entries.clone().filter(|entry| self.is_attended(entry)).count();
         let running_count = entries.count();
-        self.serving_since.map(|_| LeaderLoad { running_count, is_draining: self.is_draining })
+        self.serving_since.map(|_| LeaderLoad { running_count, attended_count, is_draining: self.is_draining })
     }
 
     /// Returns the number of records, calls and commands in memory.
@@ -338,6 +343,7 @@ impl Leader {
             (Pending::ListUsage(RankCall { rank, call }), StoreReply::Usage(totals)) => {
                 self.outbox.push((rank, Message::Usage { call_id: call.call_id, totals }));
             }
+            (Pending::FindOrder(call), StoreReply::Records(records)) => self.send_order(call, records.first()),
             (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids, retentions }) => {
                 self.retentions = retentions;
                 self.start_first_write(&deleted_ids, latest_epoch_ids);

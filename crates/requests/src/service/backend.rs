@@ -12,7 +12,6 @@ use super::open_call::OpenCall;
 use crate::api::*;
 use crate::listing::{RequestFilter, RequestListing};
 use crate::message::Operation;
-use crate::store::{ReadRange, StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
 
 /// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
@@ -155,18 +154,8 @@ impl RequestBackend for RequestService {
     }
 
     async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError> {
-        let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
-        let Ok(Ok(StoreReply::Records(records))) = timeout(REPLY_TIMEOUT, self.execute_store_command(command)).await
-        else {
-            return Err(RequestError::Unavailable);
-        };
-        let fields = records.first().and_then(|record| match &record.body {
-            Some(body) => Some((body.request.owner.0, body.order)),
-            None => record.state.header.as_ref().map(|header| (header.account.owner_hash, header.order)),
-        });
-        Ok(fields
-            .filter(|&(owner_hash, _)| owner_hash == owner.0)
-            .map(|(_, order)| (order.epoch_counter, order.sequence)))
+        let (call, _) = self.call_leader(id, owner, Operation::FindOrder, None, Admission::Open).await?;
+        Ok(call.take_order().map(|order| (order.epoch_counter, order.sequence)))
     }
 
     async fn run_in_background(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {

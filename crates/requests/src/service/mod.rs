@@ -21,7 +21,9 @@ use tokio::time::{Instant, sleep_until};
 pub use self::relay::{RelayEnd, RelayLink};
 use self::router::{CallRouter, Route, RouteId};
 use crate::clients::Clients;
-use crate::epoch::{LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState};
+use crate::epoch::{
+    GroupResources, LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState,
+};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::Message;
 use crate::node::{Output, RequestNode};
@@ -71,6 +73,8 @@ struct Shared {
     token_log_wakeups: mpsc::Sender<()>,
     is_draining: AtomicBool,
     /// No other lock is acquired while this one is held.
+    resources: Mutex<GroupResources>,
+    /// No other lock is acquired while this one is held.
     leader_load: Mutex<Option<LeaderLoad>>,
     /// By correlation ID, the callers of `execute_store_command`.
     direct_replies: Mutex<BTreeMap<u64, DirectReplySender>>,
@@ -97,6 +101,8 @@ impl Shared {
         let previous_deadline = get_deadline(node);
         node.set_time(self.started_at.elapsed());
         node.set_draining(self.is_draining.load(Ordering::Relaxed));
+        let resources = *self.resources.lock().unwrap_or_else(PoisonError::into_inner);
+        node.set_resources(resources);
         let result = update(node);
         for output in node.take_outputs() {
             match (output, &*connections) {
@@ -261,6 +267,7 @@ impl RequestService {
             token_log_wakeups,
             space_check_counters: StoreCounters::default(),
             is_draining: AtomicBool::new(false),
+            resources: Mutex::default(),
             leader_load: Mutex::default(),
             direct_replies: Mutex::default(),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
@@ -286,6 +293,9 @@ impl RequestService {
                 shared.space_check_counters.is_busy.store(true, Ordering::Relaxed);
                 let reusable_byte_count = shared.store_counters.reusable_byte_count.load(Ordering::Relaxed);
                 let result = files.is_nearly_full(reusable_byte_count).map_err(StoreError::from);
+                if matches!(result, Ok(false)) {
+                    shared.store_counters.is_reserve_released.store(false, Ordering::Relaxed);
+                }
                 shared.space_check_counters.progress_count.fetch_add(1, Ordering::Relaxed);
                 shared.space_check_counters.is_busy.store(false, Ordering::Relaxed);
                 shared.handle_store_result(
@@ -365,6 +375,18 @@ impl RequestService {
         if self.shared.is_draining.swap(is_draining, Ordering::Relaxed) != is_draining {
             self.shared.epoch_changed.notify_one();
         }
+    }
+
+    /// Takes effect while this node leads. The caller may hold any lock.
+    pub fn set_resources(&self, resources: GroupResources) {
+        let mut current = self.shared.resources.lock().unwrap_or_else(PoisonError::into_inner);
+        if std::mem::replace(&mut *current, resources) != resources {
+            self.shared.epoch_changed.notify_one();
+        }
+    }
+
+    pub fn is_disk_reserve_released(&self) -> bool {
+        self.shared.store_counters.is_reserve_released.load(Ordering::Relaxed)
     }
 
     /// Records that a group has served without this node for a further `duration`, in which no relay worked. A stream whose

@@ -12,6 +12,7 @@ use super::router::CallRouter;
 use crate::api::StreamEvent;
 use crate::listing::ListingPage;
 use crate::message::{CallId, Reply};
+use crate::record::Version;
 use crate::usage::Usage;
 
 /// Closes the call when it is dropped.
@@ -35,6 +36,10 @@ impl OpenCall {
 
     pub fn take_usage(&self) -> Option<Vec<Usage>> {
         self.router.update_clients(|clients, _| clients.take_usage(self.call_id))
+    }
+
+    pub fn take_order(&self) -> Option<Version> {
+        self.router.update_clients(|clients, _| clients.take_order(self.call_id))
     }
 
     pub fn take_page(&self) -> Option<ListingPage> {

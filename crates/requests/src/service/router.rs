@@ -231,7 +231,10 @@ impl OpenRoute {
     /// Returns the part of `message` that is for this node's own clients.
     fn forward_to_sessions(&self, mut message: Message) -> Option<Message> {
         match &mut message {
-            Message::Reply { call_id, .. } | Message::Listing { call_id, .. } | Message::Usage { call_id, .. } => {
+            Message::Reply { call_id, .. }
+            | Message::Listing { call_id, .. }
+            | Message::Usage { call_id, .. }
+            | Message::Order { call_id, .. } => {
                 if let (index @ 1.., session_call_id) = split_call_id(*call_id) {
                     *call_id = session_call_id;
                     self.send_to_session(index, message);

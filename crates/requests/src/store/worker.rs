@@ -41,6 +41,8 @@ pub(crate) struct StoreCounters {
     pub reusable_byte_count: AtomicU64,
     /// The store has `Marker::UpgradeComplete`.
     pub is_upgrade_complete: AtomicBool,
+    /// A write has needed the disk reserve, and no check has found enough space since.
+    pub is_reserve_released: AtomicBool,
 }
 
 impl StoreCounters {
@@ -199,6 +201,7 @@ impl StoreWorker {
         match self.attempt_batch(commands) {
             Err(error @ (StoreError::DiskFull | StoreError::WriteFailed)) if self.files.release_reserve() => {
                 tracing::warn!(%error, "released the disk reserve of the request store");
+                self.counters.is_reserve_released.store(true, Ordering::Relaxed);
                 self.execute_batch(commands)
             }
             Err(error @ StoreError::Corrupt(_)) => {

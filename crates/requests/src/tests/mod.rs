@@ -17,6 +17,7 @@ mod raised_retention;
 mod random_schedules;
 mod relay;
 mod release;
+mod resources;
 mod retention;
 mod scenarios;
 mod service;

@@ -70,7 +70,8 @@ async fn node_that_was_in_no_epoch_makes_every_kind_of_call_through_a_member() {
     let get_status = async || services[0].get_request(OWNER, id).await.unwrap().status;
     read_tokens(&mut stream, &mut tokens, 300).await;
     assert!(outside.get_request(OWNER, id).await.unwrap().tokens.starts_with(&tokens));
-    assert_eq!(outside.list_requests(RequestFilter::default()).await.unwrap()[0].id, id);
+    let listing = outside.list_requests(RequestFilter::default()).await.unwrap().remove(0);
+    assert_eq!((listing.id, Some(listing.order)), (id, outside.find_order(OWNER, id).await.unwrap()));
     assert_eq!(outside.list_usage(UsageFilter { owner: None, days: 0..=UnixDay::MAX }).await.unwrap().len(), 1);
 
     // A cut link interrupts nothing, and leaves no subscriber that would prevent a later interruption.

@@ -53,9 +53,21 @@ async fn call_that_waits_for_a_disk_has_a_deadline() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no reply within 5 s")]
-async fn known_issue_slow_disk_delays_no_call_for_over_5_s() {
-    assert!(poll_blocked_submission(&[0, 5]).await[1].is_some(), "no reply within 5 s");
+async fn submission_is_confirmed_only_when_a_slow_disk_has_synced_it() {
+    let directories = create_directories(1);
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services).await;
+    let blocker = services[0].block_store_thread().await;
+    let mut call = services[0].submit(create_request(1, 1), Admission::Open);
+    assert!((&mut call).now_or_never().is_none());
+    sleep(Duration::from_millis(200)).await;
+    pause();
+    advance(Duration::from_secs(10)).await;
+    tokio::time::resume();
+    assert!((&mut call).now_or_never().is_none());
+    drop(blocker);
+    assert!(call.await.is_ok());
+    epoch.end_epoch().await;
 }
 
 /// Returns the error of a submission after each of `intervals_s`, while the store thread is blocked.

@@ -107,6 +107,7 @@ pub async fn guard_request(State(state): SharedState, request: Request, next: Ne
     let (mut parts, body) = request.into_parts();
     let resume_call = ResumeCall::from_parts(route, &mut parts).await;
     let mut request = Request::from_parts(parts, body);
+    state.apply_buffer_limits();
     state.access.reload_keys().await;
     let were_keys_stale = state.access.keys.is_stale();
     let mut response = match admit_call(&state, route, request.headers()).await {

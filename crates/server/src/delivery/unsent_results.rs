@@ -2,6 +2,7 @@
 //!
 //! Each API key has its own budget, so its clients affect no other key. One user of a gateway gets only a part of it.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use axum::body::{Body, Bytes};
@@ -36,12 +37,16 @@ impl AsRef<[u8]> for ResultBuffer {
 pub struct UnsentResults {
     results: Mutex<Vec<Weak<UnsentResult>>>,
     /// For each key. Each owner may use three quarters of it.
-    max_byte_count: usize,
+    max_byte_count: AtomicUsize,
 }
 
 impl UnsentResults {
     pub fn new(max_byte_count: usize) -> Self {
-        Self { results: Mutex::default(), max_byte_count }
+        Self { results: Mutex::default(), max_byte_count: max_byte_count.into() }
+    }
+
+    pub fn lower_limit(&self, max_byte_count: usize) {
+        self.max_byte_count.fetch_min(max_byte_count, Ordering::Relaxed);
     }
 
     /// A result that is alone in a budget may exceed it, so that every result can be read.
@@ -57,8 +62,9 @@ impl UnsentResults {
             let held_byte_count: usize = counted_results.map(|result| result.bytes.len()).sum();
             held_byte_count > 0 && held_byte_count + bytes.len() > max_byte_count
         };
-        if exceeds_budget(&|other| other.key_name == account.key_name, self.max_byte_count)
-            || exceeds_budget(&|other| *other == account, self.max_byte_count / 4 * 3)
+        let max_byte_count = self.max_byte_count.load(Ordering::Relaxed);
+        if exceeds_budget(&|other| other.key_name == account.key_name, max_byte_count)
+            || exceeds_budget(&|other| *other == account, max_byte_count / 4 * 3)
         {
             let message = "this node buffers too many unread results of this API key; retry when they are read";
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_results", message));

@@ -1,7 +1,7 @@
 //! The router, the state that its handlers share, and the handlers of the status.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Request, State};
@@ -24,7 +24,7 @@ use crate::delivery::unsent_results::{ResultAccount, UnsentResults};
 use crate::error::{ApiError, REQUEST_ID_HEADER, create_id_headers};
 use crate::http::body::discard_request;
 use crate::http::pages;
-use crate::limits::{MAX_BUFFERED_BYTE_COUNT, MAX_UNSENT_BYTE_COUNT};
+use crate::limits::{MAX_BODY_BYTE_COUNT, MAX_BUFFERED_BYTE_COUNT, MAX_UNSENT_BYTE_COUNT};
 use crate::monitoring::metrics::{self, HttpMetrics};
 use crate::parse::Endpoint;
 use crate::records::listing::{delete_requests, list_requests};
@@ -42,6 +42,8 @@ const SNAPSHOT_SLOT_COUNT: usize = 16;
 const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 /// A longer output is rendered at low priority.
 const MAX_SMALL_TOKEN_COUNT: usize = 2048;
+/// Bodies and unread results each get at most this fraction of the memory for requests.
+const REQUEST_MEMORY_PER_BUFFERED_BYTE: usize = 8;
 
 /// What a call uses from its start to its end. A new configuration creates a new one.
 pub struct ServerState {
@@ -69,6 +71,7 @@ pub struct ServerResources {
     pub body_budget: Arc<Semaphore>,
     pub snapshot_slots: Semaphore,
     unsent_results: UnsentResults,
+    buffer_limits: Once,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     /// For calls that compile a grammar, which can take seconds.
@@ -107,6 +110,7 @@ impl ServerState {
             )?),
             snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
             unsent_results: UnsentResults::new(MAX_UNSENT_BYTE_COUNT),
+            buffer_limits: Once::new(),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         };
         Ok(Self::with_resources(Arc::new(resources), options, AccessPolicy::new(options, keys)?, services))
@@ -135,6 +139,20 @@ impl ServerState {
             access,
             max_output_token_count: options.max_output_token_count,
             served_model_name: options.model_name.clone(),
+        }
+    }
+
+    /// Lowers the limits on buffered bodies and results, once the node has planned its memory.
+    pub fn apply_buffer_limits(&self) {
+        if !self.buffer_limits.is_completed()
+            && let Some(byte_count) =
+                self.group.get_request_memory().map(|count| count / REQUEST_MEMORY_PER_BUFFERED_BYTE)
+        {
+            self.buffer_limits.call_once(|| {
+                self.body_budget
+                    .forget_permits(MAX_BUFFERED_BYTE_COUNT.saturating_sub(byte_count.max(MAX_BODY_BYTE_COUNT)));
+                self.unsent_results.lower_limit(byte_count);
+            });
         }
     }
 

@@ -22,6 +22,9 @@ pub struct DrainArguments {
     /// Drain only this node: it hands its work to the others, and finishes its open responses
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
+    /// Do not wait for batch requests and those that no client reads. They continue after a restart, unless the model changes
+    #[arg(long, conflicts_with_all = ["cancel", "node"])]
+    skip_unattended: bool,
     /// Accept new requests again
     #[arg(long)]
     cancel: bool,
@@ -30,7 +33,7 @@ pub struct DrainArguments {
     timeout_s: u64,
 }
 
-pub async fn run(DrainArguments { cluster, node, cancel, timeout_s }: DrainArguments) -> Result<()> {
+pub async fn run(DrainArguments { cluster, node, skip_unattended, cancel, timeout_s }: DrainArguments) -> Result<()> {
     let client = cluster.create_client()?;
     if let Some(name) = node {
         return node::drain_node(&client, &name, !cancel, timeout_s).await;
@@ -59,7 +62,7 @@ pub async fn run(DrainArguments { cluster, node, cancel, timeout_s }: DrainArgum
         println!("{name} did not get this command ({error}). It is outside the group, and follows it when it rejoins.");
     }
     if !cancel {
-        wait_until_drained(&client, command, round, timeout_s).await?;
+        wait_until_drained(&client, command, round, skip_unattended, timeout_s).await?;
         println!("The group is drained.");
     }
     Ok(())
@@ -70,6 +73,7 @@ async fn wait_until_drained(
     client: &OperatorClient,
     command: DrainCommand,
     mut round: CommandRound,
+    skips_unattended: bool,
     timeout_s: u64,
 ) -> Result<()> {
     let (start, mut printed_count, mut pids) = (Instant::now(), None, BTreeMap::new());
@@ -81,8 +85,13 @@ async fn wait_until_drained(
                 println!("{name} has restarted, and drains again.");
             }
         }
+        let attended_count = round.replies.iter().filter_map(|reply| reply.attended_count).max();
         match round.replies.iter().filter_map(|reply| reply.running_count).max() {
             Some(0) => return Ok(()),
+            Some(count) if skips_unattended && attended_count == Some(0) => {
+                println!("{count} batch or unread requests continue after a restart. Another model would fail them.");
+                return Ok(());
+            }
             Some(count) if printed_count.replace(count) != Some(count) => {
                 println!("Requests running or queued: {count}")
             }

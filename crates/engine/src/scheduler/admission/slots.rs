@@ -8,7 +8,7 @@ use crate::protocol::MAX_STEP_ROW_COUNT;
 use crate::scheduler::sequence::Sequence;
 use crate::scheduler::workload::Workload;
 
-/// For each class.
+/// For each class, beyond the peak session count.
 const MAX_SLOT_COUNT: usize = MAX_STEP_ROW_COUNT / 4;
 /// Beyond the peak session count, decode may fill this share of the step budget. The rest is for prefill and growth.
 const DECODE_BUDGET_SHARE: f64 = 0.8;
@@ -88,12 +88,12 @@ pub fn find_slot(workload: &Workload, costs: &CostModel, index: usize, allocatio
             && predict_decode_ns(workload, costs, competitors.clone().chain([sequence]))
                 <= DECODE_BUDGET_SHARE * workload.options.get_step_budget_ns()
     };
-    // Each slot needs a row of the step. Either class leaves a quarter of the rows to the other, and
-    // `pause_batch_sequence` frees the row of an interactive sequence.
+    // Guaranteed slots share the rows in rotation. Each further one needs a row of the step. Either class then leaves a
+    // quarter of the rows to the other, and `pause_batch_sequence` frees the row of an interactive sequence.
     let row_limit = workload.options.max_step_row_count;
     let has_row = peer_count < MAX_SLOT_COUNT.min(row_limit / 4 * 3)
         && (!sequence.is_batch() || allocation.slot_holders.len() < row_limit);
-    if has_row && (peer_count < guaranteed_count || has_step_time()) {
+    if peer_count < guaranteed_count || has_row && has_step_time() {
         return Some(Slot::Free);
     }
     let count_slots = |sequence| allocation.get_owner_usage(sequence).slot_count;

@@ -196,7 +196,7 @@ fn batch_class_gets_the_slots_of_an_idle_group_and_yields_them_at_the_row_limit(
     let options = SchedulerOptions { peak_session_count: 256, max_step_row_count: 221, ..disable_speculation() };
     let mut simulation = Simulation::new(20_000, options);
     (simulation.fixed_step_ns, simulation.row_ns) = (1000, 1000);
-    for (policy, ids, expected_counts) in [(BATCH, 0..200, [0, 165]), (Default::default(), 200..400, [165, 56])] {
+    for (policy, ids, expected_counts) in [(BATCH, 0..200, [0, 200]), (Default::default(), 200..400, [200, 21])] {
         for id in ids {
             simulation.submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 2), 500) });
         }
@@ -226,15 +226,19 @@ fn batch_slots_leave_a_quarter_of_a_small_step_to_an_interactive_prompt() {
 }
 
 #[test]
-#[should_panic(expected = "max_step_row_count limits the slots")]
-fn known_issue_small_steps_leave_a_slot_for_each_peak_session() {
-    let options = SchedulerOptions { peak_session_count: 32, max_step_row_count: 32, ..disable_speculation() };
-    let mut simulation = Simulation::new(20_000, options);
-    for id in 0..32 {
-        simulation.submit_request(id, 0, &create_prompt(id, 2), 500);
+fn small_steps_leave_a_slot_for_each_peak_session() {
+    for (peak_session_count, max_step_row_count) in [(32, 32), (100, 32), (600, 1024)] {
+        let options = SchedulerOptions { peak_session_count, max_step_row_count, ..disable_speculation() };
+        let mut simulation = Simulation::new(20_000, options);
+        for id in 0..peak_session_count as u64 {
+            simulation.submit_request(id, 0, &create_prompt(id, 2), 5000);
+        }
+        simulation.run_steps(50);
+        assert_eq!(count_slot_holders(&simulation), peak_session_count, "max_step_row_count limits the slots");
+        simulation.run_steps(300);
+        let lengths = simulation.scheduler.workload.sequences.iter().map(|sequence| sequence.token_ids.len());
+        assert!(lengths.min() > Some(20), "a session of {peak_session_count} is starved");
     }
-    simulation.run_steps(50);
-    assert_eq!(count_slot_holders(&simulation), 32, "max_step_row_count limits the slots");
 }
 
 fn count_slot_holders(simulation: &Simulation) -> usize {

@@ -148,6 +148,7 @@ enum StoredError {
     CrashedGroup { trial_count: u8 },
     Diverged { index: u32 },
     Draining,
+    MemoryFull,
 }
 
 #[derive(Serialize, Deserialize)]

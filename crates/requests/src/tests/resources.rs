@@ -1,0 +1,45 @@
+//! A group whose memory or disk space runs out.
+
+use super::engine::{compute_reference, create_request};
+use super::group::Group;
+use super::scenarios::read_stream;
+use crate::message::Operation;
+use crate::*;
+
+#[test]
+fn memory_limit_refuses_an_owner_before_the_next_and_frees_what_has_ended() {
+    let mut group = Group::start(2);
+    let resources = GroupResources { request_byte_count: Some(8 << 20), is_disk_exhausted: false };
+    group.update_node(0, |node| node.set_resources(resources));
+    let submit_prompt = |group: &mut Group, owner: u8, token_count| {
+        let request = NewRequest { owner: Owner([owner; 32]), prompt: vec![1; token_count], ..create_request(1, 5) };
+        group.submit_request(1, request).err()
+    };
+    let errors = [1; 6].map(|owner| submit_prompt(&mut group, owner, 64_000));
+    assert_eq!(errors, [None, None, None, None, None, Some(RequestError::MemoryFull)]);
+    assert_eq!(submit_prompt(&mut group, 2, 64_000), None);
+    group.run_steps(100);
+    // This request exceeds the whole limit, but is alone.
+    assert_eq!(submit_prompt(&mut group, 1, 600_000), None);
+    assert_eq!(submit_prompt(&mut group, 2, 1), Some(RequestError::MemoryFull));
+}
+
+#[test]
+fn exhausted_disk_pauses_generation_and_keeps_reads_and_deletions() {
+    let (mut group, request) = (Group::start(2), create_request(1, 100));
+    let set_exhausted = |group: &mut Group, is_disk_exhausted| {
+        group.update_node(0, |node| node.set_resources(GroupResources { request_byte_count: None, is_disk_exhausted }));
+    };
+    let (id, call) = group.submit_request(1, request.clone()).unwrap();
+    let (other_id, _) = group.submit_request(1, create_request(2, 100)).unwrap();
+    group.run_steps(10);
+    set_exhausted(&mut group, true);
+    let token_count = group.get_snapshot(id).unwrap().token_count;
+    group.run_steps(200);
+    let snapshot = group.get_snapshot(id).unwrap();
+    assert_eq!((snapshot.status, snapshot.token_count), (RequestStatus::Running, token_count));
+    assert!(group.call_operation(other_id, Operation::Delete).is_ok());
+    set_exhausted(&mut group, false);
+    group.run_steps(200);
+    assert!(read_stream(&mut group, call).0 == compute_reference(&request));
+}
