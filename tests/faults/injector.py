@@ -19,6 +19,7 @@
 - `seven_stale_disks_without_eighth`: All die. Seven return on empty or old disks, and the eighth returns later.
 - `failover_command`: A node dies, the group refuses, and `caldera failover` forms a group without it.
 - `kill_in_turn`: With `max_missing_nodes=1`: a second node dies as soon as the first has returned.
+- `apply`, `apply_and_kill`: `caldera apply` changes a setting. In the second, one or all nodes die at its commit.
 - `duplicate_process`: Two more processes with a member's name and certificate, one of them on its data directory.
 
 With `max_missing_nodes=1`, a fault of one node or one connection lasts 3.4 s, and the others must serve.
@@ -105,6 +106,8 @@ class Injector:
             "isolate_worker": lambda: self.inject_partition([self.generator.choice(RANKS[1:])]),
             "partition_4_4": lambda: self.inject_partition(self.generator.sample(RANKS, len(RANKS) // 2)),
             "failover_command": self.inject_failover_command,
+            "apply": self.inject_apply,
+            "apply_and_kill": self.inject_kill_during_apply,
             "kill_in_turn": self.inject_kills_in_turn,
         }
         del self.methods["failover_command" if group.permits_reduced_groups() else "kill_in_turn"]
@@ -394,6 +397,23 @@ class Injector:
         async with self.record_fault("failover", f"rank {rank}", killed_ranks=[rank]):
             await self.probe_outage()
         self.group.start_nodes([rank])
+
+    async def inject_apply(self) -> None:
+        async with self.record_fault("restart", "no rank"):
+            if status := await (await self.group.start_apply()).wait():
+                raise ChildProcessError(f"caldera apply exited with status {status}")
+
+    async def inject_kill_during_apply(self) -> None:
+        ranks = self.generator.choice([self.killable_ranks[:1], [self.choose_rank()], self.killable_ranks])
+        path, started_ns = self.group.get_data_directory(ranks[0]) / "configuration", time.time_ns()
+        command = await self.group.start_apply()
+        async with limit_time("the node has saved the change"):
+            while not path.exists() or path.stat().st_mtime_ns < started_ns:
+                await asyncio.sleep(0)
+        await self.inject_kill(ranks)
+        with contextlib.suppress(ProcessLookupError):
+            command.kill()
+        await command.wait()
 
     async def inject_kills_in_turn(self) -> None:
         """A second node dies as soon as the first has returned, so consecutive groups lack different nodes."""

@@ -38,6 +38,7 @@ class NodeGroup:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         # The arguments before the binary in the command of each node that starts later.
         self.command_prefix: list[str] = []
+        self.apply_count = 0
         self.cables: list[Link] = []
         self.control_links: list[Link] = []
 
@@ -116,6 +117,14 @@ class NodeGroup:
         process = await asyncio.create_subprocess_exec(self.binary, "failover", *options, stdout=subprocess.DEVNULL)
         if status := await process.wait():
             raise ChildProcessError(f"caldera failover exited with status {status}")
+
+    async def start_apply(self) -> asyncio.subprocess.Process:
+        """Each call shortens the keep-alive interval by a further microsecond, which leaves the load as it is."""
+        self.apply_count += 1
+        node_file, path = self.directory / "node-0.toml", self.directory / "applied.toml"
+        path.write_text(f"{node_file.read_text()}[api]\nkeep_alive_s = {2 - self.apply_count / 1e6}\n")
+        options = [str(path), f"--config={node_file}", "--yes"]
+        return await asyncio.create_subprocess_exec(self.binary, "apply", *options, stdout=subprocess.DEVNULL)
 
     def start_duplicates(self, rank: int) -> list[subprocess.Popen[bytes]]:
         """Starts two more processes with the name and certificate of `rank`: with its files, and with other ones."""

@@ -31,7 +31,13 @@ pub(crate) struct AppliedCertificates {
 pub(crate) struct PendingChange {
     pub epoch_counter: u64,
     pub record: ConfigurationRecord,
-    pub certificates: Option<AppliedCertificates>,
+}
+
+/// They outlive a withdrawn first write, because another member may still have that write, and complete the change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StagedCertificates {
+    pub record: ConfigurationRecord,
+    pub certificates: AppliedCertificates,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +46,7 @@ pub struct SavedConfiguration {
     /// This node's cluster file when it adopted `record`.
     pub(crate) file_text: Option<String>,
     pub(crate) certificates: Option<AppliedCertificates>,
+    pub(crate) staged_certificates: Option<StagedCertificates>,
     pub(crate) pending_change: Option<PendingChange>,
 }
 
@@ -95,6 +102,12 @@ impl SavedConfiguration {
     /// Makes the node follow its cluster file again.
     pub(crate) fn remove_file(data_directory: &Path) -> Result<()> {
         crate::durable_file::remove_optional_file(&data_directory.join(FILE_NAME))
+    }
+
+    /// Returns the certificates that this node uses once it adopts `record`.
+    pub(crate) fn find_certificates(&self, record: &ConfigurationRecord) -> Option<AppliedCertificates> {
+        let staged = self.staged_certificates.as_ref().filter(|staged| staged.record == *record);
+        staged.map(|staged| &staged.certificates).or(self.certificates.as_ref()).cloned()
     }
 
     /// Removes the keys of superseded and abandoned changes.

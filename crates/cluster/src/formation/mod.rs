@@ -576,7 +576,10 @@ impl Formation {
             Stage::Waiting | Stage::Joining | Stage::Serving => self.own.identity.is_some(),
         };
         if self.own.stage == Stage::Waiting {
-            self.own.preferred_members = self.rules.choose_members(self.node, &self.list_announcements());
+            self.own.preferred_members = self
+                .rules
+                .choose_members(self.node, &self.list_announcements())
+                .filter(|&members| self.has_awaited_nodes(members, now_ns));
             let leader = self.own.preferred_members.and_then(NodeSet::first);
             self.own.leader_nonce = leader.and_then(|leader| self.get_announcement(leader)).map(|leader| leader.nonce);
         }

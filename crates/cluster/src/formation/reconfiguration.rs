@@ -8,6 +8,9 @@ use caldera_system::{NodeId, NodeSet};
 
 use super::{EndCause, EndReason, Formation};
 
+/// The members adopt a change within milliseconds of each other. A group without the last would cost another epoch.
+const ADOPTION_TIMEOUT_NS: u64 = 500_000_000;
+
 impl Formation {
     /// Takes the counter with which this node has saved a pending change, or is about to.
     pub fn handle_pending_change(&mut self, epoch_counter: Option<u64>, now_ns: u64) {
@@ -15,8 +18,10 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
-    /// Continues `previous`, which is this process's state machine for the previous configuration.
-    pub fn inherit_state(&mut self, previous: &Formation, now_ns: u64) {
+    /// Continues `previous`, which is this process's state machine for the previous configuration. `awaited_nodes` are
+    /// its `get_last_members`, with their new IDs.
+    pub fn inherit_state(&mut self, previous: &Formation, awaited_nodes: NodeSet, now_ns: u64) {
+        self.last_members = awaited_nodes;
         let own = &mut self.own;
         own.last_epoch_counter = previous.own.last_epoch_counter;
         own.has_unproven_merge = previous.own.has_unproven_merge;
@@ -26,6 +31,21 @@ impl Formation {
             Some(EndReason { epoch_counter: own.last_epoch_counter, rank: self.node, cause: EndCause::Reconfigured });
         (self.is_superseded, self.store_loss_count) = (previous.is_superseded, previous.store_loss_count);
         self.last_end_ns = now_ns;
+    }
+
+    pub fn get_last_members(&self) -> NodeSet {
+        self.last_members
+    }
+
+    pub(super) fn has_awaited_nodes(&self, members: NodeSet, now_ns: u64) -> bool {
+        let is_waiting = self.is_switching_configuration(now_ns) && now_ns < self.last_end_ns + ADOPTION_TIMEOUT_NS;
+        !is_waiting || self.last_members.is_subset(members)
+    }
+
+    /// Returns whether the nodes are adopting a change, and so refuse each other for a moment.
+    pub fn is_switching_configuration(&self, now_ns: u64) -> bool {
+        self.has_recent_planned_end(now_ns)
+            && self.own.last_end.as_ref().is_some_and(|end| end.cause == EndCause::Reconfigured)
     }
 
     /// Returns `Epoch::has_pending_change` of the current epoch.

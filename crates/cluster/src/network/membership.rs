@@ -414,13 +414,15 @@ impl Membership {
         {
             let mut state = self.lock_state();
             state.is_shutting_down = true;
-            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause, now_ns));
+            self.apply_event(&mut state, |formation, now_ns| formation.handle_failure(cause.clone(), now_ns));
             self.log_epoch_end(&mut state);
         }
         sleep(SHUTDOWN_FLUSH_DELAY).await;
         self.stopped.cancel();
         self.tasks.close();
         self.tasks.wait().await;
+        // A node that was waiting may have joined an epoch meanwhile, which nothing else would end.
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| formation.handle_failure(cause, now_ns));
     }
 
     /// Returns a token that `shutdown` cancels.
@@ -450,7 +452,11 @@ impl Membership {
     }
 
     pub(super) fn record_refusal(&self, peer_rank: usize, reason: String) {
-        let refusal = &mut self.lock_state().refusals[peer_rank];
+        let mut state = self.lock_state();
+        if state.formation.is_switching_configuration(get_monotonic_ns()) {
+            return;
+        }
+        let refusal = &mut state.refusals[peer_rank];
         if refusal.as_ref().is_none_or(|(previous, _)| *previous != reason) {
             tracing::error!(peer = self.config.nodes[peer_rank].name, "refused: {reason}");
         }

@@ -3,6 +3,7 @@
 mod histories;
 mod model;
 mod power_failure;
+mod reconfiguration;
 mod replacement;
 mod shared;
 mod simulation;

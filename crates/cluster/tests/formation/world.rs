@@ -331,6 +331,14 @@ impl World {
         }
     }
 
+    /// Lets `previous`, from the world of another configuration, continue as `rank`.
+    pub fn continue_process(&mut self, rank: usize, previous: &Process) {
+        let mut process =
+            Process { has_synced: previous.has_synced, ..self.create_process(rank, previous.stored_counter, IDENTITY) };
+        process.formation.inherit_state(&previous.formation, NodeSet::EMPTY, self.get_clock_ns(rank));
+        self.replace_process(rank, process.into());
+    }
+
     pub fn replace_process(&mut self, rank: usize, process: Shared<Process>) {
         for connection in &mut self.connections {
             if let Some(side) = connection.ranks.iter().position(|&end| end == rank) {

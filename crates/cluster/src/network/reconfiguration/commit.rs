@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use caldera_system::{NodeId, get_monotonic_ns};
+use caldera_system::NodeId;
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::client::ConfigurationSession;
 use super::messages::{ConfigurationRequest, RecordReply};
@@ -20,6 +20,7 @@ use crate::network::tls::Credentials;
 /// The interval between two comparisons of records with a disconnected peer doubles up to the maximum.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+const NEW_NODE_DELAY: Duration = Duration::from_millis(250);
 
 impl Membership {
     /// Starts the tasks that complete interrupted changes.
@@ -88,13 +89,17 @@ impl Membership {
             self.end_epoch(epoch_id, EndCause::Failed(format!("{error:#}")));
             return Err(error);
         }
-        // This node adopts last, because that closes its connections.
-        let send_record = |peer| self.send_request::<()>(peer, ConfigurationRequest::Adopt(record.clone()));
-        let _ = tokio::time::timeout(
-            MAX_EXCHANGE_INTERVAL / 10,
-            join_all(epoch.members.without(self.rank).iter().map(send_record)),
-        )
-        .await;
+        for peer in epoch.members.without(self.rank) {
+            let (credentials, node, record) =
+                (self.credentials.clone(), self.config.nodes[peer].clone(), record.clone());
+            // The task outlives this membership, which the adoption below stops.
+            tokio::spawn(async move {
+                ConfigurationSession::connect(&credentials, &node)
+                    .await?
+                    .send_request::<()>(ConfigurationRequest::Adopt(record))
+                    .await
+            });
+        }
         let result = self.get_configurator()?.adopt_record(record.clone()).await;
         self.end_epoch(epoch_id, EndCause::Reconfigured);
         result
@@ -149,21 +154,16 @@ impl Membership {
 
     /// Nodes with different versions refuse each other's channels, so a connected peer has this node's version.
     async fn exchange_records_while_disconnected(self: Arc<Self>, peer: NodeId) {
-        let mut interval = MIN_EXCHANGE_INTERVAL;
+        let (start, mut interval) = (Instant::now(), MIN_EXCHANGE_INTERVAL);
         loop {
             sleep(interval).await;
             interval = MAX_EXCHANGE_INTERVAL.min(2 * interval);
-            let is_due = {
-                let formation = &self.lock_state().formation;
-                // A new node copies the saved requests while the others serve, and not in the merge of their first epoch.
-                let is_forming =
-                    formation.has_recent_planned_end(get_monotonic_ns()) && formation.get_members().is_empty();
-                formation.get_announcement(peer).is_none()
-                    && !(is_forming && self.reconfiguration.can_serve_without_new_nodes())
-            };
+            // A new node copies the saved requests while the others serve, and not in the merge of their first epoch.
+            let is_early = self.reconfiguration.can_serve_without_new_nodes() && start.elapsed() < NEW_NODE_DELAY;
+            let is_due = !is_early && self.lock_state().formation.get_announcement(peer).is_none();
             if is_due && self.exchange_records(&self.credentials, peer).await.is_err() {
                 let Ok(configurator) = self.get_configurator() else { return };
-                if let Ok(Some(credentials)) = spawn_blocking(move || configurator.load_pending_credentials()).await {
+                if let Ok(Some(credentials)) = spawn_blocking(move || configurator.load_staged_credentials()).await {
                     let _ = self.exchange_records(&credentials, peer).await;
                 }
             }

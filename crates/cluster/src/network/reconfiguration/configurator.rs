@@ -1,6 +1,7 @@
 //! A process's saved configuration and its staged change. They outlive each `Membership`.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +12,8 @@ use super::messages::{Compatibility, Preparation};
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
 use crate::configuration::{
-    AppliedCertificates, CertificateFiles, ConfigurationRecord, PendingChange, SavedConfiguration, list_differences,
+    AppliedCertificates, CertificateFiles, ConfigurationRecord, PendingChange, SavedConfiguration, StagedCertificates,
+    list_differences,
 };
 use crate::installation::check_data_directory;
 use crate::network::tls::Credentials;
@@ -34,7 +36,8 @@ pub struct Configurator {
 /// A change for which the node prepares, and that has no effect yet.
 pub struct StagedChange {
     pub(super) record: ConfigurationRecord,
-    certificates: Option<AppliedCertificates>,
+    /// The connection of `caldera apply` has ended.
+    pub(super) is_orphaned: AtomicBool,
     /// With the hash of its cluster authority. `None` if the change fences this node.
     config: Option<(ClusterConfig, u64)>,
     identity: OnceLock<Result<Vec<(String, String)>, String>>,
@@ -93,12 +96,9 @@ impl Configurator {
         config.get_rank(&self.name).map(|rank| (config, rank))
     }
 
-    fn resolve_change(
-        &self,
-        record: ConfigurationRecord,
-        certificates: Option<AppliedCertificates>,
-    ) -> Result<(ClusterConfig, usize)> {
-        let saved = SavedConfiguration { record, certificates, ..self.saved.borrow().clone() };
+    fn resolve_change(&self, record: ConfigurationRecord) -> Result<(ClusterConfig, usize)> {
+        let saved = self.saved.borrow().clone();
+        let saved = SavedConfiguration { certificates: saved.find_certificates(&record), record, ..saved };
         self.resolve_saved(&saved)
     }
 
@@ -127,19 +127,27 @@ impl Configurator {
         let (saved, running_rank) = (self.saved.borrow().clone(), running.get_rank(&self.name)?);
         let is_next = record.version == saved.record.version + 1 && saved.record.version == running.applied_version;
         ensure!(is_next && self.staged.borrow().is_none(), "another `caldera apply` is in progress");
-        let (mut certificates, mut staged_config) = (saved.certificates, None);
+        let mut staged_config = None;
         if record.parse_config()?.find_node(&(&running.nodes[running_rank]).into()).is_some() {
-            if let Some(files) = files {
-                certificates = Some(AppliedCertificates::save_files(&files, running, running_rank)?);
-            }
-            let (config, rank) = self.resolve_change(record.clone(), certificates.clone())?;
+            let certificates =
+                files.map(|files| AppliedCertificates::save_files(&files, running, running_rank)).transpose()?;
+            let staged_certificates =
+                certificates.map(|certificates| StagedCertificates { record: record.clone(), certificates });
+            let saved = SavedConfiguration { staged_certificates, ..saved };
+            self.save_file(&saved)?;
+            let (config, rank) = self.resolve_change(record.clone())?;
             let authority_hash = Credentials::from_config(&config, rank)?.authority_hash;
             check_data_directory(&config, rank)?;
             check_new_addresses((running, running_rank), (&config, rank))?;
             (self.validate_config)(&config, rank)?;
             staged_config = Some((config, authority_hash));
         }
-        let change = Arc::new(StagedChange { record, certificates, config: staged_config, identity: OnceLock::new() });
+        let change = Arc::new(StagedChange {
+            record,
+            is_orphaned: AtomicBool::new(false),
+            config: staged_config,
+            identity: OnceLock::new(),
+        });
         self.staged.send_replace(Some(Arc::clone(&change)));
         Ok(change)
     }
@@ -148,30 +156,19 @@ impl Configurator {
         self.staged.borrow().as_ref().is_some_and(|change| change.record == *record)
     }
 
-    /// Ends the preparation for `record`, unless that may yet take effect.
-    pub(super) fn abandon_change(&self, record: &ConfigurationRecord) {
-        let is_pending = self.saved.borrow().pending_change.as_ref().is_some_and(|change| change.record == *record);
-        self.staged
-            .send_if_modified(|staged| staged.take_if(|change| change.record == *record && !is_pending).is_some());
+    /// Ends the preparation for an orphaned change, unless that is pending.
+    pub(super) fn abandon_orphaned_change(&self) {
+        let pending_record = self.saved.borrow().pending_change.clone().map(|change| change.record);
+        let is_abandoned = |change: &mut Arc<StagedChange>| {
+            change.is_orphaned.load(Ordering::SeqCst) && pending_record.as_ref() != Some(&change.record)
+        };
+        self.staged.send_if_modified(|staged| staged.take_if(is_abandoned).is_some());
     }
 
-    /// Returns the certificates that this node has for `record`.
-    fn find_certificates(
-        &self,
-        saved: &SavedConfiguration,
-        record: &ConfigurationRecord,
-    ) -> Option<AppliedCertificates> {
-        match (&*self.staged.borrow(), &saved.pending_change) {
-            (Some(change), _) if change.record == *record => change.certificates.clone(),
-            (_, Some(change)) if change.record == *record => change.certificates.clone(),
-            _ => saved.certificates.clone(),
-        }
-    }
-
-    /// Returns the credentials with which the peers that have adopted the pending change accept this node. It blocks.
-    pub(super) fn load_pending_credentials(&self) -> Option<Credentials> {
-        let change = self.saved.borrow().pending_change.clone()?;
-        let (config, rank) = self.resolve_change(change.record, change.certificates).ok()?;
+    /// Returns the credentials with which the peers that have adopted the staged change accept this node. It blocks.
+    pub(super) fn load_staged_credentials(&self) -> Option<Credentials> {
+        let change = self.saved.borrow().staged_certificates.clone()?;
+        let (config, rank) = self.resolve_change(change.record).ok()?;
         Credentials::from_config(&config, rank).ok()
     }
 
@@ -181,15 +178,11 @@ impl Configurator {
         epoch_counter: u64,
         record: Option<ConfigurationRecord>,
     ) -> Result<()> {
-        self.update_file(move |configurator, saved| {
+        self.update_file(move |_, saved| {
             let is_next = record.as_ref().is_none_or(|record| record.version == saved.record.version + 1);
             let is_latest = saved.pending_change.as_ref().is_none_or(|change| change.epoch_counter <= epoch_counter);
             ensure!(is_next && is_latest, "the change has been superseded");
-            saved.pending_change = record.map(|record| PendingChange {
-                epoch_counter,
-                certificates: configurator.find_certificates(saved, &record),
-                record,
-            });
+            saved.pending_change = record.map(|record| PendingChange { epoch_counter, record });
             Ok(())
         })
         .await
@@ -202,15 +195,29 @@ impl Configurator {
                 let files =
                     ClusterConfig::load(&configurator.file.get_path()).into_iter().chain([configurator.file.clone()]);
                 let file_text = files.filter_map(|file| file.format_text().ok()).find(|text| record.has_text(text));
-                let certificates = configurator.find_certificates(saved, &record);
-                *saved = SavedConfiguration { record, file_text, certificates, pending_change: None };
+                let certificates = saved.find_certificates(&record);
+                *saved = SavedConfiguration {
+                    record,
+                    file_text,
+                    certificates,
+                    staged_certificates: None,
+                    pending_change: None,
+                };
             }
             Ok(())
         })
         .await
     }
 
-    /// Publishes the result of `update` once it is synced.
+    /// Publishes `saved` once it is synced. The caller holds `write_lock`.
+    fn save_file(&self, saved: &SavedConfiguration) -> Result<()> {
+        if *self.saved.borrow() != *saved {
+            saved.save_file(&self.data_directory)?;
+            self.saved.send_replace(saved.clone());
+        }
+        Ok(())
+    }
+
     async fn update_file(
         self: &Arc<Self>,
         update: impl FnOnce(&Self, &mut SavedConfiguration) -> Result<()> + Send + 'static,
@@ -221,16 +228,12 @@ impl Configurator {
             let previous = configurator.saved.borrow().clone();
             let mut saved = previous.clone();
             update(&configurator, &mut saved)?;
-            if saved == previous {
-                return Ok(());
-            }
-            saved.save_file(&configurator.data_directory)?;
-            configurator.saved.send_replace(saved.clone());
+            configurator.save_file(&saved)?;
             if saved.record.version > previous.record.version {
                 configurator.staged.send_replace(None);
                 saved.remove_unused_certificates(&configurator.data_directory);
             }
-            previous.pending_change.inspect(|change| configurator.abandon_change(&change.record));
+            configurator.abandon_orphaned_change();
             Ok(())
         })
         .await?

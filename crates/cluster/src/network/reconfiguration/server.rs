@@ -1,6 +1,7 @@
 //! The acceptor's end of a connection with `Purpose::Configuration`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
 use caldera_system::get_monotonic_ns;
@@ -21,7 +22,8 @@ struct StagedGuard(Arc<Configurator>, Arc<StagedChange>);
 
 impl Drop for StagedGuard {
     fn drop(&mut self) {
-        self.0.abandon_change(&self.1.record);
+        self.1.is_orphaned.store(true, Ordering::SeqCst);
+        self.0.abandon_orphaned_change();
     }
 }
 
