@@ -7,8 +7,9 @@ use crate::cost_model::StepLoad;
 /// Less likely drafts are never verified, which bounds the loss from an error of the cost model.
 const MIN_PROBABILITY: f64 = 0.08;
 /// Drafts may lengthen a step to this time, or by this factor, whichever is more. It bounds the gap between tokens.
-const MAX_STEP_NS: f64 = 180e6;
-const MAX_STEP_FACTOR: f64 = 1.8;
+const STEP_LIMIT: (f64, f64) = (180e6, 1.8);
+/// The same while a prompt waits, whose prefill may add half of the step to a gap.
+const STEP_LIMIT_BESIDE_PREFILL: (f64, f64) = (160e6, 1.4);
 
 /// Returns the drafts on which both chains agree, followed by the rest of the one that is more likely to continue.
 pub fn merge_drafts(left: &[Draft], right: &[Draft]) -> Vec<Draft> {
@@ -55,6 +56,7 @@ pub fn select_drafts(
     chains: &mut [DraftChain],
     mut load: StepLoad,
     max_row_count: usize,
+    has_prompt: bool,
     predict_ns: impl Fn(&StepLoad) -> f64,
     should_explore: bool,
 ) -> Vec<DraftPrices> {
@@ -75,10 +77,11 @@ pub fn select_drafts(
     // Expert reads grow less than linearly, so the rate may fall with the first drafts and then rise.
     let (mut value, base_ns) = (chains.iter().map(|chain| chain.weight).sum::<f64>(), predict_ns(&load));
     let (mut best_count, mut best_rate, mut best_load, mut allowed_count) = (0, value / base_ns, load, 0);
+    let (max_step_ns, max_step_factor) = if has_prompt { STEP_LIMIT_BESIDE_PREFILL } else { STEP_LIMIT };
     for &(_, draft_value, chain_index) in &candidates {
         load = load.add_sampled_row(chains[chain_index].context_length);
         let step_ns = predict_ns(&load);
-        if load.row_count > max_row_count || step_ns > MAX_STEP_NS.max(MAX_STEP_FACTOR * base_ns) {
+        if load.row_count > max_row_count || step_ns > max_step_ns.max(max_step_factor * base_ns) {
             break;
         }
         (value, allowed_count) = (value + draft_value, allowed_count + 1);
@@ -106,6 +109,15 @@ mod tests {
 
     /// Each of `sequences` is (weight, context length, probability of each of its 16 drafts).
     fn count_selected(sequences: &[(f64, usize, f32)], fixed_ms: f64, row_ms: f64) -> Vec<usize> {
+        count_selected_beside_prompt(sequences, fixed_ms, row_ms, false)
+    }
+
+    fn count_selected_beside_prompt(
+        sequences: &[(f64, usize, f32)],
+        fixed_ms: f64,
+        row_ms: f64,
+        has_prompt: bool,
+    ) -> Vec<usize> {
         let create_chain = |&(weight, context_length, probability): &_| DraftChain {
             drafts: create_drafts(&[(0, probability); 16]),
             weight,
@@ -115,7 +127,7 @@ mod tests {
         let load = chains.iter().fold(StepLoad::default(), |load, chain| load.add_sampled_row(chain.context_length));
         let predict_ns =
             |load: &StepLoad| 1e6 * (fixed_ms + row_ms * load.row_count as f64) + 20.0 * load.score_count as f64;
-        select_drafts(&mut chains, load, crate::protocol::MAX_STEP_ROW_COUNT, predict_ns, false);
+        select_drafts(&mut chains, load, crate::protocol::MAX_STEP_ROW_COUNT, has_prompt, predict_ns, false);
         chains.iter().map(|chain| chain.drafts.len()).collect()
     }
 
@@ -145,5 +157,7 @@ mod tests {
     #[test]
     fn certain_drafts_stop_at_the_gap_limit() {
         assert_eq!(count_selected(&[(1.0, 0, 1.0); 16], 40.0, 2.0).iter().sum::<usize>(), (180 - 72) / 2 - 1);
+        let counts = count_selected_beside_prompt(&[(1.0, 0, 1.0); 16], 40.0, 2.0, true);
+        assert_eq!(counts.iter().sum::<usize>(), (160 - 72) / 2 - 1);
     }
 }

@@ -48,8 +48,8 @@ pub struct StepPlan {
     pub transfers: Vec<PageTransfer>,
     pub disk: DiskPlan,
     pub segments: Vec<PlannedSegment>,
-    /// `Some` if the only segment is a prefill chunk, which samples nothing and gets only the inputs of these stages.
-    /// It begins at stage 0 and replaces the previous chunk. Later plans repeat the segment with the next stages.
+    /// `Some` if the segments are a prefill chunk, which samples nothing and gets only the inputs of these stages.
+    /// It begins at stage 0 and replaces the previous chunk. Later plans repeat the segments with the next stages.
     pub chunk_stages: Option<Range<usize>>,
     /// `Some` if each wait for the links computes a task of about this duration of the paused chunk's next stage.
     pub task_ns: Option<u64>,

@@ -153,6 +153,7 @@ impl DraftPlanner {
             &mut chains,
             batch.load,
             batch.get_max_decode_row_count(workload),
+            workload.sequences.iter().any(Sequence::needs_prefill_time),
             predict_ns,
             step_count.is_multiple_of(EXPLORATION_INTERVAL),
         );

@@ -8,6 +8,7 @@ mod admission;
 mod assignment;
 mod batch;
 mod batch_planner;
+mod chunk;
 mod drafts;
 mod forced_tokens;
 mod options;
@@ -186,7 +187,7 @@ impl<'a> Scheduler<'a> {
     fn remove_sequence(&mut self, index: usize) {
         let mut sequence = self.admission.remove_sequence(&mut self.workload, index);
         self.draft_planner.release_context(sequence.generation.id, &mut sequence.drafts);
-        self.prefill_planner.discard_stale_chunk(&self.workload);
+        self.prefill_planner.discard_stale_chunk(&mut self.workload);
     }
 
     fn fail_sequence(&mut self, index: usize, cause: Refusal) {
@@ -218,8 +219,8 @@ impl<'a> Scheduler<'a> {
     fn update_admission(&mut self, now_ns: u64) {
         self.fail_oversized_sequences();
         extend_reservations(&mut self.workload);
-        self.prefill_planner.discard_stale_chunk(&self.workload);
-        self.workload.match_prefixes(self.prefill_planner.get_chunk_start().map(|(id, _)| id));
+        self.prefill_planner.discard_stale_chunk(&mut self.workload);
+        self.workload.match_prefixes(|id| self.prefill_planner.is_in_chunk(id));
         self.remove_spare_prefills(|sequence| !sequence.is_long_prompt());
         let Self { workload, admission, batch_planner, prefill_planner, .. } = self;
         prefill_planner.update_queue(workload);
@@ -233,8 +234,8 @@ impl<'a> Scheduler<'a> {
         let (assigner, mut plan) = (self.participants.get_assigner_mut(), StepPlan::default());
         let work = match prefill_planner.plan_chunk_step(workload, assigner, time_share) {
             _ if workload.should_only_load(now_ns) => StepWork::Batch(Batch::default()),
-            Some((segment, stages)) => {
-                (plan.segments, plan.chunk_stages) = (vec![segment], Some(stages.clone()));
+            Some((segments, stages)) => {
+                (plan.segments, plan.chunk_stages) = (segments, Some(stages.clone()));
                 StepWork::Chunk(stages)
             }
             None => {
@@ -297,9 +298,10 @@ impl<'a> Scheduler<'a> {
             StepWork::Batch(batch) => self.complete_batch(&batch, outcome, duration_ns, end_ns),
             StepWork::Chunk(stages) => {
                 time_share.record_chunk_step(elapsed_ns as f64);
-                let failed_index =
+                let failed_ids =
                     prefill_planner.complete_chunk_step(workload, time_share, stages, &outcome, duration_ns);
-                if let Some(index) = failed_index {
+                for id in failed_ids {
+                    let index = self.workload.find_sequence(id).expect("a chunk ends with any of its sequences");
                     self.fail_sequence(index, Refusal::NonFiniteValue);
                 }
             }

@@ -1,4 +1,4 @@
-//! Prefill by stage. A large chunk of one long prompt passes a few stages between two decode steps, so that gaps stay
+//! Prefill by stage. A large chunk of long prompts passes a few stages between two decode steps, so that gaps stay
 //! short and each weight is read once per chunk. See journal/prefill-by-layer.md.
 //!
 //! Where decode waits long enough for its links, the ranks compute the chunk's next stage in those waits, in prefill
@@ -8,7 +8,10 @@ use std::ops::Range;
 
 use caldera_model::count_stages;
 
-use super::assignment::{Assigner, AttentionWork};
+use super::assignment::Assigner;
+use super::chunk::{
+    COLLECTIVE_FRACTION, Chunk, ChunkPart, PromptRows, StageTimes, compute_load, predict_stage_times, weigh_stages,
+};
 use super::prefill_queue::PrefillQueue;
 use super::sequence::Sequence;
 use super::time_share::{IDLE_STEP_FACTOR, IDLE_STEP_NS, TimeShare};
@@ -24,12 +27,8 @@ const MIN_CHUNK_ROW_COUNT: usize = 16;
 const IDLE_CHUNK_STEP_NS: Range<f64> = 50e6..1000e6;
 /// Within those limits such a step has this many layers, since nothing hides its last collectives.
 const IDLE_CHUNK_LAYER_COUNT: f64 = 8.0;
-/// The embedding, and the last layer, which only stores KV, each cost about this fraction of an MLP stage.
-const OUTER_STAGE_COST: f64 = 0.12;
-/// The MLP's fraction of a layer without context.
-const MLP_FRACTION: f64 = 0.55;
-/// The collectives, the norm and the router after a stage cost about this fraction of an MLP stage.
-const COLLECTIVE_FRACTION: f64 = 0.25;
+/// Further prompts may lengthen a chunk to this multiple of its duration with the first one alone.
+const MAX_SHARED_CHUNK_SLOWDOWN: f64 = 2.5;
 /// Tasks pay if the latency of a link is at least the time of this many rows in one layer.
 const MIN_TASK_ROW_COUNT: f64 = 3.0;
 /// What remains of the waits after the overhead of tasks, fitted to full-width.
@@ -38,31 +37,6 @@ const FREE_WAIT_FRACTION: f64 = 0.35;
 const MAX_OVERDRAFT_NS: f64 = 50e6;
 /// The fraction of the credit that the tasks of one step spend, if it waits twice in each layer.
 const TASK_CREDIT_FRACTION: f64 = 0.4;
-
-/// The durations of one layer's attention stage and MLP stage, with their collectives.
-type StageTimes = [f64; 2];
-
-/// Rows of a long prompt on their way through the layers. They are never its last, so they sample nothing.
-struct Chunk {
-    id: GenerationId,
-    /// Of its sequence. A preempted sequence starts again with another order, and with other pages.
-    start_order: Option<u64>,
-    segment: PlannedSegment,
-    load: StepLoad,
-    /// The first stage that has no input yet.
-    next_stage_index: usize,
-    /// Predicted at first, and then measured.
-    stage_ns: StageTimes,
-    /// The time of the tasks since its last step, and whether any rank has more.
-    background_ns: f64,
-    has_tasks: bool,
-    /// The duration of its steps and tasks so far.
-    elapsed_ns: f64,
-    /// No step of it has also transferred pages.
-    is_timed: bool,
-    /// It was sized while nothing decoded.
-    has_idle_size: bool,
-}
 
 /// Returns the greatest count in `low..=high` that satisfies the monotonic `fits`, or `low`.
 pub fn find_greatest_count(mut low: usize, mut high: usize, fits: impl Fn(usize) -> bool) -> usize {
@@ -81,36 +55,6 @@ pub fn predict_free_prefill_ns(link_latency_ns: f64, layer_count: usize, row_ns:
     FREE_WAIT_FRACTION * waits_ns.min(MAX_CHUNK_ROW_COUNT as f64 * row_ns / 2.0)
 }
 
-/// Returns the work that yields the inputs of `stages`, as multiples of the entries of `StageTimes`.
-fn weigh_stages(stages: &Range<usize>, layer_count: usize) -> StageTimes {
-    let mut weights = [0.0; 2];
-    for index in stages.clone().filter(|&index| index < 2 * layer_count) {
-        if index == 0 || index == 2 * layer_count - 1 {
-            weights[1] += OUTER_STAGE_COST;
-        } else {
-            weights[(index - 1) % 2] += 1.0;
-        }
-    }
-    weights
-}
-
-impl Chunk {
-    /// Returns the duration of the work that yields the inputs of `stages`, if no task does any of it.
-    fn predict_work_ns(&self, stages: &Range<usize>, layer_count: usize) -> f64 {
-        weigh_stages(stages, layer_count).iter().zip(self.stage_ns).map(|(weight, ns)| weight * ns).sum()
-    }
-
-    /// Returns the duration of a step up to `end_index`.
-    fn predict_step_ns(&self, end_index: usize, layer_count: usize) -> f64 {
-        let first_index = self.next_stage_index;
-        let first_ns = self.predict_work_ns(&(first_index..first_index + 1), layer_count);
-        let are_tasks_done = self.background_ns > 0.0 && !self.has_tasks;
-        let remaining_ns = if are_tasks_done { 0.0 } else { first_ns - self.background_ns };
-        remaining_ns.max(first_ns.min(COLLECTIVE_FRACTION * self.stage_ns[1]))
-            + self.predict_work_ns(&(first_index + 1..end_index), layer_count)
-    }
-}
-
 /// Plans the chunks of long prompts, one chunk at a time.
 pub struct PrefillPlanner<'a> {
     layer_count: usize,
@@ -122,12 +66,24 @@ pub struct PrefillPlanner<'a> {
     chunk: Option<Chunk>,
     /// The most rows of a chunk beside decode, if above `FIRST_CHUNK_ROW_COUNT`. 0 at first and after an outlier.
     chunk_row_limit: usize,
+    /// False from the loss of a shared chunk until the next chunk completes, so that repeated cancellations or
+    /// preemptions of other prompts cannot starve the first one.
+    can_share_chunk: bool,
 }
 
 impl<'a> PrefillPlanner<'a> {
     pub fn new(layer_count: usize, link_latency_ns: f64, has_attention_tasks: bool, costs: &'a mut CostModel) -> Self {
         let queue = PrefillQueue::default();
-        Self { layer_count, link_latency_ns, has_attention_tasks, costs, queue, chunk: None, chunk_row_limit: 0 }
+        Self {
+            layer_count,
+            link_latency_ns,
+            has_attention_tasks,
+            costs,
+            queue,
+            chunk: None,
+            chunk_row_limit: 0,
+            can_share_chunk: true,
+        }
     }
 
     pub fn get_costs(&self) -> &CostModel {
@@ -142,21 +98,32 @@ impl<'a> PrefillPlanner<'a> {
         self.queue.update_accounts(&mut workload.sequences);
     }
 
-    /// Returns the sequence and the first position of the chunk in progress.
+    /// Returns the first sequence and the first position of the chunk in progress.
     pub fn get_chunk_start(&self) -> Option<(GenerationId, usize)> {
-        self.chunk.as_ref().map(|chunk| (chunk.id, chunk.segment.first_position))
+        self.chunk.as_ref().map(|chunk| (chunk.parts[0].id, chunk.parts[0].segment.first_position))
+    }
+
+    pub fn is_in_chunk(&self, id: GenerationId) -> bool {
+        self.chunk.iter().flat_map(Chunk::list_ids).any(|other| other == id)
     }
 
     pub fn discard_chunk(&mut self, workload: &mut Workload) {
         if let Some(chunk) = self.chunk.take() {
-            workload.blocks.discard_tokens(chunk.id);
+            for part in chunk.parts {
+                if !part.is_stale(workload) {
+                    workload.blocks.discard_tokens(part.id);
+                }
+            }
         }
     }
 
-    /// Discards the chunk if its sequence has lost its pages. It must follow each removal and each preemption.
-    pub fn discard_stale_chunk(&mut self, workload: &Workload) {
-        let get_start_order = |id| workload.sequences[workload.find_sequence(id)?].get_start_order();
-        self.chunk.take_if(|chunk| get_start_order(chunk.id) != chunk.start_order);
+    /// Discards the chunk if any of its sequences has lost its pages. It must follow each removal and preemption.
+    pub fn discard_stale_chunk(&mut self, workload: &mut Workload) {
+        if let Some(chunk) = self.chunk.as_ref().filter(|chunk| chunk.parts.iter().any(|part| part.is_stale(workload)))
+        {
+            self.can_share_chunk &= chunk.parts.len() == 1;
+            self.discard_chunk(workload);
+        }
     }
 
     /// Makes the next chunk beside decode as small as the first.
@@ -165,22 +132,22 @@ impl<'a> PrefillPlanner<'a> {
         self.chunk_row_limit = FIRST_CHUNK_ROW_COUNT;
     }
 
-    fn predict_stage_times(&self, first_position: usize, row_count: usize) -> StageTimes {
-        let [attention_weight, mlp_weight] = weigh_stages(&(0..count_stages(self.layer_count)), self.layer_count);
-        let predict_ns = |position| self.costs.predict_ns(&StepLoad::default().add_prefill(position, row_count));
-        let layer_ns = predict_ns(0) / (attention_weight * (1.0 - MLP_FRACTION) + mlp_weight * MLP_FRACTION);
-        let context_ns = (predict_ns(first_position) - predict_ns(0)) / attention_weight.max(1.0);
-        [(1.0 - MLP_FRACTION) * layer_ns + context_ns, MLP_FRACTION * layer_ns]
-    }
-
-    /// Returns whether the waits of decode are long enough for tasks, and no page of the prompt awaits a transfer. Ranks
+    /// Returns whether the waits of decode are long enough for tasks, and no page of `ids` awaits a transfer. Ranks
     /// run tasks at different times, so a transfer could replace rows that its target has stored and its source has not.
-    fn can_use_tasks(&self, workload: &Workload, assigner: &Assigner, id: GenerationId) -> bool {
-        let row_count = MAX_CHUNK_ROW_COUNT;
-        let row_ns = self.predict_stage_times(0, row_count).iter().sum::<f64>() / row_count as f64;
+    fn can_use_tasks(
+        &self,
+        workload: &Workload,
+        assigner: &Assigner,
+        ids: impl IntoIterator<Item = GenerationId>,
+    ) -> bool {
+        let load = StepLoad::default().add_prefill(0, MAX_CHUNK_ROW_COUNT);
+        let row_ns =
+            predict_stage_times(self.costs, &load, self.layer_count).iter().sum::<f64>() / load.row_count as f64;
         (workload.options.should_force_prefill_tasks
             || predict_free_prefill_ns(self.link_latency_ns, self.layer_count, row_ns) > 0.0)
-            && (workload.blocks.get_missing_nodes(id) & assigner.get_participants()).is_empty()
+            && ids
+                .into_iter()
+                .all(|id| (workload.blocks.get_missing_nodes(id) & assigner.get_participants()).is_empty())
     }
 
     /// Returns the longest step that a chunk cannot avoid.
@@ -204,14 +171,14 @@ impl<'a> PrefillPlanner<'a> {
         workload: &mut Workload,
         assigner: &mut Assigner,
         time_share: &mut TimeShare,
-    ) -> Option<(PlannedSegment, Range<usize>)> {
+    ) -> Option<(Vec<PlannedSegment>, Range<usize>)> {
         let is_idle = !workload.has_batch();
         let decode = time_share.get_last_decode().filter(|_| !is_idle);
         let max_pause_ns = decode.map_or(IDLE_STEP_NS, |decode| decode.get_planned_pause_ns());
         let has_streams = decode.is_some();
         let is_too_large = |chunk: &Chunk| {
             chunk.has_idle_size
-                && self.get_longest_step_ns(chunk.stage_ns, self.can_use_tasks(workload, assigner, chunk.id))
+                && self.get_longest_step_ns(chunk.stage_ns, self.can_use_tasks(workload, assigner, chunk.list_ids()))
                     > max_pause_ns
         };
         if self.chunk.as_ref().is_none_or(|chunk| has_streams && is_too_large(chunk)) {
@@ -230,7 +197,7 @@ impl<'a> PrefillPlanner<'a> {
         } else {
             let min_step_ns = chunk.predict_step_ns(min_end_index, layer_count);
             let credit_ns = time_share.limit_chunk_credit(max_pause_ns.max(min_step_ns));
-            let overdraft_ns = if !chunk.has_tasks && self.can_use_tasks(workload, assigner, chunk.id) {
+            let overdraft_ns = if !chunk.has_tasks && self.can_use_tasks(workload, assigner, chunk.list_ids()) {
                 MAX_OVERDRAFT_NS
             } else {
                 0.0
@@ -247,18 +214,20 @@ impl<'a> PrefillPlanner<'a> {
             find_greatest_count(min_end_index, max_end_index, |end| chunk.predict_step_ns(end, layer_count) <= step_ns);
         // The last two stages cost little, and tasks cannot compute them.
         let end_index = if end_index + 2 >= stage_count { stage_count } else { end_index };
-        Some((chunk.segment.clone(), chunk.next_stage_index..end_index))
+        Some((chunk.parts.iter().map(|part| part.segment.clone()).collect(), chunk.next_stage_index..end_index))
     }
 
     /// Returns whether tasks compute the chunk's stages. Each stage then has to be balanced by itself.
     pub fn is_using_tasks(&self, workload: &Workload, assigner: &Assigner) -> bool {
         let has_streams = workload.has_batch();
-        has_streams && self.chunk.as_ref().is_some_and(|chunk| self.can_use_tasks(workload, assigner, chunk.id))
+        has_streams && self.chunk.as_ref().is_some_and(|chunk| self.can_use_tasks(workload, assigner, chunk.list_ids()))
     }
 
     /// Returns the duration of the tasks of the chunk in a step that only decodes. A link's latency is nearly free.
     pub fn plan_task_ns(&self, workload: &Workload, assigner: &Assigner, time_share: &TimeShare) -> Option<u64> {
-        self.chunk.as_ref().filter(|chunk| chunk.has_tasks && self.can_use_tasks(workload, assigner, chunk.id))?;
+        self.chunk
+            .as_ref()
+            .filter(|chunk| chunk.has_tasks && self.can_use_tasks(workload, assigner, chunk.list_ids()))?;
         let credit_ns =
             time_share.get_chunk_credit_ns().min(time_share.get_remaining_pause_ns(&time_share.get_last_decode()?));
         let paid_ns = TASK_CREDIT_FRACTION * credit_ns.max(0.0) / (2 * self.layer_count) as f64;
@@ -277,7 +246,7 @@ impl<'a> PrefillPlanner<'a> {
         mean_ns
     }
 
-    /// Returns the largest chunk of the next long prompt whose steps need not take more than `max_step_ns`.
+    /// Returns the largest chunk of the next long prompts whose steps need not take more than `max_step_ns`.
     fn create_chunk(
         &self,
         workload: &mut Workload,
@@ -286,12 +255,16 @@ impl<'a> PrefillPlanner<'a> {
         has_streams: bool,
     ) -> Option<Chunk> {
         let is_ready = |sequence: &Sequence| sequence.is_running() && workload.blocks.is_ready(sequence.generation.id);
-        let index = self.queue.find_next_prompt(&workload.sequences, is_ready)?;
-        let sequence = &workload.sequences[index];
+        let mut indexes = self.queue.list_prompts(&workload.sequences, is_ready).into_iter();
+        let sequence_index = indexes.next()?;
+        let sequence = &workload.sequences[sequence_index];
         let (id, first_position) = (sequence.generation.id, sequence.computed_count);
-        let has_tasks = has_streams && self.can_use_tasks(workload, assigner, id);
+        let has_tasks = has_streams && self.can_use_tasks(workload, assigner, [id]);
+        let predict_longest_step_ns = |load: &StepLoad| {
+            self.get_longest_step_ns(predict_stage_times(self.costs, load, self.layer_count), has_tasks)
+        };
         let predict_step_ns =
-            |row_count| self.get_longest_step_ns(self.predict_stage_times(first_position, row_count), has_tasks);
+            |row_count| predict_longest_step_ns(&StepLoad::default().add_prefill(first_position, row_count));
         // On a slow group, the fixed cost of a stage alone may reach the limit.
         let max_step_ns =
             if has_streams { max_step_ns } else { max_step_ns.max(IDLE_STEP_FACTOR * predict_step_ns(1)) };
@@ -306,33 +279,32 @@ impl<'a> PrefillPlanner<'a> {
         // Equal chunks avoid a small last one, which would read the weights for a few rows.
         let remaining_count = sequence.get_pending_count() - 1;
         let row_count = remaining_count.div_ceil(remaining_count.div_ceil(max_row_count));
-
-        let token_ids = sequence.token_ids[first_position..][..row_count].to_vec();
-        let pages = workload.blocks.allocate_slots(id, first_position + row_count).to_vec();
-        let work = AttentionWork {
-            pages: &pages,
-            context_length: first_position,
-            row_count,
-            missing_nodes: workload.blocks.get_missing_nodes(id),
-        };
-        let attention_split = assigner.assign_attention(&[work])[0];
-        workload.sequences[index].has_had_chunk = true;
-        Some(Chunk {
-            id,
-            start_order: workload.sequences[index].get_start_order(),
-            segment: PlannedSegment { token_ids, first_position, pages, attention_split, ..PlannedSegment::default() },
-            load: StepLoad::default().add_prefill(first_position, row_count),
-            next_stage_index: 0,
-            stage_ns: self.predict_stage_times(first_position, row_count),
-            background_ns: 0.0,
-            has_tasks: false,
-            elapsed_ns: 0.0,
-            is_timed: true,
-            has_idle_size: !has_streams,
-        })
+        let mut prompts = vec![PromptRows { sequence_index, row_count }];
+        let max_shared_ns = MAX_SHARED_CHUNK_SLOWDOWN * self.costs.predict_ns(&compute_load(workload, &prompts));
+        let get_next_hash = |index: usize| workload.blocks.get_next_page_hash(workload.sequences[index].generation.id);
+        // Only whole prompts join, since a part of one would save it no chunk.
+        for sequence_index in indexes {
+            let sequence = &workload.sequences[sequence_index];
+            // It will find the pages of an equal prefix in the cache instead.
+            let is_duplicate = get_next_hash(sequence_index)
+                .is_some_and(|hash| prompts.iter().any(|rows| get_next_hash(rows.sequence_index) == Some(hash)));
+            let row_count = sequence.get_pending_count() - 1;
+            let load = compute_load(workload, &prompts).add_prefill(sequence.computed_count, row_count);
+            if !is_duplicate
+                && self.can_share_chunk
+                && load.row_count <= row_limit
+                && self.costs.predict_ns(&load) <= max_shared_ns
+                && predict_longest_step_ns(&load) <= max_step_ns
+                && (!has_tasks || self.can_use_tasks(workload, assigner, [sequence.generation.id]))
+            {
+                prompts.push(PromptRows { sequence_index, row_count });
+            }
+        }
+        let stage_ns = predict_stage_times(self.costs, &compute_load(workload, &prompts), self.layer_count);
+        Some(Chunk::new(workload, assigner, &prompts, stage_ns, !has_streams))
     }
 
-    /// `duration_ns` is `None` if the step also transferred pages. Returns the index of the sequence if its chunk had a
+    /// `duration_ns` is `None` if the step also transferred pages. Returns the sequences whose rows had a
     /// non-finite value.
     pub fn complete_chunk_step(
         &mut self,
@@ -341,7 +313,7 @@ impl<'a> PrefillPlanner<'a> {
         stages: Range<usize>,
         outcome: &StepOutcome,
         duration_ns: Option<f64>,
-    ) -> Option<usize> {
+    ) -> Vec<GenerationId> {
         let mut chunk = self.chunk.take().expect("the step had a chunk");
         chunk.is_timed &= duration_ns.is_some();
         let duration_ns = duration_ns.unwrap_or(chunk.predict_step_ns(stages.end, self.layer_count));
@@ -362,26 +334,31 @@ impl<'a> PrefillPlanner<'a> {
         }
         if stages.end < count_stages(self.layer_count) {
             workload.statistics.chunk_pause_total += 1;
-            workload.blocks.hold_tokens(chunk.id);
+            chunk.list_ids().for_each(|id| workload.blocks.hold_tokens(id));
             self.chunk = Some(chunk);
-            return None;
+            return Vec::new();
         }
 
-        let Chunk { id, load, elapsed_ns, .. } = chunk;
+        let Chunk { load, elapsed_ns, .. } = chunk;
         if chunk.is_timed {
             let is_outlier = self.costs.is_outlier(&load, elapsed_ns);
             self.chunk_row_limit = if is_outlier { 0 } else { self.chunk_row_limit.max(2 * load.row_count) };
             self.costs.record_step(&load, elapsed_ns);
         }
-        let index = workload.find_sequence(id).expect("a chunk ends with its sequence");
-        if outcome.segments[0].has_failed {
-            return Some(index);
+        self.can_share_chunk = true;
+        let mut failed_ids = Vec::new();
+        for (ChunkPart { id, segment, .. }, outcome) in chunk.parts.into_iter().zip(&outcome.segments) {
+            if outcome.has_failed {
+                failed_ids.push(id);
+                continue;
+            }
+            let index = workload.find_sequence(id).expect("a chunk ends with any of its sequences");
+            let (sequence, row_count) = (&mut workload.sequences[index], segment.token_ids.len());
+            sequence.computed_count += row_count;
+            workload.blocks.commit_tokens(id, &sequence.token_ids, sequence.computed_count);
+            self.queue.record_service(sequence, row_count);
+            workload.statistics.prefill_token_total += row_count as u64;
         }
-        let sequence = &mut workload.sequences[index];
-        sequence.computed_count += load.row_count;
-        workload.blocks.commit_tokens(id, &sequence.token_ids, sequence.computed_count);
-        self.queue.record_service(sequence, load.row_count);
-        workload.statistics.prefill_token_total += load.row_count as u64;
-        None
+        failed_ids
     }
 }

@@ -1,7 +1,7 @@
 //! Orders the long prompts by weighted fair queueing.
 //!
-//! If all accounts shared the prefill time equally, their prompts would finish in some order. They run one at a time in
-//! that order, so none finishes later than under equal sharing, and most finish much earlier.
+//! If all accounts shared the prefill time equally, their prompts would finish in some order. Chunks take them in
+//! that order, so none finishes more than a chunk later than under equal sharing, and most finish much earlier.
 
 use std::collections::BTreeMap;
 
@@ -63,10 +63,6 @@ impl PrefillQueue {
         let mut keys: Vec<_> = indexes.into_iter().map(add_finish_service).collect();
         keys.sort_by(|left, right| left.0.total_cmp(&right.0));
         keys.into_iter().map(|(_, index)| index).collect()
-    }
-
-    pub fn find_next_prompt(&self, sequences: &[Sequence], is_eligible: impl Fn(&Sequence) -> bool) -> Option<usize> {
-        self.list_prompts(sequences, is_eligible).first().copied()
     }
 
     /// Records that `row_count` rows of `sequence` were computed, which its pending count already reflects.

@@ -113,6 +113,10 @@ impl Sequence {
         !self.has_slot && self.get_pending_count() > max_short_count
     }
 
+    pub fn needs_prefill_time(&self) -> bool {
+        if self.is_running() { self.get_pending_count() > 1 } else { self.is_long_prompt() && !self.is_prefill_only }
+    }
+
     /// Returns whether `request` computes all tokens of this spare prefill itself.
     pub fn is_superseded_by(&self, request: &Sequence) -> bool {
         self.generation.cache_scope == request.generation.cache_scope

@@ -7,15 +7,17 @@ use super::options::SchedulerOptions;
 
 /// The share of `1 / min_tokens_per_s` that decode and prefill may take together. The rest is for short prompts.
 const RATE_FLOOR_MARGIN: f64 = 0.96;
-/// The least prefill time, relative to the decode time, while decode alone meets the floor.
+/// The least prefill time for each owner with prompts, relative to the decode time, while decode alone meets the floor.
 const MIN_PREFILL_RATIO: f64 = 0.1;
+/// That minimum counts at most this many owners.
+const MAX_FLOOR_PROMPT_WEIGHT: f64 = 2.0;
 /// Without a reachable floor, an owner with prompts counts as one decoding request, but among no more than this many.
 const MAX_COMPETING_DECODE_COUNT: usize = 3;
 const MAX_PREFILL_RATIO: f64 = 2.0;
 /// The longest intended gap between two steps of a stream, unless decode alone takes most of it.
 const MAX_GAP_NS: f64 = 200e6;
 /// Prefill may always add this fraction to a gap.
-const MIN_PAUSE_RATIO: f64 = 0.2;
+const MIN_PAUSE_RATIO: f64 = 0.5;
 /// The rest of the longest pause absorbs prediction error.
 const PLANNED_PAUSE_FRACTION: f64 = 0.9;
 /// The longest step while nothing decodes. It bounds the delay of a new request or a cancellation.
@@ -68,7 +70,8 @@ impl SchedulerOptions {
     pub fn get_prefill_time_ns(&self, decode: &DecodeLoad, prompt_weight: f64) -> f64 {
         let spare_ns = RATE_FLOOR_MARGIN * 1e9 * decode.tokens_per_step / self.min_tokens_per_s - decode.step_ns;
         let fair_ratio = prompt_weight / decode.sequence_count.min(MAX_COMPETING_DECODE_COUNT) as f64;
-        let (min_ratio, fair_ratio) = (MIN_PREFILL_RATIO.min(fair_ratio), fair_ratio.min(MAX_PREFILL_RATIO));
+        let min_ratio = MIN_PREFILL_RATIO * prompt_weight.clamp(1.0, MAX_FLOOR_PROMPT_WEIGHT);
+        let (min_ratio, fair_ratio) = (min_ratio.min(fair_ratio), fair_ratio.min(MAX_PREFILL_RATIO));
         let ratio = min_ratio + (fair_ratio - min_ratio) * (self.get_floor_ratio(decode) - 1.0).clamp(0.0, 1.0);
         spare_ns.max(ratio * decode.step_ns).min(decode.get_max_pause_ns())
     }
@@ -182,7 +185,7 @@ mod tests {
             decode_ms + TimeShare::default().get_short_prompt_time_ns(&decode, 10e6, has_shared_reads) / 1e6
         };
         assert_eq!((get_step_ms(50.0, false), get_step_ms(50.0, true)), (90.0, 162.5));
-        assert!((10..=200).all(|decode_ms| get_step_ms(decode_ms.into(), true) <= 240.0));
+        assert!((10..=160).all(|decode_ms| get_step_ms(decode_ms.into(), true) <= 240.0));
     }
 
     #[test]
@@ -197,5 +200,8 @@ mod tests {
         }
         assert!((compute_prefill_share(25.0, 20.0) - 0.479).abs() < 0.001);
         assert!((compute_prefill_share(25.0, 100.0) - 0.25).abs() < 0.001);
+        assert!(
+            [160.0, 200.0, 600.0].iter().all(|&step_ms| (compute_prefill_share(25.0, step_ms) - 0.25).abs() < 0.001)
+        );
     }
 }

@@ -56,7 +56,8 @@ impl WaitEstimator {
         ] {
             for (position, (index, wait_ns)) in (1..).zip(waits) {
                 let sequence = &workload.sequences[index];
-                if position > 1 || !(sequence.is_running() && sequence.is_long_prompt()) {
+                let is_next = position == 1 && sequence.is_running() && sequence.is_long_prompt();
+                if !is_next && !prefill.is_in_chunk(sequence.generation.id) {
                     let position = QueuePosition { position, estimated_wait_ms: (wait_ns / 1e6) as u64 };
                     workload.events.push(GenerationEvent::Queued { id: sequence.generation.id, position });
                 }

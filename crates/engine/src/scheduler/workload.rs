@@ -1,6 +1,6 @@
 //! The sequences of an epoch with their pages. The parts of the scheduler decide about it, and keep their own state.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use super::options::SchedulerOptions;
 use super::sequence::{MAX_SHORT_PROMPT_TOKEN_COUNT, Sequence};
@@ -12,6 +12,8 @@ use crate::protocol::{GenerationId, MAX_STEP_ROW_COUNT};
 
 /// Steps that only load pages may lengthen a gap to this time, plus one step.
 const MAX_LOAD_PAUSE_NS: u64 = 120_000_000;
+/// An owner with several long interactive prompts, such as the tool results of its agents, counts as this many owners.
+const QUEUED_PROMPTS_WEIGHT: f64 = 1.5;
 
 /// Returns the most rows that a step may sample. One rank may send their logits and token sets in one message.
 pub fn get_max_sampled_row_count(vocabulary_size: usize) -> usize {
@@ -67,15 +69,14 @@ impl Workload {
     }
 
     pub fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
-        let is_prompt = |sequence: &&Sequence| {
-            if sequence.is_running() {
-                sequence.get_pending_count() > 1
-            } else {
-                sequence.is_long_prompt() && !sequence.is_prefill_only
-            }
-        };
-        let accounts = self.sequences.iter().filter(is_prompt).map(|sequence| sequence.generation.get_account());
-        let weights = BTreeSet::from_iter(accounts).into_iter().map(|(_, class)| class.get_weight());
+        let mut long_prompt_counts = BTreeMap::new();
+        for sequence in self.sequences.iter().filter(|sequence| sequence.needs_prefill_time()) {
+            *long_prompt_counts.entry(sequence.generation.get_account()).or_insert(0) +=
+                usize::from(sequence.is_long_prompt() && !sequence.is_batch());
+        }
+        let weights = long_prompt_counts
+            .into_iter()
+            .map(|((_, class), count)| if count > 1 { QUEUED_PROMPTS_WEIGHT } else { class.get_weight() });
         self.options.get_prefill_time_ns(decode, weights.sum())
     }
 
@@ -95,13 +96,13 @@ impl Workload {
                 .is_some_and(|time_ns| now_ns < time_ns + MAX_LOAD_PAUSE_NS)
     }
 
-    /// Lets the prompts use what other sequences have cached since the last step. `chunk_id` has rows in progress.
-    pub fn match_prefixes(&mut self, chunk_id: Option<GenerationId>) {
+    /// Lets the prompts use what other sequences have cached since the last step. It skips those with rows in progress.
+    pub fn match_prefixes(&mut self, is_in_chunk: impl Fn(GenerationId) -> bool) {
         for sequence in &mut self.sequences {
             let id = sequence.generation.id;
             if !sequence.is_running() {
                 sequence.computed_count = self.blocks.count_cached_tokens(id);
-            } else if sequence.get_pending_count() > 1 && chunk_id != Some(id) {
+            } else if sequence.get_pending_count() > 1 && !is_in_chunk(id) {
                 let computed_count = self.blocks.match_prefix(id, &sequence.token_ids);
                 self.statistics.cached_token_total += (computed_count - sequence.computed_count) as u64;
                 sequence.record_match(computed_count);

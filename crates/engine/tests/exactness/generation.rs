@@ -117,6 +117,20 @@ fn chunks_that_pause_between_stages_give_the_reference_output() {
 }
 
 #[test]
+fn prompts_that_share_a_chunk_give_the_reference_output() {
+    for model in MODEL_NAMES.map(TestModel::generate) {
+        let lengths = [10, 330, 341, 352, 363, 374];
+        let create_request = |(id, length)| create_generation(id, length, if id == 1 { 150 } else { 4 });
+        let generations: Vec<_> = (1..).zip(lengths).map(create_request).collect();
+        let mut group = Group::load_edited(&model, Topology::mesh(4).unwrap(), 64, |group| {
+            (group.link_latency_us, group.scheduler_options.should_force_prefill_tasks) = (500.0, true);
+            group.scheduler_options.min_tokens_per_s = 1e6;
+        });
+        assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
+    }
+}
+
+#[test]
 fn a_tie_across_vocabulary_shards_goes_to_the_lowest_token_id() {
     let tied_token_ids = [700, 1300, 2000];
     let model = TestModel::generate_edited("tiny", "output.weight", |rows| {

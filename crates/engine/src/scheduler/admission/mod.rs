@@ -173,16 +173,29 @@ fn list_candidates(workload: &Workload, queue: &PrefillQueue, allocation: &Alloc
     let mut indexes: Vec<_> = indexes_by_account.into_values().collect();
     // A prompt that is blocked by memory passes its turn to the other accounts, which may be below their share.
     let mut blocked_accounts = BTreeSet::new();
-    for index in queue.list_prompts(&workload.sequences, may_run) {
+    let (mut prompts, mut row_count) = (queue.list_prompts(&workload.sequences, may_run).into_iter(), 0);
+    for index in prompts.by_ref() {
         let sequence = &workload.sequences[index];
         if !sequence.is_running() && blocked_accounts.contains(&sequence.generation.get_account()) {
             continue;
         }
         indexes.extend((!sequence.is_running()).then_some(index));
         if sequence.blocked_order.is_none() {
+            row_count = sequence.get_pending_count() - 1;
             break;
         }
         blocked_accounts.insert(sequence.generation.get_account());
+    }
+    // The next prompts start too if they fit into its chunk and into the unreserved memory.
+    for index in prompts.take_while(|_| blocked_accounts.is_empty()) {
+        let sequence = &workload.sequences[index];
+        row_count += sequence.get_pending_count() - 1;
+        if row_count > workload.options.max_prefill_row_count {
+            break;
+        }
+        let has_memory =
+            || workload.blocks.can_reserve_pages(sequence.generation.id, count_needed_pages(workload, index));
+        indexes.extend((!sequence.is_running() && has_memory()).then_some(index));
     }
     indexes.sort_by_key(|&index| (allocation.get_queue_key(&workload.sequences[index]), index));
     indexes

@@ -8,5 +8,6 @@ mod exclusion;
 mod fairness;
 mod node;
 mod pages;
+mod shared_chunks;
 mod simulation;
 mod timing;

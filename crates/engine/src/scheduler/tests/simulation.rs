@@ -114,13 +114,15 @@ pub struct Simulation {
     /// A step takes this time, and `row_ns` for each row, and time in proportion to its contexts.
     pub fixed_step_ns: u64,
     pub row_ns: u64,
+    /// A chunk takes this much longer, for the experts that a decode step does not read.
+    pub fixed_chunk_ns: u64,
     /// This node adds `fixed_step_ns` to each step that it takes part in.
     pub stalling_node: Option<NodeId>,
     /// This node reports no status while it is excluded.
     pub silent_node: Option<NodeId>,
     pub records: BTreeMap<GenerationId, Record>,
-    /// The segment and the next stage of the nodes' chunk.
-    chunk: Option<(PlannedSegment, usize)>,
+    /// The segments and the next stage of the nodes' chunk.
+    chunk: Option<(Vec<PlannedSegment>, usize)>,
 }
 
 fn list_kv_holders() -> [NodeSet; 2] {
@@ -193,6 +195,7 @@ impl Simulation {
             now_ns: 0,
             fixed_step_ns,
             row_ns,
+            fixed_chunk_ns: 0,
             stalling_node: None,
             silent_node: None,
             records: BTreeMap::new(),
@@ -410,12 +413,13 @@ impl Simulation {
         let disk_reports = self.disks.as_mut().map_or_else(Vec::new, |disks| disks.execute_plan(&mut self.nodes, plan));
         let stages = plan.chunk_stages.clone().unwrap_or(0..STAGE_COUNT);
         if plan.chunk_stages.is_some() {
-            let (segment, previous) = (&plan.segments[0], self.chunk.take().filter(|_| stages.start > 0));
-            let continues = |(other, next_stage): (PlannedSegment, _)| {
-                next_stage == stages.start && (&other.token_ids, &other.pages) == (&segment.token_ids, &segment.pages)
+            let previous = self.chunk.take().filter(|_| stages.start > 0);
+            let get_rows = |segment: &PlannedSegment| (segment.token_ids.clone(), segment.pages.clone());
+            let continues = |(other, next_stage): (Vec<_>, _)| {
+                next_stage == stages.start && other.iter().map(get_rows).eq(plan.segments.iter().map(get_rows))
             };
             assert!(stages.start == 0 || previous.is_some_and(continues));
-            self.chunk = Some((segment.clone(), stages.end));
+            self.chunk = Some((plan.segments.clone(), stages.end));
         }
         let row_count: usize = plan.segments.iter().map(|segment| segment.token_ids.len()).sum();
         let row_factor = if plan.chunk_stages.is_some() { CHUNK_ROWS_PER_STEP_ROW } else { 1 };
@@ -429,6 +433,7 @@ impl Simulation {
             "a step samples {sampled_row_count} rows"
         );
         let mut step_ns = if plan.segments.is_empty() { 0 } else { self.fixed_step_ns };
+        step_ns += if plan.chunk_stages.is_some() { self.fixed_chunk_ns } else { 0 };
         for PlannedSegment { token_ids, first_position, .. } in &plan.segments {
             let (row_count, context_length) = (token_ids.len() as u64, *first_position as u64);
             step_ns += row_count * (self.row_ns + 20 * (context_length + row_count / 2)) + 50 * context_length;

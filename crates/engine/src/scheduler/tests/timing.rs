@@ -50,7 +50,7 @@ fn a_document_gets_a_quarter_of_the_time_in_large_chunks_when_the_floor_is_out_o
     assert!((3.5..4.6).contains(&slowdown), "{slowdown}");
 }
 
-/// Returns 8 streams beside a long prompt, and the limit of their gaps: 200 ms, or a fifth above those of decode alone.
+/// Returns 8 streams beside a long prompt, and the limit of their gaps: 200 ms, or a half above those of decode alone.
 fn start_streams_beside_a_document(fixed_step_ms: u64, row_us: u64) -> (Simulation, u64) {
     let mut simulation = Simulation::new(2000, disable_speculation());
     (simulation.fixed_step_ns, simulation.row_ns) = (1_000_000 * fixed_step_ms, 1000 * row_us);
@@ -58,13 +58,13 @@ fn start_streams_beside_a_document(fixed_step_ms: u64, row_us: u64) -> (Simulati
     (0..8).for_each(|id| _ = simulation.run_until_first_token(id));
     simulation.records.values_mut().for_each(|record| record.token_times_ns.clear());
     simulation.run_steps(2);
-    let max_gap_ns = (simulation.records[&0].get_max_gap_ns() * 6 / 5).max(200_000_000);
+    let max_gap_ns = (simulation.records[&0].get_max_gap_ns() * 3 / 2).max(200_000_000);
     simulation.submit_request(20, 1, &create_prompt(20, 60_000), 1);
     (simulation, max_gap_ns)
 }
 
 #[test]
-fn long_and_short_prompts_together_lengthen_a_gap_to_200_ms_or_by_a_fifth() {
+fn long_and_short_prompts_together_lengthen_a_gap_to_200_ms_or_by_half() {
     // The cost models start without a measurement.
     const PREDICTION_ERROR_PERCENT: u64 = 20;
     let mut violations = Vec::new();
