@@ -6,6 +6,7 @@
 
 mod calibration;
 mod depth;
+mod history;
 mod job;
 mod lookup;
 mod model;
@@ -16,6 +17,7 @@ mod weights;
 
 pub use self::calibration::{Calibration, ModelChain};
 pub use self::depth::{DraftForecast, choose_draft_count};
+pub use self::history::TextHistory;
 pub use self::job::list_draft_jobs;
 pub use self::lookup::PromptLookup;
 pub use self::model::{DraftModel, DraftModelOptions};

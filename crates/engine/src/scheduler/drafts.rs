@@ -7,10 +7,12 @@ use super::sequence::Sequence;
 use super::workload::Workload;
 use crate::cost_model::CostModel;
 use crate::draft::{
-    Calibration, Draft, DraftChain, DraftForecast, Drafter, ModelChain, PromptLookup, RateHistory, choose_draft_count,
-    compute_weights, merge_drafts, predict_row_ns, select_drafts,
+    Calibration, Draft, DraftChain, DraftForecast, Drafter, ModelChain, PromptLookup, RateHistory, TextHistory,
+    choose_draft_count, compute_weights, merge_drafts, predict_row_ns, select_drafts,
 };
-use crate::protocol::{DraftProposal, DraftRequest, DraftTimes, GenerationId, MAX_DRAFT_COUNT, PlannedSegment};
+use crate::protocol::{
+    DraftProposal, DraftRequest, DraftTimes, GenerationId, MAX_DRAFT_COUNT, PlannedSegment, RequestTag,
+};
 
 /// One step in this many verifies more drafts than are predicted to pay.
 const EXPLORATION_INTERVAL: u64 = 32;
@@ -70,6 +72,7 @@ pub struct DraftPlanner {
     /// The sequences that each node can draft for.
     context_counts: Vec<usize>,
     calibration: Calibration,
+    history: TextHistory,
     /// Moving averages: of the slowest node's time for a pass, for all passes of a step, and for a row of prefill.
     pass_ns: Option<f64>,
     step_ns: Option<f64>,
@@ -90,7 +93,23 @@ impl DraftPlanner {
         Self { context_counts, ..Self::default() }
     }
 
-    pub fn release_context(&mut self, id: GenerationId, drafts: &mut SequenceDrafts) {
+    pub fn add_sequence(&self, sequence: &mut Sequence) {
+        sequence.drafts.lookup = PromptLookup::new(self.history.list_texts(&sequence.generation));
+    }
+
+    pub fn remove_sequence(&mut self, workload: &Workload, mut sequence: Sequence) {
+        self.release_context(sequence.generation.id, &mut sequence.drafts);
+        if workload.options.is_speculation_enabled && sequence.last_token_ns.is_some() {
+            self.history.add_text(&sequence.generation, sequence.list_uncached_tokens());
+        }
+    }
+
+    /// The sequences of `request_tags` must have been removed.
+    pub fn erase_requests(&mut self, request_tags: &[RequestTag]) {
+        self.history.erase_requests(request_tags);
+    }
+
+    fn release_context(&mut self, id: GenerationId, drafts: &mut SequenceDrafts) {
         self.released_ids.extend(drafts.context.take().map(|_| id));
     }
 

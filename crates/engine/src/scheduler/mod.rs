@@ -161,6 +161,7 @@ impl<'a> Scheduler<'a> {
             SchedulerCommand::PurgeRequests(request_tags) => {
                 self.remove_spare_prefills(|sequence| request_tags.contains(&sequence.generation.request_tag));
                 self.workload.blocks.erase_requests(&request_tags);
+                self.draft_planner.erase_requests(&request_tags);
             }
         }
     }
@@ -170,6 +171,7 @@ impl<'a> Scheduler<'a> {
             return;
         };
         sequence.is_resuming = !sequence.generation.generated.is_empty() && self.time_share.get_last_decode().is_none();
+        self.draft_planner.add_sequence(&mut sequence);
         self.remove_spare_prefills(|spare| spare.is_superseded_by(&sequence));
         self.workload.add_sequence(sequence);
     }
@@ -185,8 +187,8 @@ impl<'a> Scheduler<'a> {
     }
 
     fn remove_sequence(&mut self, index: usize) {
-        let mut sequence = self.admission.remove_sequence(&mut self.workload, index);
-        self.draft_planner.release_context(sequence.generation.id, &mut sequence.drafts);
+        let sequence = self.admission.remove_sequence(&mut self.workload, index);
+        self.draft_planner.remove_sequence(&self.workload, sequence);
         self.prefill_planner.discard_stale_chunk(&mut self.workload);
     }
 

@@ -104,6 +104,11 @@ impl Sequence {
         self.token_ids.len() - self.computed_count
     }
 
+    /// Returns the tokens after those that the prefix cache supplied.
+    pub fn list_uncached_tokens(&self) -> &[u32] {
+        &self.token_ids[self.cached_token_count..]
+    }
+
     pub fn has_tentative_tokens(&self) -> bool {
         self.lookahead.get_token_count() > 0
     }

@@ -83,3 +83,33 @@ fn sequences_with_tentative_tokens_take_turns_within_the_row_limit() {
         assert!(record.token_times_ns[1] < first_end_ns);
     }
 }
+
+#[test]
+fn lookup_searches_only_undeleted_requests_of_the_same_owner_and_cache_scope() {
+    let count_accepted_drafts = |edit_request: fn(&mut Generation), is_deleted: bool| {
+        let mut simulation = Simulation::new(20, SchedulerOptions::default());
+        let mut generation = create_generation(0, 0, &create_prompt(0, 60), 300);
+        generation.sampling.temperature = 1.0;
+        simulation.submit_generation(generation.clone());
+        simulation.run_until_idle();
+        let initial_count = simulation.scheduler.get_statistics().accepted_draft_token_total;
+        // The simulated model ignores the seed, so the reply is equal.
+        (generation.id, generation.request_tag, generation.sampling.seed) = (1, [1; 16], generation.sampling.seed + 1);
+        edit_request(&mut generation);
+        simulation.submit_generation(generation);
+        if is_deleted {
+            simulation.delete_request(0);
+        }
+        simulation.run_until_idle();
+        assert_eq!(simulation.records[&0].token_ids, simulation.records[&1].token_ids);
+        simulation.scheduler.get_statistics().accepted_draft_token_total - initial_count
+    };
+    let isolated_counts = [
+        count_accepted_drafts(|generation| generation.owner = [1; 32], false),
+        count_accepted_drafts(|generation| generation.cache_scope = [1; 32], false),
+        count_accepted_drafts(|generation| generation.sampling.seed -= 1, false),
+        count_accepted_drafts(|_| {}, true),
+    ];
+    let shared_count = count_accepted_drafts(|_| {}, false);
+    assert!(isolated_counts.iter().all(|count| count + 30 < shared_count), "{isolated_counts:?}, {shared_count}");
+}
