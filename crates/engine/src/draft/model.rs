@@ -1,5 +1,5 @@
 //! A node's draft model or MTP layer. It is whole, so it needs no collectives, and it sees only the last tokens of each
-//! sequence. An MTP layer also reads the model's hidden states, which exist only for the generated tokens.
+//! sequence. An MTP layer also reads the model's hidden states, which exist only for sampled rows.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -96,7 +96,7 @@ impl Context {
         let token_ids = job.request.context.iter().filter(|_| state_size == 0).flatten().chain(&job.token_ids);
         self.token_ids.extend(token_ids.map(|&token_id| if token_id < vocabulary_size { token_id } else { 0 }));
         self.hidden_states.extend(&job.hidden_states);
-        self.appended_count += job.token_ids.len();
+        self.appended_count += job.token_ids.len() - job.request.prompt_row_count;
         let (capacity, window_count) = (self.pages.len() * PAGE_TOKEN_COUNT, self.get_window_count(job.request));
         if self.token_ids.len() + MAX_MODEL_DRAFT_COUNT > capacity || self.get_pending_count() > 2 * window_count {
             self.restart_window(window_count, state_size);

@@ -25,6 +25,7 @@ fn create_request(node: NodeId, id: GenerationId) -> DraftRequest {
         node,
         id,
         context: None,
+        prompt_row_count: 0,
         window_token_count: WINDOW_TOKEN_COUNT,
         max_prefill_ns: u64::MAX / 2,
         max_draft_count: 3,
@@ -172,4 +173,25 @@ fn a_job_has_the_accepted_tokens_and_the_states_that_they_were_sampled_from() {
     let jobs: Vec<_> =
         jobs.into_iter().map(|job| (job.token_ids, job.hidden_states, job.is_lookup_continued)).collect();
     assert_eq!(jobs, [(vec![2, 7], vec![1.0, 2.0], false), (vec![2, 9], vec![7.0, 8.0], true)]);
+}
+
+#[test]
+fn an_mtp_layer_attends_to_the_states_of_the_last_prompt_rows() {
+    let (pool, checkpoint) = (ThreadPool::new(&PoolOptions::with_parked_threads(1)), generate_checkpoint("tiny-mtp"));
+    let options = DraftModelOptions { checkpoint: Arc::clone(&checkpoint), context_count: 1 };
+    let mut model = DraftModel::load(&options, Kernels::detect(), VOCABULARY_SIZE as usize, 1).unwrap();
+    let request = DraftRequest { context: Some(vec![10, 11, 12]), prompt_row_count: 2, ..create_request(0, 0) };
+    let segments = [PlannedSegment {
+        token_ids: vec![10, 11, 12, 13, 14],
+        sampling: vec![RowSampling::new(0, SamplingParameters::default()); 3],
+        draft_request: Some(request),
+        ..PlannedSegment::default()
+    }];
+    let (mut rng, state_size) = (ChaCha8Rng::seed_from_u64(1), model.get_state_size());
+    let states: Vec<f32> = (0..3 * state_size).map(|_| rng.random_range(-1.0..1.0)).collect();
+    let get_state = |row: usize| states[row * state_size..][..state_size].to_vec();
+    let jobs = list_draft_jobs(&segments, 0, &[Some(1), Some(2), Some(15)], get_state);
+    let proposal = model.propose_drafts(&pool, &jobs, &|| {}).0.remove(0).unwrap();
+    let drafts: Vec<_> = proposal.drafts.iter().map(|&(token_id, _)| token_id).collect();
+    assert_eq!((proposal.appended_count, drafts), (1, compute_expected_drafts(&checkpoint, vec![13, 14, 15], states)));
 }

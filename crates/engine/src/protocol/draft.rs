@@ -35,6 +35,8 @@ pub struct DraftRequest {
     pub id: GenerationId,
     /// The last tokens of the sequence before this step, if the node has no context for it yet.
     pub context: Option<Vec<u32>>,
+    /// The leading sampled rows that belong to the prompt. They only supply hidden states, and their samples are discarded.
+    pub prompt_row_count: usize,
     /// The tokens that a context keeps when it starts again.
     pub window_token_count: usize,
     /// The time for which the node may prefill its contexts in this step. Meanwhile they draft from their last tokens.
@@ -50,8 +52,8 @@ pub struct DraftRequest {
 /// A node's answer to a `DraftRequest`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DraftProposal {
-    /// The tokens that the node has appended since it received the context. The leader discards the context unless it
-    /// has appended as many.
+    /// The generated tokens that the node has appended since it received the context. The leader discards the
+    /// context unless it has appended as many.
     pub appended_count: usize,
     /// (token ID, its probability under the drafter).
     pub drafts: Vec<(u32, f32)>,

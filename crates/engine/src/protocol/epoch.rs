@@ -12,6 +12,8 @@ pub struct RankReport {
     pub is_standby_loaded: bool,
     pub max_step_row_count: usize,
     pub draft_context_count: usize,
+    /// Whether its drafter is an MTP layer.
+    pub has_prediction_layer: bool,
     /// Its last epoch ended with `CollectiveError::ChecksumMismatch`. The other members may have seen only a closed link.
     pub has_sum_mismatch: bool,
     pub kv: KvInventory,

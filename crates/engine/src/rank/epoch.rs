@@ -109,6 +109,7 @@ impl EpochPlanner<'_> {
         };
         let shape = GroupShape {
             draft_context_counts,
+            has_prediction_layer: reports.list_reports().any(|report| report.has_prediction_layer),
             limits: compute_limits(shard, memory.page_count, queue_limit),
             layer_count: shard.config.layer_count,
             max_step_row_count,

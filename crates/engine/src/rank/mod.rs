@@ -280,6 +280,7 @@ impl Rank {
             is_standby_loaded: is_standby_loaded(runner.get_shard()),
             max_step_row_count: self.leader_loop.get_options().max_step_row_count,
             draft_context_count: runner.get_draft_context_count(),
+            has_prediction_layer: runner.has_prediction_layer(),
             has_sum_mismatch: self.has_sum_mismatch,
             kv,
         }

@@ -181,6 +181,10 @@ impl ModelRunner {
         self.draft_model.as_ref().map_or(0, DraftModel::get_context_count)
     }
 
+    pub fn has_prediction_layer(&self) -> bool {
+        self.draft_model.as_ref().is_some_and(|model| model.get_state_size() > 0)
+    }
+
     pub fn release_draft_contexts(&mut self, ids: &[GenerationId]) {
         if let Some(draft_model) = &mut self.draft_model {
             ids.iter().for_each(|&id| draft_model.release_context(id));

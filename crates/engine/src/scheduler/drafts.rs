@@ -1,5 +1,6 @@
 //! The leader's part of speculation: the drafts that a step verifies, and the nodes that propose the next ones.
 
+use caldera_sampling::{RowSampling, SamplingParameters};
 use caldera_system::{NodeId, NodeSet};
 
 use super::batch::Batch;
@@ -35,6 +36,8 @@ const MIN_NEW_TOKEN_COUNT: usize = 7;
 /// A shorter sequence has little to copy.
 const MIN_COPYING_LENGTH: usize = 128;
 const TIME_SMOOTHING: f64 = 0.1;
+/// An MTP layer gets the hidden states of up to this many uncached rows before the last one of a prompt.
+const MAX_PROMPT_STATE_COUNT: usize = 15;
 
 struct DraftContext {
     node: NodeId,
@@ -71,6 +74,8 @@ impl SequenceDrafts {
 pub struct DraftPlanner {
     /// The sequences that each node can draft for.
     context_counts: Vec<usize>,
+    /// Whether the drafter is an MTP layer.
+    needs_hidden_states: bool,
     calibration: Calibration,
     history: TextHistory,
     /// Moving averages: of the slowest node's time for a pass, for all passes of a step, and for a row of prefill.
@@ -89,12 +94,13 @@ fn update_average(average: &mut Option<f64>, sample: f64) {
 }
 
 impl DraftPlanner {
-    pub fn new(context_counts: Vec<usize>) -> Self {
-        Self { context_counts, ..Self::default() }
+    pub fn new(context_counts: Vec<usize>, needs_hidden_states: bool) -> Self {
+        Self { context_counts, needs_hidden_states, ..Self::default() }
     }
 
     pub fn add_sequence(&self, sequence: &mut Sequence) {
         sequence.drafts.lookup = PromptLookup::new(self.history.list_texts(&sequence.generation));
+        sequence.final_row_count += if self.needs_hidden_states { MAX_PROMPT_STATE_COUNT } else { 0 };
     }
 
     pub fn remove_sequence(&mut self, workload: &Workload, mut sequence: Sequence) {
@@ -190,7 +196,7 @@ impl DraftPlanner {
         workload: &mut Workload,
         costs: &CostModel,
         participants: NodeSet,
-        batch: &Batch,
+        batch: &mut Batch,
         segments: &mut [PlannedSegment],
     ) {
         let get_count = |(node, &count): (NodeId, &usize)| if participants.contains(node) { count } else { 0 };
@@ -202,6 +208,9 @@ impl DraftPlanner {
                 }
                 _ => self.release_context(sequence.generation.id, &mut sequence.drafts),
             }
+        }
+        if self.needs_hidden_states {
+            self.request_prompt_states(workload, &mut free_counts, batch, segments);
         }
         let decode_count = batch.draft_prices.len();
         if decode_count == 0 {
@@ -233,11 +242,7 @@ impl DraftPlanner {
             let is_generating =
                 sequence.last_token_ns.is_some() && sequence.generation.list_pending_forced_tokens().is_empty();
             if drafts.context.is_none() && max_draft_count > 0 && is_generating {
-                // The last node wins a tie, since the leader has other work.
-                let node =
-                    (0..free_counts.len()).filter(|&node| free_counts[node] > 0).max_by_key(|&node| free_counts[node]);
-                let Some(node) = node else { continue };
-                free_counts[node] -= 1;
+                let Some(node) = allocate_context(&mut free_counts) else { continue };
                 drafts.context = Some(DraftContext { node, appended_count: 0 });
                 context = Some(token_ids[token_ids.len().saturating_sub(window_token_count)..].to_vec());
             }
@@ -249,6 +254,7 @@ impl DraftPlanner {
                 node,
                 id: sequence.generation.id,
                 context,
+                prompt_row_count: 0,
                 window_token_count,
                 max_prefill_ns: if can_prefill { MAX_PREFILL_NS } else { 0 },
                 max_draft_count,
@@ -258,6 +264,52 @@ impl DraftPlanner {
             });
         }
     }
+
+    /// Samples the last rows of each prompt that ends in `batch`, so that their hidden states start its draft context.
+    fn request_prompt_states(
+        &self,
+        workload: &mut Workload,
+        free_counts: &mut [usize],
+        batch: &mut Batch,
+        segments: &mut [PlannedSegment],
+    ) {
+        let sampled_row_limit = workload.get_sampled_row_limit();
+        for (entry, segment) in batch.entries.iter().zip(segments).filter(|(_, segment)| !segment.sampling.is_empty()) {
+            let Sequence { generation, token_ids, drafts, .. } = &mut workload.sequences[entry.sequence_index];
+            let free_row_count = sampled_row_limit.saturating_sub(batch.load.sampled_row_count);
+            let prompt_row_count = MAX_PROMPT_STATE_COUNT.min(entry.row_count - 1).min(free_row_count);
+            if prompt_row_count == 0 || drafts.context.is_some() || !generation.list_pending_forced_tokens().is_empty()
+            {
+                continue;
+            }
+            let Some(node) = allocate_context(free_counts) else { return };
+            drafts.context = Some(DraftContext { node, appended_count: 0 });
+            batch.load.sampled_row_count += prompt_row_count;
+            let row = RowSampling::new(0, SamplingParameters { temperature: 0.0, ..SamplingParameters::default() });
+            segment.sampling.splice(..0, std::iter::repeat_n(row, prompt_row_count));
+            let context_end = token_ids.len() - prompt_row_count;
+            segment.draft_request = Some(DraftRequest {
+                node,
+                id: generation.id,
+                context: Some(token_ids[context_end.saturating_sub(MIN_WINDOW_TOKEN_COUNT)..context_end].to_vec()),
+                prompt_row_count,
+                window_token_count: MIN_WINDOW_TOKEN_COUNT,
+                // The first token must not wait for a pass.
+                max_prefill_ns: 0,
+                max_draft_count: 0,
+                min_probability: 1.0,
+                acceptance_rates: drafts.model.get_acceptance_rates(&self.calibration),
+                lookup_token_id: None,
+            });
+        }
+    }
+}
+
+/// Returns the node with the most `free_counts`, and takes one. The last node wins a tie, since the leader has other work.
+fn allocate_context(free_counts: &mut [usize]) -> Option<NodeId> {
+    let node = (0..free_counts.len()).filter(|&node| free_counts[node] > 0).max_by_key(|&node| free_counts[node])?;
+    free_counts[node] -= 1;
+    Some(node)
 }
 
 /// Returns the token that `lookup` expects after `verified_drafts`, if its draft after that token is very likely.

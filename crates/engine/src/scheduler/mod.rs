@@ -69,6 +69,8 @@ pub struct GroupShape {
     pub placement: GroupPlacement,
     /// The sequences that each node's draft model can serve.
     pub draft_context_counts: Vec<usize>,
+    /// Whether any member drafts with an MTP layer.
+    pub has_prediction_layer: bool,
 }
 
 /// They outlive the epoch. Chunks have their own, since their rows cost much less than those of small steps.
@@ -121,7 +123,10 @@ impl<'a> Scheduler<'a> {
         Self {
             admission: Admission::new(waiting_set),
             batch_planner: BatchPlanner::new(step_costs),
-            draft_planner: DraftPlanner::new(group.draft_context_counts),
+            draft_planner: DraftPlanner::new(
+                group.draft_context_counts,
+                group.has_prediction_layer && options.is_speculation_enabled,
+            ),
             prefill_planner: PrefillPlanner::new(
                 group.layer_count,
                 group.link_latency_ns,
@@ -241,10 +246,16 @@ impl<'a> Scheduler<'a> {
                 StepWork::Chunk(stages)
             }
             None => {
-                let (batch, costs) =
+                let (mut batch, costs) =
                     (batch_planner.build_batch(workload, time_share, draft_planner), batch_planner.get_costs());
                 plan.segments = plan_segments(workload, assigner, &batch);
-                draft_planner.request_drafts(workload, costs, assigner.get_participants(), &batch, &mut plan.segments);
+                draft_planner.request_drafts(
+                    workload,
+                    costs,
+                    assigner.get_participants(),
+                    &mut batch,
+                    &mut plan.segments,
+                );
                 let is_decode_only = !plan.segments.is_empty() && !batch.load.has_prefill;
                 plan.task_ns = prefill_planner.plan_task_ns(workload, assigner, time_share).filter(|_| is_decode_only);
                 StepWork::Batch(batch)

@@ -30,8 +30,10 @@ pub struct Sequence {
     pub blocked_order: Option<u64>,
     /// `Some` for a long prompt: the prefill service that its account had received when it arrived.
     pub initial_service: Option<f64>,
-    /// It stays a long prompt until only its last token is left.
+    /// It stays a long prompt until only `final_row_count` tokens are left.
     pub has_had_chunk: bool,
+    /// The rows that chunks leave to the step of its first token.
+    pub final_row_count: usize,
     /// It arrived with generated tokens while nothing decoded, as after an outage, and has had no token since.
     pub is_resuming: bool,
     /// Prompt tokens that the prefix cache supplied.
@@ -73,6 +75,7 @@ impl Sequence {
             blocked_order: None,
             initial_service: None,
             has_had_chunk: false,
+            final_row_count: 1,
             is_resuming: false,
             cached_token_count: 0,
             max_hit_count: usize::MAX,
@@ -109,12 +112,21 @@ impl Sequence {
         &self.token_ids[self.cached_token_count..]
     }
 
+    /// Returns the rows of a long prompt that chunks have still to compute.
+    pub fn count_chunk_rows(&self) -> usize {
+        self.get_pending_count() - self.final_row_count
+    }
+
     pub fn has_tentative_tokens(&self) -> bool {
         self.lookahead.get_token_count() > 0
     }
 
     pub fn is_long_prompt(&self) -> bool {
-        let max_short_count = if self.has_had_chunk || self.is_prefill_only { 1 } else { MAX_SHORT_PROMPT_TOKEN_COUNT };
+        let max_short_count = if self.has_had_chunk || self.is_prefill_only {
+            self.final_row_count
+        } else {
+            MAX_SHORT_PROMPT_TOKEN_COUNT
+        };
         !self.has_slot && self.get_pending_count() > max_short_count
     }
 

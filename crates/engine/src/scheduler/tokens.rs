@@ -21,7 +21,9 @@ pub fn apply_outcome(
     let sequence = &mut workload.sequences[entry.sequence_index];
     let id = sequence.generation.id;
     let failure = GenerationEvent::Failed { id, cause: Refusal::NonFiniteValue };
-    if outcome.has_failed {
+    // Sampled rows of the prompt only supply hidden states to an MTP layer.
+    let prompt_row_count = outcome.tokens.len().saturating_sub(1 + entry.drafts.len());
+    if outcome.has_failed || outcome.tokens[..prompt_row_count].iter().any(Option::is_none) {
         workload.events.push(failure);
         return true;
     }
@@ -30,8 +32,8 @@ pub fn apply_outcome(
         sequence.generation.list_pending_forced_tokens().is_empty() && !sequence.has_tentative_tokens();
     let mut has_ended = false;
     sequence.computed_count += entry.row_count - usize::from(!outcome.tokens.is_empty());
-    for (draft_index, token) in outcome.tokens.into_iter().enumerate() {
-        match outcome.mask_error.filter(|&(row_index, _)| row_index == draft_index) {
+    for (draft_index, token) in outcome.tokens.into_iter().skip(prompt_row_count).enumerate() {
+        match outcome.mask_error.filter(|&(row_index, _)| row_index == prompt_row_count + draft_index) {
             Some((0, MaskError::Failed)) => {
                 workload.events.push(GenerationEvent::Failed { id, cause: Refusal::ConstraintFailed });
                 return true;

@@ -181,7 +181,7 @@ fn list_candidates(workload: &Workload, queue: &PrefillQueue, allocation: &Alloc
         }
         indexes.extend((!sequence.is_running()).then_some(index));
         if sequence.blocked_order.is_none() {
-            row_count = sequence.get_pending_count() - 1;
+            row_count = sequence.count_chunk_rows();
             break;
         }
         blocked_accounts.insert(sequence.generation.get_account());
@@ -189,7 +189,7 @@ fn list_candidates(workload: &Workload, queue: &PrefillQueue, allocation: &Alloc
     // The next prompts start too if they fit into its chunk and into the unreserved memory.
     for index in prompts.take_while(|_| blocked_accounts.is_empty()) {
         let sequence = &workload.sequences[index];
-        row_count += sequence.get_pending_count() - 1;
+        row_count += sequence.count_chunk_rows();
         if row_count > workload.options.max_prefill_row_count {
             break;
         }

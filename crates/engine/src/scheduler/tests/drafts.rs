@@ -6,7 +6,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 
 use super::simulation::*;
 use crate::api::{Generation, Refusal};
-use crate::scheduler::SchedulerOptions;
+use crate::scheduler::{DraftPlanner, SchedulerOptions};
 
 #[test]
 fn copying_sessions_gain_from_prompt_lookup_when_the_floor_is_out_of_reach() {
@@ -112,4 +112,19 @@ fn lookup_searches_only_undeleted_requests_of_the_same_owner_and_cache_scope() {
     ];
     let shared_count = count_accepted_drafts(|_| {}, false);
     assert!(isolated_counts.iter().all(|count| count + 30 < shared_count), "{isolated_counts:?}, {shared_count}");
+}
+
+#[test]
+fn short_and_long_prompts_give_an_mtp_layer_their_last_states() {
+    for (prompt_length, expected_row_count) in [(5, 4), (100, 15), (900, 15)] {
+        let mut simulation = Simulation::new(20, SchedulerOptions::default());
+        simulation.scheduler.draft_planner = DraftPlanner::new(vec![1; RANK_COUNT], true);
+        simulation.submit_request(0, 0, &create_prompt(0, prompt_length), 10);
+        while simulation.scheduler.workload.sequences[0].is_long_prompt() {
+            simulation.run_step();
+        }
+        let segment = simulation.scheduler.plan_step(simulation.now_ns).unwrap().segments.remove(0);
+        let row_count = segment.draft_request.unwrap().prompt_row_count;
+        assert_eq!((row_count, segment.sampling.len()), (expected_row_count, expected_row_count + 1));
+    }
 }

@@ -152,6 +152,7 @@ fn form_epoch(
     let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
     let group = GroupShape {
         draft_context_counts: Vec::new(),
+        has_prediction_layer: false,
         limits: GroupLimits { context_length: 65_536, vocabulary_size: 1000, kv_token_capacity, queue_limit: 128 },
         layer_count: LAYER_COUNT,
         max_step_row_count: options.max_step_row_count,
