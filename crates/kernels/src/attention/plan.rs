@@ -11,11 +11,11 @@ use super::gather::DeferredSpans;
 use super::head::get_hadamard_order;
 use super::partial::{get_partial_line_count, get_run_length};
 use super::queue::JobQueues;
-use super::rope::Rope;
+use super::rope::{Rope, RopeCache};
 use super::schedule::{JobBatch, PlannedSequence, Schedule, StoreJob};
 use super::worker::ThreadScratch;
 use super::{Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT, SPAN_PAGE_COUNT, grow_lines};
-use crate::checksum::{compute_checksum, sum_bytes};
+use crate::checksum::sum_bytes;
 use crate::simd::{LANE_COUNT, Simd};
 
 /// One page of every span is prefetched before the next page of any. If the prefetch ends early, the remaining memory
@@ -89,6 +89,7 @@ pub struct AttentionPlan {
     /// This field and the next have one entry per thread of the pool.
     pub(super) scratches: Vec<ThreadScratch>,
     pub(super) deferred_spans: Vec<CachePadded<DeferredSpans>>,
+    rope_cache: RopeCache,
     head_groups: Vec<Range<usize>>,
     sequences: Vec<PlannedSequence>,
     written_pages: Vec<u32>,
@@ -128,6 +129,7 @@ impl AttentionPlan {
             shared_totals: Vec::new(),
             scratches: Vec::new(),
             deferred_spans: Vec::new(),
+            rope_cache: RopeCache::default(),
             head_groups,
             sequences: Vec::new(),
             written_pages: Vec::new(),
@@ -152,13 +154,14 @@ impl AttentionPlan {
         step.row_count = self.sequences.last().map_or(0, |sequence| sequence.first_row + sequence.row_count);
         let rope_line_count = step.get_rope_range(step.row_count).start;
         grow_lines(&mut step.rope_tables, rope_line_count);
+        self.rope_cache.reserve_rows(step.row_count, step.get_rope_range(0).end);
         step.rope_checksums.resize(step.row_count, 0);
         for sequence in self.sequences.iter().filter(|_| step.shape.kv_head_count > 0) {
             for row_index in 0..sequence.row_count {
                 let range = step.get_rope_range(sequence.first_row + row_index);
                 let table = &mut step.rope_tables[range];
-                step.shape.rope.write_table(sequence.first_position + row_index, table);
-                step.rope_checksums[sequence.first_row + row_index] = compute_checksum(bytemuck::cast_slice(table));
+                step.rope_checksums[sequence.first_row + row_index] =
+                    self.rope_cache.write_table(&step.shape.rope, sequence.first_position + row_index, table);
             }
         }
 
