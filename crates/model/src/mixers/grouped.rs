@@ -11,6 +11,9 @@ use crate::layers::{LayerContext, PoolThread, StageInput, StageOutput};
 use crate::weights::{Vector, WeightSink};
 use crate::{ModelShard, Segment};
 
+/// The time of the arithmetic of `KvType::All8`, softmax included, relative to the other types.
+const BYTE_PRODUCT_TIME_RATIO: f64 = 0.57;
+
 pub struct GroupedWeights<M = Matrix> {
     pub matrices: QkvMatrices<M>,
     /// The biases of the stored query heads, then of the K heads, then of the V heads.
@@ -47,7 +50,9 @@ pub fn describe_state(config: &ModelConfig) -> LayerState {
 }
 
 pub fn describe_work(config: &ModelConfig, kv_type: KvType) -> MixerWork {
-    qkv::describe_work(config, get_kv_layer(config), kv_type)
+    let work = qkv::describe_work(config, get_kv_layer(config), kv_type);
+    let time_ratio = if kv_type == KvType::All8 { BYTE_PRODUCT_TIME_RATIO } else { 1.0 };
+    MixerWork { attention: work.attention.scale(1.0, time_ratio), ..work }
 }
 
 fn get_weights(shard: &ModelShard, layer_index: usize) -> &GroupedWeights {
