@@ -29,10 +29,11 @@ pub(super) struct ByteKernel<'a, S: Simd, const SIZE: usize, const IS_LAST: bool
     group_count: usize,
     /// The blocks of a group's keys, and of its values.
     block_count: usize,
-    /// For each block, the tile prefetches this many lines of the next span's group, so the first tiles together read it at an
+    /// For each block, the tile prefetches this many lines of the next span, so the first tiles read it in address order at an
     /// even rate.
     prefetch_line_count: usize,
-    first_prefetch_line: usize,
+    /// The group of the next prefetch, and its line among those of the blocks.
+    prefetch_position: (usize, usize),
     next_groups: &'a SpanGroups<'a>,
     line_sum: S::I32,
 }
@@ -58,7 +59,7 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
             group_count: tile.token_counts[SIZE - 1].div_ceil(GROUP_TOKEN_COUNT).min(SPAN_GROUP_COUNT),
             block_count,
             prefetch_line_count,
-            first_prefetch_line: SCALE_LINE_COUNT + 2 * block_count * tile.tile_index * prefetch_line_count,
+            prefetch_position: (tile.tile_index * (SPAN_GROUP_COUNT >> share_shift), 0),
             next_groups,
             line_sum: simd.splat_i32(0),
         };
@@ -74,14 +75,21 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
     /// Returns the lines from the first to the last that a pass over the columns from `first_column` on reads. The blocks of the
     /// values follow those of the keys.
     #[inline(always)]
-    fn begin_pass(&self, group_index: usize, block_index: usize, first_column: usize) -> &'a [Line] {
+    fn begin_pass(&mut self, group_index: usize, block_index: usize, first_column: usize) -> &'a [Line] {
         assert!(block_index < 2 * self.block_count);
-        let (group, next_group) = (self.tile.groups.get_group(group_index), self.next_groups.get_group(group_index));
-        let first_line = self.first_prefetch_line + (2 * block_index + first_column) * (self.prefetch_line_count / 2);
-        for index in 0..self.prefetch_line_count * Self::COLUMN_COUNT / 4 {
-            // SAFETY: the shares of the prefetching tiles add up to the blocks of a group.
-            unsafe { next_group.prefetch_lines(first_line + 2 * index, 2) };
+        let (group, (next_index, line)) = (self.tile.groups.get_group(group_index), self.prefetch_position);
+        let next_group = self.next_groups.get_group(next_index % SPAN_GROUP_COUNT);
+        let pair_count = self.prefetch_line_count * Self::COLUMN_COUNT / 4;
+        for index in 0..pair_count {
+            // SAFETY: `line` is within the blocks, and is a multiple of `2 * pair_count`, which divides their line count.
+            unsafe { next_group.prefetch_lines(SCALE_LINE_COUNT + line + 2 * index, 2) };
         }
+        let end_line = line + 2 * pair_count;
+        self.prefetch_position = if end_line < 2 * self.block_count * BLOCK_LINE_COUNT {
+            (next_index, end_line)
+        } else {
+            (next_index + 1, 0)
+        };
         // SAFETY: a group has `2 * block_count` blocks after its scales.
         let block = unsafe { group.get_lines::<BLOCK_LINE_COUNT>(SCALE_LINE_COUNT + block_index * BLOCK_LINE_COUNT) };
         &block[first_column..][..BLOCK_LINE_COUNT - 2 + Self::COLUMN_COUNT]
