@@ -18,7 +18,8 @@ fn memory_limit_refuses_an_owner_before_the_next_and_frees_what_has_ended() {
     let errors = [1; 6].map(|owner| submit_prompt(&mut group, owner, 64_000));
     assert_eq!(errors, [None, None, None, None, None, Some(RequestError::MemoryFull)]);
     assert_eq!(submit_prompt(&mut group, 2, 64_000), None);
-    group.run_steps(100);
+    // The scripted engine needs a step for each prompt token.
+    group.run_steps(64_100);
     // This request exceeds the whole limit, but is alone.
     assert_eq!(submit_prompt(&mut group, 1, 600_000), None);
     assert_eq!(submit_prompt(&mut group, 2, 1), Some(RequestError::MemoryFull));
