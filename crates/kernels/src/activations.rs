@@ -106,6 +106,11 @@ impl Activations {
         self.forms
     }
 
+    /// Removes the float form, or restores it if the buffer was created with one. Its rows are stale until they are written.
+    pub fn set_float_form(&mut self, is_stored: bool) {
+        self.forms.float = is_stored && !self.float_blocks.is_empty();
+    }
+
     /// Panics if the buffer has no float form.
     pub fn get_float_row(&self, row: usize) -> &[f32] {
         bytemuck::cast_slice(&self.float_blocks[row * self.row_stride..][..self.width / BLOCK_WIDTH])

@@ -105,19 +105,23 @@ impl Kernels {
         let (thread_count, block_count) = (pool.get_thread_count(), width / BLOCK_WIDTH);
         if width >= MIN_COLUMN_SPLIT_WIDTH && (1..=thread_count / 2).contains(&row_count) {
             let (barrier, part_count) = (pool.get_barrier(), (thread_count / row_count).min(MAX_THREADS_PER_ROW));
+            let has_addends = update.sums.is_some() || update.bias.is_some();
             return pool.run(move |thread_index| {
-                // A thread adds the sums that its part of the reduction has left in its cache.
-                let blocks = split_evenly(row_count * block_count, thread_count, thread_index);
-                let (update, mut total) = (&update, 0_i64);
-                for row in blocks.start / block_count..blocks.end.div_ceil(block_count) {
-                    let [start, end] = [blocks.start, blocks.end]
-                        .map(|block| block.saturating_sub(row * block_count).min(block_count));
-                    // SAFETY: the threads' blocks are disjoint, and quanta are written only after the barrier.
-                    let row_total = dispatch!(self, |simd| unsafe { update.add_sums(simd, row, start..end) });
-                    total = total.wrapping_add(row_total);
+                let update = &update;
+                if has_addends {
+                    // A thread adds the sums that its part of the reduction has left in its cache.
+                    let blocks = split_evenly(row_count * block_count, thread_count, thread_index);
+                    let mut total = 0_i64;
+                    for row in blocks.start / block_count..blocks.end.div_ceil(block_count) {
+                        let [start, end] = [blocks.start, blocks.end]
+                            .map(|block| block.saturating_sub(row * block_count).min(block_count));
+                        // SAFETY: the threads' blocks are disjoint, and quanta are written only after the barrier.
+                        let row_total = dispatch!(self, |simd| unsafe { update.add_sums(simd, row, start..end) });
+                        total = total.wrapping_add(row_total);
+                    }
+                    checksum.add_sums(thread_index, &[total]);
+                    barrier.wait();
                 }
-                checksum.add_sums(thread_index, &[total]);
-                barrier.wait();
                 let (row, blocks) =
                     (thread_index / part_count, split_evenly(block_count, part_count, thread_index % part_count));
                 if row < row_count {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use caldera_system::{Backoff, SharedSlice, ThreadPool, WaitPolicy, load_into_cache, split_evenly};
 use crossbeam_utils::CachePadded;
 
-use super::column_plan::{ColumnJob, ColumnPlan, MAX_TASK_ROW_COUNT};
+use super::column_plan::{ColumnJob, ColumnPlan};
 use super::prefetch::{PanelPrefetcher, STREAMED_LINE_COUNT, Section};
 use super::tile::{MAX_TILE_HEIGHT, PanelProduct, PanelRow, get_tile_height, split_into_tiles};
 use super::verify::PanelVerifier;
@@ -22,6 +22,9 @@ use crate::simd::Simd;
 
 /// With more panels for each thread, stealing whole panels balances as well.
 const MAX_PANELS_PER_THREAD: usize = 4;
+/// Each tile of rows reads the whole segment, and one of floats may exceed the L2 cache.
+const MAX_FLOAT_TILE_COUNT: usize = 4;
+const MAX_ROW_COUNT: usize = MAX_FLOAT_TILE_COUNT * MAX_TILE_HEIGHT;
 /// More rows are bound by arithmetic, in which stealing from slower cores gains more than equal shares.
 const MAX_QUANTIZED_ROW_COUNT: usize = 16;
 /// A shorter panel is computed sooner than its accumulators reach another core.
@@ -29,7 +32,7 @@ const MIN_PANEL_LINE_COUNT: usize = 1024;
 /// The weights that a thread loads between two polls of its predecessor.
 const POLL_LINE_COUNT: usize = 64;
 /// A row has accumulators for its quantized form and for its remainder.
-const THREAD_ACCUMULATOR_COUNT: usize = 2 * MAX_TASK_ROW_COUNT;
+const THREAD_ACCUMULATOR_COUNT: usize = 2 * MAX_ROW_COUNT;
 
 /// What a thread has published of the panel in which its interval ends.
 #[derive(Default)]
@@ -77,6 +80,11 @@ impl<'a> Segment<'_, 'a> {
     }
 }
 
+#[inline(always)]
+fn get_backend_tile_height<S: Simd>(_: S, panels: Panels) -> usize {
+    get_tile_height::<S>(panels)
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct ChainedSplit<'p, 'a> {
     jobs: &'p [ColumnJob<'a, 1>],
@@ -86,15 +94,16 @@ pub(super) struct ChainedSplit<'p, 'a> {
 
 impl<'p, 'a> ChainedSplit<'p, 'a> {
     /// Returns `None` if whole panels suit `plan` better.
-    pub(super) fn new(plan: &'p ColumnPlan<'a, 1>, thread_count: usize) -> Option<Self> {
+    pub(super) fn new(kernels: Kernels, plan: &'p ColumnPlan<'a, 1>, thread_count: usize) -> Option<Self> {
         let jobs = plan.jobs.as_slice();
         let panel_count: usize = jobs.iter().map(ColumnJob::get_panel_count).sum();
         let is_suitable = |&ColumnJob { matrices: [panels], rows, .. }: &ColumnJob<1>| {
             let max_row_count = match panels.weight_type.is_quantized() {
                 true => MAX_QUANTIZED_ROW_COUNT,
-                false if panel_count < thread_count => MAX_TASK_ROW_COUNT,
-                // Each tile reads the whole segment, and a panel of floats may exceed the L2 cache.
-                false => MAX_TILE_HEIGHT,
+                false => {
+                    let max_tile_count = if panel_count < thread_count { MAX_FLOAT_TILE_COUNT } else { 1 };
+                    max_tile_count * dispatch!(kernels, |simd| get_backend_tile_height(simd, panels))
+                }
             };
             rows.len() <= max_row_count && panels.panel_line_count as usize >= MIN_PANEL_LINE_COUNT
         };
@@ -157,7 +166,7 @@ impl<'p, 'a> ChainedSplit<'p, 'a> {
         BUFFERS.with_borrow_mut(|ChainBuffers { progress, accumulators, next_row_number }| {
             progress.resize_with(self.thread_count, CachePadded::default);
             accumulators.resize(self.thread_count * THREAD_ACCUMULATOR_COUNT, PanelRow::default());
-            *next_row_number += MAX_TASK_ROW_COUNT as u64;
+            *next_row_number += MAX_ROW_COUNT as u64;
             let product = ChainedProduct {
                 split: self,
                 input,
@@ -187,21 +196,32 @@ struct ChainedProduct<'p, 'a> {
 }
 
 fn locate_accumulators(thread_index: usize, part_index: usize, rows: &Range<usize>) -> Range<usize> {
-    let start = thread_index * THREAD_ACCUMULATOR_COUNT + part_index * MAX_TASK_ROW_COUNT;
+    let start = thread_index * THREAD_ACCUMULATOR_COUNT + part_index * MAX_ROW_COUNT;
     start + rows.start..start + rows.end
 }
 
 impl<'a> ChainedProduct<'_, 'a> {
-    /// Returns when thread `predecessor` has published `rows`. Meanwhile it loads the inputs and the weights of `segment`.
-    fn wait_for_rows(&self, predecessor: usize, segment: &Segment, rows: Range<usize>) {
+    /// Returns when thread `predecessor` has published `rows`. Meanwhile it loads their inputs, and then advances `verifier`,
+    /// which loads the weights and takes that work out of the chain.
+    #[inline(always)]
+    fn wait_for_rows<S: Simd>(
+        &self,
+        simd: S,
+        predecessor: usize,
+        segment: &Segment,
+        rows: Range<usize>,
+        verifier: &mut PanelVerifier,
+    ) {
         let weight_type = segment.job.matrices[0].weight_type;
-        let get_input = |&row: &u32| self.input.get_block_bytes(weight_type, row as usize, segment.blocks.clone());
-        let weights = if rows.start == 0 { segment.get_lines() } else { &[] };
-        let inputs = segment.job.rows[rows.clone()].iter().map(get_input);
-        let mut reads = inputs.chain(weights.chunks(POLL_LINE_COUNT).map(<[Line]>::as_flattened));
-        let mut backoff = Backoff::new(self.wait_policy);
+        let (mut input_rows, mut backoff) = (segment.job.rows[rows.clone()].iter(), Backoff::new(self.wait_policy));
         while self.progress[predecessor].row_number.load(Ordering::Acquire) < self.first_row_number + rows.end as u64 {
-            reads.next().map_or_else(|| backoff.wait(), load_into_cache);
+            match input_rows.next() {
+                Some(&row) => {
+                    load_into_cache(self.input.get_block_bytes(weight_type, row as usize, segment.blocks.clone()))
+                }
+                None if verifier.get_unread_lines().is_empty() => backoff.wait(),
+                None => verifier.advance(simd, POLL_LINE_COUNT.min(verifier.get_unread_lines().len())),
+            }
         }
     }
 
@@ -220,8 +240,11 @@ impl<'a> ChainedProduct<'_, 'a> {
         let (is_final, progress) = (blocks.end == panel.block_count as usize, &self.progress[thread_index]);
         let part_offsets = self.input.list_part_offsets(panel.weight_type);
         let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; 2];
+        let mut verifier = PanelVerifier::new(Panels { lines, ..panel });
         for tile in split_into_tiles(job.rows.len(), get_tile_height::<S>(panel)) {
-            predecessor.inspect(|&predecessor| self.wait_for_rows(predecessor, segment, tile.clone()));
+            if let Some(predecessor) = predecessor {
+                self.wait_for_rows(simd, predecessor, segment, tile.clone(), &mut verifier);
+            }
             for (part_index, first_input_block) in part_offsets.clone().enumerate() {
                 let outputs = &mut products[part_index][..tile.len()];
                 if let Some(predecessor) = predecessor {
@@ -229,10 +252,11 @@ impl<'a> ChainedProduct<'_, 'a> {
                     // SAFETY: the predecessor has published these rows, and writes them only once in this call.
                     outputs.copy_from_slice(unsafe { self.accumulators.get(indexes) });
                 }
-                // Only the first pass reads the weights from memory.
-                let mut verifier =
-                    (tile.start + part_index == 0).then_some(PanelVerifier::new(Panels { lines, ..panel }));
-                let later_lines = lines.get(STREAMED_LINE_COUNT..).filter(|_| verifier.is_some()).unwrap_or_default();
+                // The first pass leaves no line unread.
+                let later_lines = verifier.get_unread_lines().get(STREAMED_LINE_COUNT..).unwrap_or_default();
+                // The verifier is ahead of the product by the lines that it has read in the wait.
+                let count_steps = || (blocks.len() * later_lines.len()).div_ceil(lines.len());
+                let mut verifier = (tile.start + part_index == 0).then_some(&mut verifier);
                 let section = Section { lines: later_lines, is_streamed: false };
                 PanelProduct {
                     panel,
@@ -240,8 +264,8 @@ impl<'a> ChainedProduct<'_, 'a> {
                     activations: self.input,
                     rows: &job.rows[tile.clone()],
                     first_input_block,
-                    prefetcher: &mut PanelPrefetcher::new(section, || blocks.len()),
-                    verifier: verifier.as_mut(),
+                    prefetcher: &mut PanelPrefetcher::new(section, count_steps),
+                    verifier: verifier.as_deref_mut(),
                     is_continued: predecessor.is_some(),
                     outputs,
                 }

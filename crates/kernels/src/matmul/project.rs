@@ -115,7 +115,7 @@ impl Kernels {
         mut visit: impl FnMut(&'a [u8]),
     ) {
         let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), thread_count);
-        match ChainedSplit::new(&plan, thread_count) {
+        match ChainedSplit::new(self, &plan, thread_count) {
             Some(split) => split.visit_bytes(thread_index, &mut visit),
             None => plan.visit_bytes(thread_index, thread_count, &mut visit),
         }
@@ -173,7 +173,7 @@ fn run_projections(
             Err(_) => target.copy_from_slice(&values.0[..width]),
         }
     };
-    if let Some(split) = ChainedSplit::new(plan, pool.get_thread_count()) {
+    if let Some(split) = ChainedSplit::new(kernels, plan, pool.get_thread_count()) {
         return split.multiply_jobs(kernels, pool, input, store);
     }
     let jobs = plan.jobs.as_slice();

@@ -25,6 +25,11 @@ impl<'a> PanelVerifier<'a> {
         }
     }
 
+    #[inline(always)]
+    pub(super) fn get_unread_lines(&self) -> &'a [Line] {
+        self.unread_lines
+    }
+
     /// Reads the remaining lines, and records a mismatch. `panels` are those of `new`.
     #[inline(always)]
     pub(super) fn verify_panels<S: Simd>(&mut self, simd: S, panels: Panels<'_>) {

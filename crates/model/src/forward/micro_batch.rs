@@ -98,6 +98,10 @@ impl MicroBatch {
     pub fn normalize_rows(&mut self, context: &LayerContext, stage: Stage) -> Result<bool, CollectiveError> {
         let local_rows = self.get_scattered_rows(stage).map(ScatteredRows::get_own_rows);
         let (is_gathered, own_rows) = (local_rows.is_some(), local_rows.unwrap_or(0..self.input.rows.len()));
+        // In a quantized model only the router reads that form, which has twice the size of the other.
+        let has_float_reader =
+            !matches!(stage, Stage::Attention(_)) || context.shard.weights.input_forms.attention.float;
+        self.input.activations.set_float_form(has_float_reader);
         let checksum_difference = self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
         if let Stage::Mlp(layer_index) = stage {
             self.mlp.route_rows(context, layer_index, &self.input, own_rows.clone());

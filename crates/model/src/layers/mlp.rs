@@ -9,6 +9,9 @@ use super::routing::{Route, select_experts};
 use super::{ALL_PANELS, LayerContext, PoolThread, StageInput, StageOutput};
 use crate::{Mlp, ModelShard};
 
+/// The driver selects the experts of this many rows sooner than a fork-join.
+const MAX_SERIAL_SELECTION_ROW_COUNT: usize = 2;
+
 pub struct MlpStage {
     dense_channels: Activations,
     /// Consecutive row indexes of `dense_channels`, from 0.
@@ -87,13 +90,19 @@ impl MlpStage {
         let thread_row_count = rows.len().div_ceil(pool.get_thread_count()).max(1);
         let logits = &mut self.router_logits[rows.start * expert_count..rows.end * expert_count];
         let routes = &mut self.routes[rows.start * active_count..rows.end * active_count];
-        let parts =
-            logits.chunks_mut(thread_row_count * expert_count).zip(routes.chunks_mut(thread_row_count * active_count));
-        pool.run_with(parts, |_, (logits, routes)| {
+        let select_rows = |logits: &mut [f32], routes: &mut [Route]| {
             for (row_logits, row_routes) in logits.chunks_mut(expert_count).zip(routes.chunks_mut(active_count)) {
                 select_experts(*kernels, config, router.selection_bias.as_deref(), row_logits, row_routes);
             }
-        });
+        };
+        if rows.len() <= MAX_SERIAL_SELECTION_ROW_COUNT {
+            select_rows(logits, routes);
+        } else {
+            let parts = logits
+                .chunks_mut(thread_row_count * expert_count)
+                .zip(routes.chunks_mut(thread_row_count * active_count));
+            pool.run_with(parts, |_, (logits, routes)| select_rows(logits, routes));
+        }
         let duration_ns = context.record_part(|times| &mut times.mlp_ns);
         context.timer.borrow_mut().times.router_ns += duration_ns;
     }
