@@ -20,6 +20,13 @@ core that was less than half as busy as its delay, preferably within its cache a
 core is idle, so it never has to try the busy one. One thread of a process moves in each window, or two would choose the same core. Without an
 idle core nothing moves, and the exclusion applies as before.
 
+| `patents-16`, µs a layer | Alone | Beside a busy loop that is pinned to a compute core |
+|---|---|---|
+| 14 Zen 5 threads, one run | 2,305 | 2,289 |
+| 28 Zen 3 threads, alternating | 3,950, 3,875, 3,826 | 4,049, 3,902, 3,669 |
+
+With more busy processes than idle cores, each fork-join still waits for a time slice of about 4 ms.
+
 ## Threads and NUMA
 
 A machine's only rank now starts one thread for each physical core, and the SMT siblings become service cores. Two threads on one core would share the L2

@@ -46,3 +46,9 @@ thread requests a few lines in each iteration of any wait, so the reads continue
 | Sections of 8 KiB also for experts with over 5 rows | Experts | -10 | -5 | | No |
 
 **The prefetch is not free.** It saturates memory while the driver takes cache misses one after another, so serial code beside it becomes slower.
+
+## No gain between gate and down
+
+Threads idle for 10 to 20 µs at the end of gate and up, and the driver then plans the down projection for 20 to 35. Removing that join would need a dependency
+for each expert, for at most 3% of a layer. The cheaper test let each thread prefetch its first 192 or 384 KiB of down weights there (Zen 5 on 14 threads; Zen 3 on 28).
+Experts changed by -3 and -6 µs with one row, -14 and -17 with 16 scattered rows, +63 with 16 plain rows on Zen 3, and -39 and +75 with 48. It was not kept.

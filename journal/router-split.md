@@ -36,3 +36,14 @@ fewer threads than panels, a router therefore uses it only up to 8 rows.
 
 **Wrong guess: one hop loads the whole router.** Threads get 8 to 30 GB/s, depending on how many share a cache's path to memory, so the slowest
 still reads a part of its share during the product.
+
+## Second round
+
+| Change | Router, µs a layer | Kept |
+|---|---|---|
+| A waiting thread verifies its weights instead of only loading them | One row: -3 on 28 Zen 3 threads, and -11 on 28 Zen 5 threads with the selection on the driver. On 14 it lost 7 to 10, because the verifier then overtook the prefetch | |
+| The same, with the prefetch paced by the verifier | Within 2 µs of plain loads on 14 threads. Not measured again on 28 | Yes |
+| The chain for the 128 rows of a prefill | -100 of 713 on 14 Zen 5 threads, **+430** of 841 on 28 Zen 3 threads | No |
+
+AVX2's tiles have two rows of floats, and each reads the whole segment from an L2 cache of half the size. The limits are therefore now in tiles: four, or one with
+fewer threads than panels.
