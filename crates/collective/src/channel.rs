@@ -5,8 +5,9 @@ use std::ops::Range;
 use caldera_system::{MAX_RANK_COUNT, ThreadPool, get_monotonic_ns};
 
 use crate::error::CollectiveError;
+use crate::pipeline::{Pipeline, RangeSplit};
 use crate::prefetch::IdleCallback;
-use crate::reduction::ChannelBuffers;
+use crate::reduction::{Piece, SumShape};
 use crate::times::OperationTimer;
 use crate::transport::Transport;
 use crate::transport::frame::{CHANNEL_COUNT, FrameId, Operation};
@@ -36,8 +37,18 @@ pub(crate) struct OperationShape {
     pub(crate) operation: Operation,
     pub(crate) plan_index: usize,
     pub(crate) round_count: usize,
+    pub(crate) split: RangeSplit,
+    /// 0 in an all-gather.
+    pub(crate) stripe_count: usize,
     /// In values or bytes.
     pub(crate) size: usize,
+}
+
+impl OperationShape {
+    /// Without any round, one phase runs the kernel and another delivers the result.
+    pub(crate) fn get_phase_count(&self) -> usize {
+        2 * self.round_count.max(1)
+    }
 }
 
 /// An operation that has started.
@@ -72,7 +83,7 @@ impl PendingOperation {
             (Wait::None, phase, true) => phase + 2,
             (Wait::None, phase, false) => phase,
         };
-        let end = end.min(2 * self.shape.round_count);
+        let end = end.min(self.shape.get_phase_count());
         std::mem::replace(&mut self.next_phase, end)..end
     }
 }
@@ -81,7 +92,12 @@ impl PendingOperation {
 pub(crate) struct Channel {
     operation_count: u64,
     pub(crate) pending: Option<PendingOperation>,
-    pub(crate) buffers: ChannelBuffers,
+    /// The number of operations that `pipeline` has begun in all steps.
+    pub(crate) generation: u64,
+    pub(crate) pipeline: Pipeline,
+    /// Those of the last reduction.
+    pub(crate) sum_shape: SumShape,
+    pub(crate) pieces: Vec<Piece>,
 }
 
 impl Channel {

@@ -1,17 +1,17 @@
 //! One rank's endpoint of a group.
 
-use std::ops::Range;
+#[allow(unsafe_code)]
+mod pipelined;
+
 use std::sync::Arc;
-use std::task::Poll;
 
 use caldera_system::{NodeSet, ThreadPool, WaitPolicy, get_monotonic_ns};
 
 use crate::broadcast::Broadcaster;
 use crate::calibration::{combine_measurements, measure_links};
-use crate::channel::{Channel, OperationShape, PendingOperation, Wait, poll_channels};
+use crate::channel::{Channel, Wait, poll_channels};
 use crate::error::{CollectiveError, LinkError};
-use crate::reduction::packing::BLOCK_VALUE_COUNT;
-use crate::reduction::{ReduceCall, Reducer};
+use crate::reduction::packing::Packer;
 use crate::routes::Routes;
 use crate::schedule::{AllReduceEstimator, LinkModel};
 use crate::times::{CollectiveTimes, OperationTimer};
@@ -23,8 +23,8 @@ use crate::transport::monitor::LinkMonitor;
 use crate::transport::wait::WaitContext;
 use crate::transport::{Link, LinkEmulation, LinkStream, Transport};
 
-/// The largest all-reduce: 2,048 rows of 12,288 values, and their checksum.
-pub const MAX_VALUE_COUNT: usize = (24 << 20) + 1;
+/// The largest all-reduce: 2,048 rows of 12,288 values.
+pub const MAX_VALUE_COUNT: usize = 24 << 20;
 
 #[derive(Clone, Debug)]
 pub struct CommunicatorOptions {
@@ -46,7 +46,7 @@ pub struct Communicator {
     /// Those of the other ranks that have been excluded, or of none.
     inactive_routes: Vec<Routes>,
     forced_plan_index: Option<usize>,
-    reducer: Reducer,
+    packer: Packer,
     broadcaster: Broadcaster,
 }
 
@@ -77,7 +77,7 @@ impl Communicator {
             routes: Routes::new(topology, rank, None, LinkModel::default()).expect("a topology is connected"),
             inactive_routes: Vec::new(),
             forced_plan_index: None,
-            reducer: Reducer::new(peers.len()),
+            packer: Packer::detect(),
             broadcaster: Broadcaster::new(topology, rank),
             options,
         })
@@ -227,7 +227,6 @@ impl Communicator {
     pub fn begin_step(&mut self, step_id: u64) -> Result<(), CollectiveError> {
         let last_step_id = self.transport.get_step_id();
         self.check_argument(step_id > last_step_id, || format!("step {step_id} follows step {last_step_id}"))?;
-        self.reducer.reset_barriers();
         self.channels.iter_mut().for_each(Channel::begin_step);
         self.transport.begin_step(step_id);
         Ok(())
@@ -236,75 +235,6 @@ impl Communicator {
     /// Returns the totals since the last call.
     pub fn take_times(&mut self) -> CollectiveTimes {
         CollectiveTimes { sent_byte_count: self.transport.take_sent_byte_count(), ..std::mem::take(&mut self.times) }
-    }
-
-    /// Replaces `values` by their wrapping sum over all ranks.
-    pub fn all_reduce(&mut self, pool: &ThreadPool, values: &mut [i64]) -> Result<(), CollectiveError> {
-        self.advance_reduction(pool, BLOCKING_CHANNEL, values, &[], Wait::BLOCKING).map(drop)
-    }
-
-    /// Starts or continues an all-reduce on `channel`. Until it is ready, the caller passes the same `values` and does
-    /// not change them. Without waiting, it continues only with frames that `poll_links` has received.
-    pub fn poll_all_reduce(
-        &mut self,
-        pool: &ThreadPool,
-        channel: usize,
-        values: &mut [i64],
-        wait: Wait<'_>,
-    ) -> Poll<Result<(), CollectiveError>> {
-        self.check_channel(channel)?;
-        self.advance_reduction(pool, channel, values, &[], wait)?.map(Ok)
-    }
-
-    /// Like `poll_all_reduce`, but member `i` gets only the sums from `bounds[i]` to `bounds[i + 1]`, and its other
-    /// values become 0. `bounds` are multiples of 32 that ascend from 0 to the value count.
-    pub fn poll_reduce_scatter(
-        &mut self,
-        pool: &ThreadPool,
-        channel: usize,
-        values: &mut [i64],
-        bounds: &[usize],
-        wait: Wait<'_>,
-    ) -> Poll<Result<(), CollectiveError>> {
-        self.check_channel(channel)?;
-        let member_count = self.routes.participant_count;
-        let is_valid = bounds.len() == member_count + 1
-            && (bounds[0], bounds[member_count]) == (0, values.len())
-            && bounds.is_sorted()
-            && bounds.iter().all(|bound| bound.is_multiple_of(BLOCK_VALUE_COUNT));
-        self.check_argument(is_valid, || {
-            format!("bounds {bounds:?} do not divide {} values among {member_count} members", values.len())
-        })?;
-        self.advance_reduction(pool, channel, values, bounds, wait)?.map(Ok)
-    }
-
-    /// Starts or continues to send `message` to every member on `channel`. When it is ready, `get_gathered_message`
-    /// has the messages of the others.
-    pub fn poll_all_gather(
-        &mut self,
-        pool: &ThreadPool,
-        channel: usize,
-        message: &[u8],
-        wait: Wait<'_>,
-    ) -> Poll<Result<(), CollectiveError>> {
-        self.check_channel(channel)?;
-        self.check_message(message)?;
-        let round_count = self.routes.all_gather_routers[channel].get_round_count();
-        let shape = OperationShape { operation: Operation::AllGather, plan_index: 0, round_count, size: message.len() };
-        let count_frames =
-            |this: &Self, round, link| this.routes.all_gather_routers[channel].count_received_frames(round, link);
-        let run_phases = |this: &mut Self, id, phases| {
-            let (context, connections) = this.transport.borrow_links();
-            let router = &mut this.routes.all_gather_routers[channel];
-            router.route_messages(Some(pool), context, (id, phases), connections, |_| message)
-        };
-        self.advance_operation(channel, shape, wait, count_frames, run_phases)?.map(Ok)
-    }
-
-    /// Returns the message of `source` in the last all-gather on `channel`, or `None` unless it is another member.
-    /// Panics if that all-gather has not completed.
-    pub fn get_gathered_message(&self, channel: usize, source: usize) -> Option<&[u8]> {
-        self.routes.all_gather_routers[channel].find_gathered_message(source)
     }
 
     /// Writes and reads the frames of all unfinished operations. If it waits, it returns once one of them can continue.
@@ -381,7 +311,7 @@ impl Communicator {
         let router = if is_gather { &mut self.routes.gather_router } else { &mut self.routes.exchange_router };
         let (round_count, mut timer, start_ns) =
             (router.get_round_count(), OperationTimer::default(), get_monotonic_ns());
-        router.route_messages(pool, context, (id, 0..2 * round_count), connections, get_outgoing)?;
+        router.route_messages(pool, context, id, connections, get_outgoing)?;
         timer.record_call(start_ns, connections);
         timer.add_to_times(round_count, self.routes.estimator.get_link_model(), &mut self.times);
         Ok(())
@@ -427,76 +357,5 @@ impl Communicator {
             .forced_plan_index
             .filter(|&index| self.routes.estimator.costs[index].supports_value_count(value_count));
         forced_index.unwrap_or_else(|| self.routes.estimator.select_schedule(value_count))
-    }
-
-    /// Runs a reduce-scatter, or an all-reduce if `bucket_bounds` is empty.
-    fn advance_reduction(
-        &mut self,
-        pool: &ThreadPool,
-        channel: usize,
-        values: &mut [i64],
-        bucket_bounds: &[usize],
-        wait: Wait<'_>,
-    ) -> Result<Poll<()>, CollectiveError> {
-        let value_count = values.len();
-        let describe = || format!("a reduction of {value_count} values exceeds the limit of {MAX_VALUE_COUNT}");
-        self.check_argument(value_count <= MAX_VALUE_COUNT, describe)?;
-        self.check_argument(!self.is_excluded(), || "an excluded rank takes part in no reduction".to_owned())?;
-        let (operation, plan_index) = match bucket_bounds {
-            [] => (Operation::AllReduce, self.select_plan(value_count)),
-            _ => (Operation::ReduceScatter, self.routes.estimator.costs.len()),
-        };
-        let plan = &mut self.routes.plans[plan_index];
-        if plan.thread_links.len() != pool.get_thread_count() {
-            plan.assign_links(pool.get_thread_count());
-        }
-        let shape = OperationShape { operation, plan_index, round_count: plan.rounds.len(), size: value_count };
-        let count_frames = |this: &Self, round: usize, link: usize| {
-            this.routes.plans[plan_index].rounds[round].receives[link].len().min(1)
-        };
-        self.advance_operation(channel, shape, wait, count_frames, |this, id, phases| {
-            let call = ReduceCall {
-                plan: &this.routes.plans[plan_index],
-                bucket_bounds,
-                phases,
-                id,
-                idle: wait.get_idle_callback(),
-            };
-            this.reducer.run_phases(pool, call, &mut this.transport, &mut this.channels[channel].buffers, values)
-        })
-    }
-
-    /// Starts an operation if `channel` has none, and calls `run_phases` for the phases that `wait` allows. Phase `2 * r`
-    /// sends round `r`, and phase `2 * r + 1` receives its `count_frames(r, link)` frames.
-    fn advance_operation(
-        &mut self,
-        channel: usize,
-        shape: OperationShape,
-        wait: Wait<'_>,
-        count_frames: impl Fn(&Self, usize, usize) -> usize,
-        run_phases: impl FnOnce(&mut Self, FrameId, Range<usize>) -> Result<(), CollectiveError>,
-    ) -> Result<Poll<()>, CollectiveError> {
-        self.transport.monitor.check_running()?;
-        let mut pending = match self.channels[channel].pending.take() {
-            Some(pending) => pending,
-            None => PendingOperation::new(self.begin_operation(channel, shape.operation)?, shape),
-        };
-        let describe = || format!("channel {channel} has the unfinished {:?}, but got {shape:?}", pending.shape);
-        self.check_argument(pending.shape == shape, describe)?;
-        let phases = pending.take_phases(wait);
-        if !phases.is_empty() {
-            let start_ns = get_monotonic_ns();
-            run_phases(self, pending.id, phases.clone())?;
-            pending.timer.record_call(start_ns, self.transport.borrow_links().1);
-        }
-        if phases.end == 2 * shape.round_count {
-            pending.timer.add_to_times(shape.round_count, self.routes.estimator.get_link_model(), &mut self.times);
-            return Ok(Poll::Ready(()));
-        }
-        for link in 0..self.transport.get_link_count() {
-            pending.frame_counts[link] = count_frames(self, phases.end / 2, link) as u8;
-        }
-        self.channels[channel].pending = Some(pending);
-        Ok(Poll::Pending)
     }
 }

@@ -4,6 +4,8 @@
 //! All ranks must call the same operations in the same order in each channel. After any error the communicator stays failed and its
 //! links are shut down, so the error reaches every rank. See `docs/architecture.md`.
 
+#[allow(unsafe_code)]
+mod all_gather;
 pub mod benchmark;
 mod broadcast;
 mod bytes;
@@ -13,6 +15,7 @@ mod communicator;
 mod error;
 mod loopback;
 #[allow(unsafe_code)]
+mod pipeline;
 mod prefetch;
 #[allow(unsafe_code)]
 mod reduction;
@@ -23,6 +26,7 @@ mod times;
 mod topology;
 mod transport;
 
+pub use all_gather::{GatheredRows, RowDecoder};
 pub use channel::Wait;
 pub use communicator::{Communicator, CommunicatorOptions, MAX_VALUE_COUNT};
 pub use error::{CollectiveError, LinkError};
@@ -30,7 +34,7 @@ pub use loopback::{
     connect_local_group, connect_local_links, connect_process_links, connect_recorded_group, generate_key,
 };
 pub use prefetch::IdleCallback;
-pub use reduction::{packed_sum, packing};
+pub use reduction::{StripeBlocks, StripeWriter, SumConsumer, SumShape, Tile, packed_sum, packing};
 pub use schedule::{AllReduceEstimator, CostEstimate, LinkModel};
 pub use times::CollectiveTimes;
 pub use topology::{MAX_RANK_COUNT, Topology, TopologyError, TopologyKind};

@@ -1,7 +1,6 @@
-//! Exchange, gather and all-gather: byte messages forwarded along shortest paths, one hop per round.
+//! Exchange and gather: byte messages forwarded along shortest paths, one hop per round.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use caldera_system::{NodeSet, ThreadPool, get_monotonic_ns};
 use crossbeam_utils::CachePadded;
@@ -13,7 +12,7 @@ use crate::transport::frame::{Frame, FrameId, Operation};
 use crate::transport::split_links;
 use crate::transport::wait::{WaitContext, Waiter};
 
-/// A message is named by its source and destination. One that goes to all ranks has its source as its destination.
+/// A message is named by its source and destination.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct MessageId {
     source: usize,
@@ -48,11 +47,8 @@ impl MessageRouter {
         for destination in topology.iterate_members().take(if has_one_root { 1 } else { usize::MAX }) {
             let next_hops = topology.compute_next_hops(NodeSet::from_node(destination));
             for source in topology.iterate_members() {
-                let mut path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();
-                if operation == Operation::AllGather {
-                    path.reverse();
-                }
-                let message = MessageId { source: path[0], destination };
+                let path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();
+                let message = MessageId { source, destination };
                 hops.extend(path.windows(2).enumerate().map(|(round, pair)| (round, message, pair[0], pair[1])));
             }
         }
@@ -74,48 +70,34 @@ impl MessageRouter {
         self.rounds.len()
     }
 
-    pub(crate) fn count_received_frames(&self, round: usize, link: usize) -> usize {
-        self.rounds[round][link].receives.len()
-    }
-
-    /// Returns the message of the last all-gather from another rank, `source`.
-    pub(crate) fn find_gathered_message(&self, source: usize) -> Option<&[u8]> {
-        find_payload(&self.rounds, MessageId { source, destination: source })
-    }
-
-    /// Sends `get_outgoing(destination)` for each message of this rank, and forwards the others. Phase `2 * r` sends
-    /// round `r`, and phase `2 * r + 1` receives it. Without `pool`, the calling thread serves all links.
+    /// Sends `get_outgoing(destination)` for each message of this rank, and forwards the others. Without `pool`, the calling
+    /// thread serves all links.
     pub(crate) fn route_messages<'a>(
         &mut self,
         pool: Option<&ThreadPool>,
         context: WaitContext<'_>,
-        (id, phases): (FrameId, Range<usize>),
+        id: FrameId,
         connections: &mut [CachePadded<Connection>],
         get_outgoing: impl Fn(usize) -> &'a [u8] + Sync,
     ) -> Result<(), CollectiveError> {
-        for round in phases.start / 2..phases.end.div_ceil(2) {
+        for round in 0..self.rounds.len() {
             // The messages of a round are numbered, so that a frame of another message is detected.
             let get_id = |message: MessageId| {
                 id.with_round(round).with_message_index(message.source * MAX_RANK_COUNT + message.destination)
             };
             let (earlier_rounds, later_rounds) = self.rounds.split_at_mut(round);
             let run_links = |connections: &mut [CachePadded<Connection>], links: &mut [LinkRound]| {
-                if phases.contains(&(2 * round)) {
-                    let start_ns = get_monotonic_ns();
-                    for (connection, link) in connections.iter_mut().zip(&*links) {
-                        for &message in &link.sends {
-                            let forwarded = find_payload(earlier_rounds, message);
-                            let payload = forwarded.unwrap_or_else(|| get_outgoing(message.destination));
-                            connection.queue_bytes(get_id(message), payload);
-                            connection.flush_channel(id.channel)?;
-                        }
+                let start_ns = get_monotonic_ns();
+                for (connection, link) in connections.iter_mut().zip(&*links) {
+                    for &message in &link.sends {
+                        let forwarded = find_payload(earlier_rounds, message);
+                        let payload = forwarded.unwrap_or_else(|| get_outgoing(message.destination));
+                        connection.queue_bytes(get_id(message), payload);
+                        connection.flush_channel(id.channel)?;
                     }
-                    let send_ns = get_monotonic_ns() - start_ns;
-                    connections.iter_mut().for_each(|connection| connection.timing.send_ns += send_ns);
                 }
-                if !phases.contains(&(2 * round + 1)) {
-                    return Ok(());
-                }
+                let send_ns = get_monotonic_ns() - start_ns;
+                connections.iter_mut().for_each(|connection| connection.timing.send_ns += send_ns);
                 let mut received_counts = [0; MAX_RANK_COUNT];
                 Waiter::new(context, None).complete_round(connections, id.channel, |index, connection| {
                     while let Some((message, frame)) = links[index].receives.get_mut(received_counts[index]) {

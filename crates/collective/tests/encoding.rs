@@ -5,7 +5,7 @@ mod common;
 use caldera_collective::LinkError;
 use caldera_collective::frame::{Frame, FrameId, FrameReader, FrameWriter, HEADER_BYTE_COUNT};
 use caldera_collective::packed_sum::{PackedSum, PackedSumHeader};
-use caldera_collective::packing::{BLOCK_VALUE_COUNT, PackedReader, Packer, SLACK_BYTE_COUNT};
+use caldera_collective::packing::{BLOCK_VALUE_COUNT, BlockGrid, PackedReader, Packer, SLACK_BYTE_COUNT};
 use caldera_system::NodeSet;
 use common::{EPOCH, compute_sum, create_rng, generate_values};
 use rand::RngExt;
@@ -43,6 +43,27 @@ fn every_kernel_set_writes_the_defined_bytes() {
                 "{} {seed}",
                 packer.get_name()
             );
+        }
+    }
+}
+
+#[test]
+fn every_kernel_set_packs_a_grid_of_32_bit_sums_panel_by_panel() {
+    for seed in 0..300 {
+        let [row_count, panel_count] = [seed as usize % 7, seed as usize % 5];
+        let row_stride = panel_count | 1;
+        let values = generate_values(seed, 0, row_count * row_stride * BLOCK_VALUE_COUNT);
+        let values: Vec<_> = values.into_iter().map(|value| value as i32).collect();
+        let blocks = values.as_chunks().0;
+        let indexes = (0..panel_count).flat_map(|panel| (0..row_count).map(move |row| row * row_stride + panel));
+        let expected = pack_by_definition(&Vec::from_iter(indexes.flat_map(|index| blocks[index]).map(i64::from)));
+        for packer in Packer::list_available() {
+            let (mut widths, mut bytes) =
+                (vec![0xff; expected.0.len()], vec![0xff; expected.1.len() + SLACK_BYTE_COUNT]);
+            let grid = BlockGrid { blocks, row_stride, row_count, panel_count };
+            let byte_count = packer.pack_narrow_grid(grid, &mut widths, &mut bytes);
+            bytes.truncate(byte_count);
+            assert!((widths, bytes) == expected, "{} {seed}", packer.get_name());
         }
     }
 }

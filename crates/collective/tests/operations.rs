@@ -7,10 +7,10 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use caldera_collective::{
-    CHANNEL_COUNT, CollectiveError, Communicator, LinkEmulation, LinkModel, Topology, TopologyError, TopologyKind,
-    Wait, connect_local_group,
+    CHANNEL_COUNT, CollectiveError, LinkEmulation, LinkModel, Topology, TopologyError, TopologyKind, Wait,
+    connect_local_group,
 };
-use caldera_system::{NodeSet, ThreadPool, WaitPolicy};
+use caldera_system::{NodeSet, WaitPolicy};
 use common::{compute_sum, create_rng, generate_graph, generate_values, run_group, run_ranks};
 use rand::RngExt;
 
@@ -79,53 +79,6 @@ fn every_operation_works_without_any_one_rank() {
     }
     let ends = NodeSet::from_node(0).with(2);
     assert_eq!(Topology::ring(4).unwrap().select_members(ends), Err(TopologyError::Disconnected(2)));
-}
-
-/// Polls until `poll` is ready, either in one blocking call or between calls of `poll_links`.
-fn complete_operation(
-    (communicator, pool): (&mut Communicator, &ThreadPool),
-    wait: Wait,
-    mut poll: impl FnMut(&mut Communicator, Wait) -> Poll<Result<(), CollectiveError>>,
-) {
-    while poll(communicator, wait).map(Result::unwrap).is_pending() {
-        communicator.poll_links(pool, Wait::BLOCKING).unwrap();
-    }
-}
-
-#[test]
-fn reduce_scatter_and_all_gather_follow_uneven_bounds() {
-    let named =
-        TopologyKind::ALL.into_iter().flat_map(|kind| [1, 2, 7, 8].map(|count| kind.build_topology(count).unwrap()));
-    for (seed, topology) in (0..).zip(named.chain((0..8).map(generate_graph))) {
-        let rank_count = topology.get_rank_count();
-        run_group(&topology, |communicator, pool| {
-            let (rank, mut rng) = (communicator.get_rank(), create_rng(seed));
-            for (block_count, wait) in [(1, Wait::None), (30, Wait::BLOCKING), (900, Wait::None), (900, Wait::BLOCKING)]
-            {
-                let value_count = 32 * block_count;
-                let mut bounds: Vec<_> = (1..rank_count).map(|_| 32 * rng.random_range(0..=block_count)).collect();
-                bounds.extend([0, value_count]);
-                bounds.sort_unstable();
-                let mut values = generate_values(seed, rank, value_count);
-                complete_operation((communicator, pool), wait, |communicator, wait| {
-                    communicator.poll_reduce_scatter(pool, 1, &mut values, &bounds, wait)
-                });
-                let mut expected = compute_sum(seed, rank_count, value_count);
-                expected[..bounds[rank]].fill(0);
-                expected[bounds[rank + 1]..].fill(0);
-                assert!(values == expected, "{topology:?} {bounds:?}");
-
-                let create = |source: usize| create_message(source, 0, bounds[source + 1] - bounds[source]);
-                complete_operation((communicator, pool), wait, |communicator, wait| {
-                    communicator.poll_all_gather(pool, 1, &create(rank), wait)
-                });
-                for source in 0..rank_count {
-                    let expected = (source != rank).then(|| create(source));
-                    assert!(communicator.get_gathered_message(1, source) == expected.as_deref());
-                }
-            }
-        });
-    }
 }
 
 fn create_message(source: usize, destination: usize, byte_count: usize) -> Vec<u8> {

@@ -46,11 +46,8 @@ fn check_all_reduce(communicator: &mut Communicator, pool: &ThreadPool, schedule
 
 fn check_operations(communicator: &mut Communicator, pool: &ThreadPool) {
     communicator.list_schedules().iter().for_each(|schedule| check_all_reduce(communicator, pool, schedule, 1000));
-    let rank = communicator.get_rank();
-    assert_eq!(communicator.poll_all_gather(pool, 1, &[rank as u8], Wait::BLOCKING), Ok(()).into());
-    for source in (0..communicator.get_rank_count()).filter(|&source| source != rank) {
-        assert_eq!(communicator.get_gathered_message(1, source), Some(&[source as u8][..]));
-    }
+    let row_bounds = Vec::from_iter(0..=communicator.get_rank_count());
+    common::check_all_gather((communicator, pool), &row_bounds, Wait::BLOCKING);
 }
 
 #[test]

@@ -178,6 +178,33 @@ pub(crate) struct ActivationWriter<'a> {
 }
 
 impl ActivationWriter<'_> {
+    /// Returns the indexes of the blocks of `read_row`.
+    fn locate_row(&self, row: usize) -> [std::ops::Range<usize>; 2] {
+        let form_counts =
+            [self.forms.float.into(), usize::from(self.forms.quantized) + usize::from(self.forms.remainder)];
+        form_counts.map(|form_count| match form_count {
+            0 => 0..0,
+            _ => row * self.row_stride..row * self.row_stride + form_count * self.row_block_count,
+        })
+    }
+
+    /// Prepares the calling thread to write the quantized forms of `row`, and with `has_floats` its float form.
+    pub(crate) fn prefetch_row(&self, row: usize, has_floats: bool) {
+        let [float_blocks, quantized_blocks] = self.locate_row(row);
+        self.float_blocks.prefetch_for_write(if has_floats { float_blocks } else { 0..0 });
+        self.quantized_blocks.prefetch_for_write(quantized_blocks);
+    }
+
+    /// Returns the blocks of `row` in the float form and in the quantized forms. Those of a missing form are empty.
+    ///
+    /// # Safety
+    /// No thread may write `row` while the result is live.
+    pub(crate) unsafe fn read_row(&self, row: usize) -> (&[FloatBlock], &[QuantizedBlock]) {
+        let [float_blocks, quantized_blocks] = self.locate_row(row);
+        // SAFETY: the caller's guarantee.
+        unsafe { (self.float_blocks.get(float_blocks), self.quantized_blocks.get(quantized_blocks)) }
+    }
+
     /// Returns the quantized blocks of `row`, followed by its remainder blocks.
     ///
     /// # Safety

@@ -13,6 +13,8 @@ mod matrix;
 #[allow(unsafe_code)]
 mod residual;
 #[allow(unsafe_code)]
+mod residual_sums;
+#[allow(unsafe_code)]
 mod row_transfer;
 #[allow(unsafe_code)]
 mod simd;
@@ -24,8 +26,9 @@ pub use activations::{ActivationForms, Activations, BLOCK_WIDTH};
 pub use attention::*;
 pub use checksum::{MismatchFlag, UnitLayout, compute_checksum};
 pub use kernel_set::{KernelSetError, Kernels};
-pub use matmul::{GatedProjection, Projection, ReducedProjection};
+pub use matmul::{GatedProjection, Projection, ReducedProjection, StripeSink, StripeSums, StripedProduct, StripedSums};
 pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
 pub use residual::ResidualUpdate;
-pub use row_transfer::RowEncoding;
+pub use residual_sums::ResidualAdder;
+pub use row_transfer::{RowCodec, RowEncoding};
 pub use weight_type::{WeightType, dequantize_row, is_finite_row};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use caldera_system::{ThreadPool, split_evenly};
 
-use crate::activations::{ActivationForms, Activations, BLOCK_WIDTH, QuantizedBlock};
+use crate::activations::{ActivationForms, ActivationWriter, Activations, BLOCK_WIDTH, QuantizedBlock};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::{LANE_COUNT, Simd};
 
@@ -47,15 +47,34 @@ impl Activations {
         let block_count = (1 + usize::from(self.get_forms().remainder)) * self.get_width() / BLOCK_WIDTH;
         &self.get_quantized_blocks()[row * self.get_row_stride()..][..block_count]
     }
+}
 
-    /// Panics if the buffer lacks the form of `encoding`, or if `bytes` has not the size of an encoded row.
-    pub fn encode_row(&self, row: usize, encoding: RowEncoding, bytes: &mut [u8]) {
-        assert_eq!(bytes.len(), encoding.get_row_byte_count(self.get_width(), self.get_forms().remainder));
-        if encoding == RowEncoding::Float {
-            return bytes.copy_from_slice(bytemuck::cast_slice(self.get_float_row(row)));
+/// Lets several threads encode and decode rows of one buffer.
+pub struct RowCodec<'a> {
+    kernels: Kernels,
+    writer: ActivationWriter<'a>,
+    encoding: RowEncoding,
+    row_byte_count: usize,
+}
+
+impl<'a> RowCodec<'a> {
+    pub fn new(kernels: Kernels, activations: &'a mut Activations, encoding: RowEncoding) -> Self {
+        let row_byte_count = encoding.get_row_byte_count(activations.get_width(), activations.get_forms().remainder);
+        Self { kernels, writer: activations.get_writer(), encoding, row_byte_count }
+    }
+
+    /// Panics if the buffer lacks the form of the encoding, or if `bytes` has not the size of an encoded row.
+    ///
+    /// # Safety
+    /// No other thread may decode `row` concurrently.
+    pub unsafe fn encode_row(&self, row: usize, bytes: &mut [u8]) {
+        // SAFETY: the caller's guarantee.
+        let (float_blocks, blocks) = unsafe { self.writer.read_row(row) };
+        if self.encoding == RowEncoding::Float {
+            return bytes.copy_from_slice(bytemuck::cast_slice(float_blocks));
         }
-        for (block, bytes) in self.get_quantized_row(row).iter().zip(bytes.chunks_exact_mut(size_of::<EncodedBlock>()))
-        {
+        assert_eq!(bytes.len(), blocks.len() * size_of::<EncodedBlock>(), "row {row} has another encoded size");
+        for (block, bytes) in blocks.iter().zip(bytes.chunks_exact_mut(size_of::<EncodedBlock>())) {
             let half_sums = block.half_sums_times_minus_32.map(|sum| -(sum >> 5) as i16);
             bytes.copy_from_slice(bytemuck::bytes_of(&EncodedBlock {
                 groups: block.groups,
@@ -64,44 +83,37 @@ impl Activations {
             }));
         }
     }
-}
 
-impl Kernels {
-    /// Stores each row in `0..row_count` for which `get_bytes` has the result of `Activations::encode_row`.
-    pub fn decode_rows<'a>(
-        self,
-        pool: &ThreadPool,
-        output: &mut Activations,
-        encoding: RowEncoding,
-        row_count: usize,
-        get_bytes: impl Fn(usize) -> Option<&'a [u8]> + Sync,
-    ) {
-        let row_byte_count = encoding.get_row_byte_count(output.get_width(), output.get_forms().remainder);
-        let (writer, thread_count) = (output.get_writer(), pool.get_thread_count());
-        pool.run(|thread_index| {
-            for row in split_evenly(row_count, thread_count, thread_index) {
-                let Some(bytes) = get_bytes(row) else { continue };
-                assert_eq!(bytes.len(), row_byte_count, "row {row} has another size than an encoded row");
-                let writer = &writer;
-                dispatch!(self, |simd| if encoding == RowEncoding::Float {
-                    for (block_index, bytes) in bytes.chunks_exact(BLOCK_WIDTH * size_of::<f32>()).enumerate() {
-                        let values: [f32; BLOCK_WIDTH] = bytemuck::pod_read_unaligned(bytes);
-                        let vectors = [simd.load_f32(&values), simd.load_f32(&values[LANE_COUNT..])];
-                        // SAFETY: the threads' rows are disjoint.
-                        unsafe { writer.write_block(simd, row, block_index, vectors) };
-                    }
-                } else {
-                    // SAFETY: the threads' rows are disjoint.
-                    let blocks = unsafe { writer.get_quantized_row(row) };
-                    for (block, bytes) in blocks.iter_mut().zip(bytes.chunks_exact(size_of::<EncodedBlock>())) {
-                        let EncodedBlock { groups, scale, half_sums } = bytemuck::pod_read_unaligned(bytes);
-                        *block = QuantizedBlock::new(groups, scale, [half_sums[0].into(), half_sums[1].into()]);
-                    }
-                });
+    /// Prepares the calling thread for `decode_row`.
+    pub fn prefetch_row(&self, row: usize) {
+        self.writer.prefetch_row(row, self.encoding == RowEncoding::Float);
+    }
+
+    /// Stores the result of `encode_row`.
+    ///
+    /// # Safety
+    /// No other thread may encode or decode `row` concurrently.
+    pub unsafe fn decode_row(&self, row: usize, bytes: &[u8]) {
+        assert_eq!(bytes.len(), self.row_byte_count, "row {row} has another size than an encoded row");
+        dispatch!(self.kernels, |simd| if self.encoding == RowEncoding::Float {
+            for (block_index, bytes) in bytes.chunks_exact(BLOCK_WIDTH * size_of::<f32>()).enumerate() {
+                let values: [f32; BLOCK_WIDTH] = bytemuck::pod_read_unaligned(bytes);
+                let vectors = [simd.load_f32(&values), simd.load_f32(&values[LANE_COUNT..])];
+                // SAFETY: the caller's guarantee.
+                unsafe { self.writer.write_block(simd, row, block_index, vectors) };
+            }
+        } else {
+            // SAFETY: the caller's guarantee.
+            let blocks = unsafe { self.writer.get_quantized_row(row) };
+            for (block, bytes) in blocks.iter_mut().zip(bytes.chunks_exact(size_of::<EncodedBlock>())) {
+                let EncodedBlock { groups, scale, half_sums } = bytemuck::pod_read_unaligned(bytes);
+                *block = QuantizedBlock::new(groups, scale, [half_sums[0].into(), half_sums[1].into()]);
             }
         });
     }
+}
 
+impl Kernels {
     /// Copies `rows` of `input` to `output`, from `first_output_row` on. Panics unless the widths
     /// are equal, and `input` has the float form, or else both have the same quantized forms.
     pub fn copy_rows(
@@ -112,19 +124,22 @@ impl Kernels {
         output: &mut Activations,
         first_output_row: usize,
     ) {
-        let (first_row, row_count) = (rows.start, rows.len());
-        if output.get_forms().float {
-            let get_bytes = |row: usize| {
-                Some(bytemuck::cast_slice(input.get_float_row(first_row + row.checked_sub(first_output_row)?)))
-            };
-            return self.decode_rows(pool, output, RowEncoding::Float, first_output_row + row_count, get_bytes);
-        }
-        let (writer, thread_count) = (output.get_writer(), pool.get_thread_count());
+        let encoding = RowEncoding::select_for_forms(output.get_forms());
+        let (codec, thread_count) = (RowCodec::new(self, output, encoding), pool.get_thread_count());
         pool.run(|thread_index| {
-            for row in split_evenly(row_count, thread_count, thread_index) {
+            for offset in split_evenly(rows.len(), thread_count, thread_index) {
+                let (source, target) = (rows.start + offset, first_output_row + offset);
                 // SAFETY: the threads' rows are disjoint.
-                unsafe { writer.get_quantized_row(first_output_row + row) }
-                    .copy_from_slice(input.get_quantized_row(first_row + row));
+                unsafe {
+                    match encoding {
+                        RowEncoding::Float => {
+                            codec.decode_row(target, bytemuck::cast_slice(input.get_float_row(source)))
+                        }
+                        RowEncoding::Quantized => {
+                            codec.writer.get_quantized_row(target).copy_from_slice(input.get_quantized_row(source))
+                        }
+                    }
+                }
             }
         });
     }

@@ -26,6 +26,8 @@ mod sync;
 mod tcp;
 mod topology;
 mod wait;
+#[allow(unsafe_code)]
+mod write_prefetch;
 
 use std::ops::Range;
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RankPlan, Schedule, Sum, generate_schedules};
 use crate::communicator::MAX_VALUE_COUNT;
+use crate::pipeline::RangeSplit;
 use crate::reduction::packed_sum::PackedSumHeader;
 use crate::reduction::packing::BLOCK_VALUE_COUNT;
 use crate::topology::Topology;
@@ -20,6 +21,10 @@ const ROUND_OVERHEAD_US: f64 = 1.0;
 const RECEIVE_TO_SEND_RATIO: f64 = 0.2;
 /// Calibration times one link at a time with warm caches. With all links active, frames cost this much more.
 const LOADED_COST_RATIO: f64 = 1.5;
+const COLD_COST_RATIO: f64 = 4.0;
+/// A frame of this size stays in the L2 cache between its copies.
+const CACHED_FRAME_BYTE_COUNT: f64 = 256e3;
+const MAX_RANGE_COUNT: usize = 8;
 /// Size classes per power of two, as a number of bits.
 const SIZE_CLASS_BITS: u32 = 3;
 
@@ -107,8 +112,11 @@ impl ScheduleCost {
                 }
                 loads.push(load);
             }
-            rounds[plan.rounds.len()]
-                .push(RoundLoad { operand_size: get_operand_size(&plan.final_sums), ..RoundLoad::default() });
+            // The operands of a result that was also sent arrive before the last round, whose latency hides that sum.
+            let is_unsent =
+                |sum: &&Sum| plan.rounds.iter().all(|round| !round.sums.contains(sum) || !sum.is_computed());
+            let operand_size = get_operand_size(&Vec::from_iter(plan.final_sums.iter().filter(is_unsent).cloned()));
+            rounds[plan.rounds.len()].push(RoundLoad { operand_size, ..RoundLoad::default() });
         }
         Self { rounds, bucket_count: schedule.bucket_count, max_frame_sum_count }
     }
@@ -126,6 +134,32 @@ impl ScheduleCost {
             duration_us: self.estimate_us(model, value_count),
             cpu_us: self.estimate_us(&instant_links, value_count),
         }
+    }
+
+    /// Returns at most `max_range_count` ranges for `byte_count` bytes. Only the last range's bytes delay the result, but each
+    /// range adds frames, so the best count is the square root of the ratio of these costs.
+    fn split_ranges(&self, model: &LinkModel, byte_count: f64, max_range_count: usize) -> RangeSplit {
+        let (copy_us, wire_us) =
+            (LOADED_COST_RATIO * byte_count * model.byte_cpu_ns / 1e3, byte_count * 8e-3 / model.gbps);
+        let (mut byte_us, mut frame_us, mut receive_us, mut min_range_count) = (0.0, ROUND_OVERHEAD_US, 0.0, 0.0_f64);
+        for loads in &self.rounds[..self.rounds.len() - 1] {
+            let find_maximum = |get_value: fn(&RoundLoad) -> f64| loads.iter().map(get_value).fold(0.0, f64::max);
+            let frame_size = find_maximum(|load| load.largest_frame_size);
+            let frames_per_thread = find_maximum(|load| load.sent_frame_count) / model.thread_count as f64;
+            let serial_frame_count = frames_per_thread.ceil();
+            // Only threads without a link compute during the copies.
+            byte_us += frame_size * (wire_us + 2.0 * copy_us * (serial_frame_count - frames_per_thread));
+            min_range_count = min_range_count.max(frame_size * byte_count / CACHED_FRAME_BYTE_COUNT);
+            frame_us += serial_frame_count * (1.0 + RECEIVE_TO_SEND_RATIO) * LOADED_COST_RATIO * model.message_cpu_us;
+            receive_us = serial_frame_count * frame_size * copy_us;
+        }
+        let range_count = ((byte_us / frame_us).sqrt().max(min_range_count).round() as usize)
+            .min(max_range_count)
+            .clamp(1, MAX_RANGE_COUNT);
+        // After a kernel, the calls for the last range have cold caches, and use up that much of the latency.
+        let idle_us = model.latency_us - COLD_COST_RATIO * frame_us;
+        let hidden_range_count = (range_count as f64 * idle_us / (2.0 * receive_us)) as usize;
+        RangeSplit { range_count, early_range_count: range_count.saturating_sub(hidden_range_count) }
     }
 
     /// Estimates the duration.
@@ -204,6 +238,20 @@ impl AllReduceEstimator {
 
     pub(crate) fn select_schedule(&self, value_count: usize) -> usize {
         self.table.select_schedule(value_count)
+    }
+
+    /// `plan_index` is that of an all-reduce schedule, or a greater one for the reduce-scatter.
+    pub(crate) fn split_reduction(&self, plan_index: usize, value_count: usize, panel_count: usize) -> RangeSplit {
+        let cost = self.costs.get(plan_index).unwrap_or(&self.scatter_cost);
+        cost.split_ranges(
+            &self.model,
+            value_count as f64 * BYTES_PER_VALUE,
+            panel_count / (2 * self.model.thread_count),
+        )
+    }
+
+    pub(crate) fn split_all_gather(&self, byte_count: usize, max_row_count: usize) -> RangeSplit {
+        self.scatter_cost.split_ranges(&self.model, byte_count as f64, max_row_count)
     }
 
     /// Returns the duration of the fastest schedule for an all-reduce of `value_count` values.

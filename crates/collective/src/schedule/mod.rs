@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 
 use caldera_system::NodeSet;
 pub use cost::{AllReduceEstimator, CostEstimate, LinkModel};
-pub(crate) use plan::{RankPlan, ReceivedSum, RoundPlan, Sum};
+pub(crate) use plan::{RankPlan, ReceivedSum, Sum};
 
 use crate::topology::{Topology, TopologyKind};
+use crate::transport::frame::Operation;
 
 /// Identifies a partial sum at one rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +38,8 @@ pub(crate) struct Transfer {
 pub(crate) struct Schedule {
     pub(crate) name: String,
     pub(crate) bucket_count: usize,
-    /// Whether each bucket ends only at its root.
-    pub(crate) is_scattered: bool,
+    /// An all-reduce, a reduce-scatter or an all-gather.
+    pub(crate) operation: Operation,
     /// The transfers of each round, sorted.
     pub(crate) rounds: Vec<Vec<Transfer>>,
     /// For (rank, partial sum), the coverages of the received partial sums that the rank adds to its own values. A
@@ -109,15 +110,38 @@ impl Schedule {
         }
         let mut rounds = vec![Vec::new(); round_count];
         transfer_rounds.into_iter().for_each(|(transfer, round)| rounds[round].push(transfer));
-        Self { name, bucket_count: root_groups.len(), is_scattered: false, rounds, operands }
+        Self { name, bucket_count: root_groups.len(), operation: Operation::AllReduce, rounds, operands }
     }
 
     /// Returns the reduction of bucket `i` to member `i`, without the broadcast.
     pub(crate) fn create_reduce_scatter(topology: &Topology) -> Self {
         let roots: Vec<NodeSet> = topology.iterate_members().map(NodeSet::from_node).collect();
-        let mut schedule = Self { is_scattered: true, ..Self::new("reduce-scatter".into(), topology, &roots) };
+        let mut schedule =
+            Self { operation: Operation::ReduceScatter, ..Self::new("reduce-scatter".into(), topology, &roots) };
         schedule.rounds.truncate(topology.compute_diameter());
         schedule
+    }
+
+    /// Returns the broadcast of bucket `i` from member `i`, in which each transfer is as early as possible.
+    pub(crate) fn create_all_gather(topology: &Topology) -> Self {
+        let (mut rounds, mut operands) = (vec![Vec::new(); topology.compute_diameter()], BTreeMap::new());
+        for (bucket, source) in topology.iterate_members().enumerate() {
+            let partial = PartialId { bucket, coverage: NodeSet::from_node(source) };
+            let tree = Forest::new(topology, partial.coverage);
+            operands.insert((source, partial), Vec::new());
+            for (receiver, sender) in tree.iterate_edges() {
+                let distance = std::iter::successors(tree.parents[sender], |&rank| tree.parents[rank]).count();
+                rounds[distance].push(Transfer { sender, receiver, partial });
+            }
+        }
+        rounds.iter_mut().for_each(|transfers| transfers.sort_unstable());
+        Self {
+            name: "all-gather".into(),
+            bucket_count: operands.len(),
+            operation: Operation::AllGather,
+            rounds,
+            operands,
+        }
     }
 }
 

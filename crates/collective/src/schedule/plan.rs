@@ -7,6 +7,7 @@ use caldera_system::{NodeSet, split_evenly};
 
 use super::{PartialId, Schedule};
 use crate::topology::Topology;
+use crate::transport::frame::Operation;
 
 /// Where a received partial sum is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +25,14 @@ pub(crate) struct Sum {
     /// Whether the caller's values are an operand.
     pub(crate) includes_values: bool,
     pub(crate) operands: Vec<ReceivedSum>,
-    /// Whether the sum is complete and replaces the caller's values.
-    pub(crate) is_stored: bool,
 }
 
 impl Sum {
+    /// Returns false for the caller's values alone, and for a forwarded sum.
+    pub(crate) fn is_computed(&self) -> bool {
+        self.includes_values && !self.operands.is_empty()
+    }
+
     pub(crate) fn get_forwarded_sum(&self) -> Option<ReceivedSum> {
         (!self.includes_values).then(|| self.operands[0])
     }
@@ -46,44 +50,35 @@ pub(crate) struct RoundPlan {
 #[derive(Clone, Debug)]
 pub(crate) struct RankPlan {
     pub(crate) name: String,
-    pub(crate) rank: usize,
-    pub(crate) rank_count: usize,
     pub(crate) bucket_count: usize,
-    pub(crate) is_scattered: bool,
     pub(crate) rounds: Vec<RoundPlan>,
-    /// The buckets that are not yet stored after the last round.
+    /// The buckets of the result.
     pub(crate) final_sums: Vec<Sum>,
     /// The links of each thread, as consecutive ranges that cover all links. Set by `assign_links`.
     pub(crate) thread_links: Vec<Range<usize>>,
+    /// The threads that run tasks, in ascending order. Set by `assign_links`.
+    pub(crate) task_threads: Vec<usize>,
 }
 
 struct SchedulePlanner<'a> {
     schedule: &'a Schedule,
     rank: usize,
-    all_ranks: NodeSet,
     received: BTreeMap<PartialId, ReceivedSum>,
-    is_bucket_stored: Vec<bool>,
 }
 
 impl SchedulePlanner<'_> {
     /// Panics unless the operands were received in earlier rounds and count each rank of the coverage exactly once.
     /// Receivers check each packed sum's coverage against the plan, so a completed all-reduce has full coverage.
     fn plan_sum(&mut self, partial: PartialId) -> Sum {
-        let is_complete = partial.coverage == self.all_ranks;
-        if self.is_bucket_stored[partial.bucket] {
-            assert!(is_complete, "{partial:?} needs values that were overwritten");
-            return Sum { partial, includes_values: true, operands: Vec::new(), is_stored: false };
-        }
         let Some(operands) = self.schedule.operands.get(&(self.rank, partial)) else {
-            return Sum { partial, includes_values: false, operands: vec![self.received[&partial]], is_stored: false };
+            return Sum { partial, includes_values: false, operands: vec![self.received[&partial]] };
         };
         let total = operands.iter().try_fold(NodeSet::from_node(self.rank), |total, &coverage| {
             (total & coverage).is_empty().then_some(total | coverage)
         });
         assert_eq!(total, Some(partial.coverage), "the operands must partition the coverage");
         let operands = operands.iter().map(|&coverage| self.received[&PartialId { coverage, ..partial }]).collect();
-        self.is_bucket_stored[partial.bucket] = is_complete;
-        Sum { partial, includes_values: true, operands, is_stored: is_complete }
+        Sum { partial, includes_values: true, operands }
     }
 }
 
@@ -95,8 +90,7 @@ impl RankPlan {
     /// `peers` has the rank at the end of each link, which need not be a member of `topology`.
     pub(crate) fn with_links(schedule: &Schedule, topology: &Topology, rank: usize, peers: &[usize]) -> Self {
         let find_link = |peer_rank| peers.iter().position(|&peer| peer == peer_rank).expect("transfers use links");
-        let (all_ranks, is_bucket_stored) = (topology.get_members(), vec![false; schedule.bucket_count]);
-        let mut planner = SchedulePlanner { schedule, rank, all_ranks, received: BTreeMap::new(), is_bucket_stored };
+        let mut planner = SchedulePlanner { schedule, rank, received: BTreeMap::new() };
         let mut rounds = Vec::new();
         for (round, transfers) in schedule.rounds.iter().enumerate() {
             let mut plan = RoundPlan {
@@ -120,48 +114,53 @@ impl RankPlan {
             }
             rounds.push(plan);
         }
-        let is_root = |bucket| schedule.operands.contains_key(&(rank, PartialId { bucket, coverage: all_ranks }));
-        let is_needed =
-            |&bucket: &usize| !planner.is_bucket_stored[bucket] && (!schedule.is_scattered || is_root(bucket));
-        let buckets: Vec<_> = (0..schedule.bucket_count).filter(is_needed).collect();
-        let final_sums =
-            buckets.into_iter().map(|bucket| planner.plan_sum(PartialId { bucket, coverage: all_ranks })).collect();
+        let totals = (0..schedule.bucket_count).map(|bucket| PartialId { bucket, coverage: topology.get_members() });
+        let results: Vec<_> = match schedule.operation {
+            Operation::AllGather => planner.received.keys().copied().collect(),
+            Operation::ReduceScatter => {
+                totals.filter(|&total| schedule.operands.contains_key(&(rank, total))).collect()
+            }
+            _ => totals.collect(),
+        };
+        let mut final_sums: Vec<_> = results.into_iter().map(|partial| planner.plan_sum(partial)).collect();
+        final_sums.sort_by_key(|sum| sum.operands.iter().map(|operand| operand.round).max());
         Self {
             name: schedule.name.clone(),
-            rank,
-            rank_count: topology.get_rank_count(),
             bucket_count: schedule.bucket_count,
-            is_scattered: schedule.is_scattered,
             rounds,
             final_sums,
             thread_links: Vec::new(),
+            task_threads: Vec::new(),
         }
+    }
+
+    /// Returns the first round from `first_round` on that sends a frame on `link`, or the round count.
+    pub(crate) fn find_send_round(&self, link: usize, first_round: usize) -> usize {
+        first_round + self.rounds[first_round..].iter().take_while(|round| round.sends[link].is_empty()).count()
+    }
+
+    /// Like `find_send_round`, for a received frame.
+    pub(crate) fn find_receive_round(&self, link: usize, first_round: usize) -> usize {
+        first_round + self.rounds[first_round..].iter().take_while(|round| round.receives[link].is_empty()).count()
     }
 
     /// Gives each thread consecutive links, such that the fewest send calls follow each other.
     pub(crate) fn assign_links(&mut self, thread_count: usize) {
-        let Self { rank, rank_count, bucket_count, ref rounds, .. } = *self;
+        let rounds = &self.rounds;
         let link_count = rounds.first().map_or(0, |round| round.sends.len());
-        let is_used = |&link: &usize| rounds.iter().any(|round| !round.sends[link].is_empty());
+        let is_used = |&link: &usize| self.find_send_round(link, 0) < rounds.len();
         let used_links: Vec<_> = (0..link_count).filter(is_used).collect();
-        let get_used_link = |index: usize| used_links.get(index).copied().unwrap_or(link_count);
-        let split_links = |get_start: &dyn Fn(usize) -> usize| -> Vec<_> {
-            let get_bound = |thread_index| if thread_index == 0 { 0 } else { get_start(thread_index) };
+        // `count_links(thread_index)` is the number of used links of the earlier threads.
+        let split_links = |count_links: &dyn Fn(usize) -> usize| -> Vec<_> {
+            let get_bound = |thread_index| match count_links(thread_index) {
+                0 if thread_index < thread_count => 0,
+                count => used_links.get(count).copied().unwrap_or(link_count),
+            };
             (0..thread_count).map(|thread_index| get_bound(thread_index)..get_bound(thread_index + 1)).collect()
         };
-        let get_part_start = |count, thread_index| split_evenly(count, thread_count, thread_index).start;
-        let mut candidates = Vec::new();
-        // A thread that has the links to the roots of the buckets in its result keeps those values in its cache. In one
-        // round, equal runs of peers spread the ranks with fewer threads.
-        if link_count + 1 == rank_count && (bucket_count > 1 || rank_count.is_multiple_of(thread_count)) {
-            let get_first_peer = |thread_index| get_part_start(rank_count, thread_index);
-            candidates.push(split_links(&|index| get_first_peer(index) - usize::from(get_first_peer(index) > rank)));
-        }
-        // The first threads have the fewest rows, so they are offered the most links.
-        let used_count = used_links.len();
-        candidates
-            .push(split_links(&|index| get_used_link(used_count - get_part_start(used_count, thread_count - index))));
-        candidates.push(split_links(&|index| get_used_link(get_part_start(used_count, index))));
+        let count_links = |thread_index| split_evenly(used_links.len(), thread_count, thread_index).start;
+        let candidates =
+            [split_links(&|index| used_links.len() - count_links(thread_count - index)), split_links(&count_links)];
         let count_serial_sends = |thread_links: &Vec<Range<usize>>| -> usize {
             let count_sends = |sends: &[Vec<usize>]| sends.iter().filter(|sums| !sums.is_empty()).count();
             let get_maximum =
@@ -169,5 +168,9 @@ impl RankPlan {
             rounds.iter().filter_map(get_maximum).sum()
         };
         self.thread_links = candidates.into_iter().min_by_key(count_serial_sends).expect("there are two candidates");
+        // Tasks would only delay the links if enough threads have none. Those of a reduction mostly follow its last frames.
+        let min_thread_count = used_links.len() * if self.final_sums.iter().any(Sum::is_computed) { 3 } else { 2 };
+        let runs_tasks = |&index: &usize| thread_count < min_thread_count || self.thread_links[index].is_empty();
+        self.task_threads = (0..thread_count).filter(|index| used_links.is_empty() || runs_tasks(index)).collect();
     }
 }

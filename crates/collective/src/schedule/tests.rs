@@ -19,21 +19,17 @@ fn expand_coverage(coverage: NodeSet) -> Counts {
 fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
     let rank_count = topology.get_rank_count();
     let plans: Vec<_> = (0..rank_count).map(|rank| RankPlan::new(schedule, topology, rank)).collect();
-    let mut values: Vec<_> =
-        (0..rank_count).map(|rank| vec![expand_coverage(NodeSet::from_node(rank)); schedule.bucket_count]).collect();
     // Keyed by (receiver, round, link, index).
     let mut received: BTreeMap<_, (usize, Counts)> = BTreeMap::new();
-    let mut evaluate_sum = |rank: usize, sum: &Sum, received: &BTreeMap<_, (usize, Counts)>| {
-        let mut counts = if sum.includes_values { values[rank][sum.partial.bucket] } else { Counts::default() };
+    let evaluate_sum = |rank: usize, sum: &Sum, received: &BTreeMap<_, (usize, Counts)>| {
+        let mut counts =
+            if sum.includes_values { expand_coverage(NodeSet::from_node(rank)) } else { Counts::default() };
         for source in &sum.operands {
             let (bucket, operand) = received[&(rank, source.round, source.link, source.index)];
             assert_eq!(bucket, sum.partial.bucket);
             counts.iter_mut().zip(operand).for_each(|(count, added)| *count += added);
         }
         assert_eq!(counts, expand_coverage(sum.partial.coverage), "{} on {topology:?}", schedule.name);
-        if sum.is_stored {
-            values[rank][sum.partial.bucket] = counts;
-        }
         counts
     };
     for round in 0..schedule.rounds.len() {
@@ -54,11 +50,13 @@ fn simulate_schedule(schedule: &Schedule, topology: &Topology) {
         received.append(&mut arrivals);
     }
     for (rank, plan) in plans.iter().enumerate() {
+        let mut buckets: Vec<_> = plan.final_sums.iter().map(|sum| sum.partial.bucket).collect();
+        buckets.sort_unstable();
+        assert!(buckets.into_iter().eq(0..schedule.bucket_count));
         for sum in &plan.final_sums {
-            evaluate_sum(rank, &Sum { is_stored: true, ..sum.clone() }, &received);
+            assert_eq!(evaluate_sum(rank, sum, &received), expand_coverage(topology.get_members()));
         }
     }
-    assert!(values.iter().flatten().all(|counts| *counts == expand_coverage(topology.get_members())));
 }
 
 fn check_topology(topology: &Topology) {

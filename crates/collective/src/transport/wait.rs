@@ -121,15 +121,19 @@ impl<'a> Waiter<'a> {
 
     /// Waits until `is_ready` returns true, for a condition that another thread of this rank sets.
     pub(crate) fn wait_until(&self, is_ready: impl Fn() -> bool) -> Result<(), CollectiveError> {
-        let (mut start_ns, mut backoff) = (None, Backoff::new(self.context.policy));
+        let mut wait = LinkWait::new(self.context.policy);
         while !is_ready() {
-            self.context.check_running()?;
-            if self.run_idle() {
-                continue;
-            }
-            let now_ns = get_monotonic_ns();
-            match now_ns - *start_ns.get_or_insert(now_ns) {
-                ..SPIN_DURATION_NS => backoff.wait(),
+            self.pause_for_threads(&mut wait)?;
+        }
+        Ok(())
+    }
+
+    /// Spends the time until the next check of such a condition.
+    pub(crate) fn pause_for_threads(&self, wait: &mut LinkWait) -> Result<(), CollectiveError> {
+        self.context.check_running()?;
+        if !self.run_idle() {
+            match get_monotonic_ns() - wait.start_ns {
+                ..SPIN_DURATION_NS => wait.backoff.wait(),
                 elapsed_ns => std::thread::sleep(Duration::from_nanos((elapsed_ns / 64).min(MAX_SLEEP_NS))),
             }
         }

@@ -1,8 +1,12 @@
 //! Seeded inputs and in-process groups.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+use std::sync::Mutex;
+use std::task::Poll;
+
 use caldera_collective::{
-    Communicator, CommunicatorOptions, Link, LinkEmulation, LinkStream, Topology, connect_local_group,
+    CollectiveError, Communicator, CommunicatorOptions, GatheredRows, Link, LinkEmulation, LinkStream, Topology, Wait,
+    connect_local_group,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
@@ -93,4 +97,42 @@ pub fn run_ranks<T: Send>(
 
 pub fn run_group<T: Send>(topology: &Topology, run: impl Fn(&mut Communicator, &ThreadPool) -> T + Sync) -> Vec<T> {
     run_ranks(connect_local_group(topology, LinkEmulation::default(), WaitPolicy::Park), run)
+}
+
+/// Polls until `poll` is ready, either in one blocking call or between calls of `poll_links`.
+pub fn complete_operation<T>(
+    (communicator, pool): (&mut Communicator, &ThreadPool),
+    mut poll: impl FnMut(&mut Communicator) -> Poll<Result<T, CollectiveError>>,
+) -> T {
+    loop {
+        match poll(communicator) {
+            Poll::Ready(result) => return result.unwrap(),
+            Poll::Pending => communicator.poll_links(pool, Wait::BLOCKING).unwrap(),
+        }
+    }
+}
+
+/// Runs an all-gather, and asserts that it delivers each row of the other ranks once.
+pub fn check_all_gather((communicator, pool): (&mut Communicator, &ThreadPool), row_bounds: &[usize], wait: Wait) {
+    let (rank, row_byte_count, decoded_rows) = (communicator.get_rank(), 4001, Mutex::new(Vec::new()));
+    let create_row =
+        |row: usize| Vec::from_iter((0..row_byte_count).map(|index| (index * 7 + row * (index % 5)) as u8));
+    let rows = GatheredRows {
+        row_bounds,
+        row_byte_count,
+        term: 1 << rank,
+        encode_row: &|row, bytes| bytes.copy_from_slice(&create_row(row)),
+        prefetch_row: &|_| {},
+        decode_row: &|source, row, bytes| {
+            decoded_rows.lock().unwrap().push((source, row, bytes == create_row(row)));
+            Ok(())
+        },
+    };
+    let total =
+        complete_operation((communicator, pool), |communicator| communicator.poll_all_gather(pool, 1, rows, wait));
+    let (rank_count, mut decoded_rows) = (communicator.get_rank_count(), decoded_rows.into_inner().unwrap());
+    decoded_rows.sort_unstable();
+    let list_rows = |source: usize| (row_bounds[source]..row_bounds[source + 1]).map(move |row| (source, row, true));
+    assert!(decoded_rows.into_iter().eq((0..rank_count).filter(|&source| source != rank).flat_map(list_rows)));
+    assert_eq!(total, (1 << rank_count) - 1);
 }

@@ -2,7 +2,6 @@
 //! vector width, the tile height or the thread.
 
 mod block;
-mod buffered;
 mod chain;
 mod column_plan;
 mod column_task;
@@ -12,12 +11,15 @@ mod project;
 mod reduce;
 mod reduce_tile;
 mod schedule;
+mod stripe_buffer;
+mod striped;
 mod tile;
 mod verify;
 
 pub use project::{GatedProjection, Projection};
-pub use reduce::ReducedProjection;
+pub use reduce::{ReducedProjection, StripedSums};
 pub(crate) use schedule::MIN_ROW_SPLIT_ROW_COUNT;
+pub use striped::{StripeSink, StripeSums, StripedProduct};
 
 use crate::activations::{Activations, BLOCK_WIDTH};
 use crate::matrix::Panels;

@@ -1,26 +1,29 @@
 //! Products that are split by input row: each slice's contribution is rounded to an integer and added to the sums.
 //!
 //! Each thread runs all jobs, for its own output columns or output rows, so no two threads write the same sum. Many jobs
-//! on the same rows take the path of `buffered` instead.
+//! on the same rows take the path of `striped` instead, and so does a product that a reduction consumes.
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use caldera_system::{SharedSlice, ThreadPool};
 
 use super::assert_readable;
-use super::buffered::{BufferedReduction, should_buffer_sums};
 use super::reduce_tile::{Output, ReducedJob, ReducedProduct};
 use super::schedule::{JobSizes, Piece, estimate_panel_cost, get_chunk_row_count};
-use crate::activations::{Activations, BLOCK_WIDTH};
+use super::striped::{StripedProduct, fits_narrow_sums};
+use crate::activations::{ActivationForms, Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::{Matrix, PANEL_WIDTH};
-use crate::simd::Simd;
+use crate::simd::{LANE_COUNT, Simd};
 use crate::sum_checksum::ChecksumTerms;
 
 /// The weights over which the tiles of rows pass in turn while the next ones are prefetched, in lines.
 const GROUP_LINE_COUNT: usize = 1024;
 const MAX_CHUNK_ROW_COUNT: usize = 24 * 64;
+/// Stripes are faster if a row occurs in at least this many jobs on average.
+const MIN_STRIPED_JOBS_PER_ROW: usize = 3;
 
 /// For each `i` and each slice of `matrix`: `sums[output_rows[i]] += round_ties_even(dot * multipliers[i])`, where
 /// `dot` is the product of the slice and the matching columns of input row `input_rows[i]`. The remainder form of
@@ -38,21 +41,35 @@ pub struct ReducedProjection<'a> {
     pub multipliers: &'a [f32],
 }
 
+/// The 64-bit sums to which a `StripedProduct` adds, as in `Kernels::project_reduced`.
+pub struct StripedSums<'a> {
+    pub sums: &'a mut [i64],
+    /// One for each row.
+    pub failures: &'a mut [i64],
+    /// That of the earlier contributions, or `None` if all sums are zero.
+    pub checksum: Option<i64>,
+    /// The panels form even ranges, which finish one after another.
+    pub range_count: usize,
+    /// Each range has this many even parts, and no stripe spans two.
+    pub bucket_count: usize,
+}
+
 #[derive(Default)]
-struct ReducedPlan<'a> {
-    jobs: Vec<ReducedJob<'a>>,
+pub(super) struct ReducedPlan<'a> {
+    pub(super) jobs: Vec<ReducedJob<'a>>,
     /// The selected panels of the matrices, and their length with the others.
     first_panel: usize,
-    panel_count: usize,
+    pub(super) panel_count: usize,
     row_length: usize,
-    workload: JobSizes,
+    pub(super) workload: JobSizes,
 }
 
 impl<'a> ReducedPlan<'a> {
-    fn new(job_count: usize, get_job: &dyn Fn(usize) -> ReducedProjection<'a>, selection: Range<usize>) -> Self {
-        let mut plan = Self { jobs: Vec::with_capacity(job_count), first_panel: selection.start, ..Self::default() };
-        for ReducedProjection { matrix, slice_width, input_rows, input_column, output_rows, multipliers } in
-            (0..job_count).map(get_job)
+    fn new(jobs: &mut dyn Iterator<Item = (&'a Activations, ReducedProjection<'a>)>, selection: Range<usize>) -> Self {
+        let mut plan =
+            Self { jobs: Vec::with_capacity(jobs.size_hint().0), first_panel: selection.start, ..Self::default() };
+        for (input, ReducedProjection { matrix, slice_width, input_rows, input_column, output_rows, multipliers }) in
+            jobs
         {
             let layout = matrix.get_layout();
             assert_eq!(input_rows.len(), output_rows.len(), "input_rows and output_rows differ in length");
@@ -78,6 +95,7 @@ impl<'a> ReducedPlan<'a> {
             plan.workload.add_job(&[panels], output_rows, 4 * plan.panel_count, cost);
             let (slice_block_count, first_input_block) = (slice_width / BLOCK_WIDTH, input_column / BLOCK_WIDTH);
             plan.jobs.push(ReducedJob {
+                input,
                 panels,
                 slice_block_count,
                 first_input_block,
@@ -87,6 +105,27 @@ impl<'a> ReducedPlan<'a> {
             });
         }
         plan
+    }
+
+    /// Panics if a job is out of bounds.
+    fn create_output<'o>(&self, pool: &ThreadPool, sums: &'o mut [i64], failures: &'o mut [i64]) -> Output<'o> {
+        let (row_count, row_length) = (self.workload.row_count, self.row_length);
+        for job in &self.jobs {
+            assert_readable(job.input, job.panels, job.input_rows, job.first_input_block);
+            assert_eq!(job.input_rows.len(), job.multipliers.len(), "input_rows and multipliers differ in length");
+        }
+        assert!(
+            row_count * row_length <= sums.len() && row_count <= failures.len(),
+            "{row_count} rows of {row_length} values exceed {} sums or {} failures",
+            sums.len(),
+            failures.len()
+        );
+        Output {
+            sums: SharedSlice::new(&mut sums[self.first_panel * PANEL_WIDTH..]),
+            failures: SharedSlice::new(failures),
+            row_length,
+            wait_policy: pool.get_wait_policy(),
+        }
     }
 
     fn visit_bytes(&self, thread_index: usize, thread_count: usize, visit: &mut dyn FnMut(&'a [u8])) {
@@ -127,10 +166,31 @@ impl Kernels {
         sums: &mut [i64],
         failures: &mut [i64],
     ) -> i64 {
-        let plan = ReducedPlan::new(job_count, &get_job, panels);
-        ChecksumTerms::collect_checksum(pool, |checksum| {
-            run_reduced_projections(self, pool, input, &plan, sums, failures, checksum)
-        })
+        let plan = ReducedPlan::new(&mut (0..job_count).map(|index| (input, get_job(index))), panels);
+        run_reduced_projections(self, pool, plan, sums, failures)
+    }
+
+    /// Prepares `jobs`, each with its input, such that the sinks of the product get what `project_reduced` would leave in
+    /// `target`. Jobs that could overflow 32-bit sums already run here.
+    pub fn plan_striped_product<'a, 'm: 'a>(
+        self,
+        pool: &ThreadPool,
+        mut jobs: impl Iterator<Item = (&'m Activations, ReducedProjection<'m>)>,
+        StripedSums { sums, failures, mut checksum, range_count, bucket_count }: StripedSums<'a>,
+    ) -> StripedProduct<'a> {
+        let (mut plan, row_length) = (ReducedPlan::new(&mut jobs, 0..usize::MAX), sums.len() / failures.len().max(1));
+        assert!(
+            plan.jobs.is_empty() || plan.row_length == row_length,
+            "output_count is not the row length {row_length}"
+        );
+        if !fits_narrow_sums(&plan) {
+            let added_checksum = run_reduced_projections(self, pool, std::mem::take(&mut plan), sums, failures);
+            checksum = Some(added_checksum.wrapping_add(checksum.unwrap_or(0)));
+        }
+        (plan.row_length, plan.panel_count) = (row_length, row_length / PANEL_WIDTH);
+        plan.workload.row_count = plan.workload.row_count.max(failures.len());
+        let output = plan.create_output(pool, sums, failures);
+        StripedProduct::new(self, pool, (plan, output), (range_count, bucket_count), checksum)
     }
 
     /// Visits the weights that thread `thread_index` reads in `project_reduced` with the same jobs, job by job.
@@ -143,54 +203,40 @@ impl Kernels {
         thread_count: usize,
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        let plan = ReducedPlan::new(job_count, &get_job, 0..usize::MAX);
+        static NO_INPUT: LazyLock<Activations> = LazyLock::new(|| Activations::new(0, 0, ActivationForms::default()));
+        let plan = ReducedPlan::new(&mut (0..job_count).map(|index| (&*NO_INPUT, get_job(index))), 0..usize::MAX);
         plan.visit_bytes(thread_index, thread_count, &mut visit);
     }
 }
 
+/// Returns the checksum of the contributions.
 fn run_reduced_projections(
     kernels: Kernels,
     pool: &ThreadPool,
-    input: &Activations,
-    plan: &ReducedPlan<'_>,
+    plan: ReducedPlan<'_>,
     sums: &mut [i64],
     failures: &mut [i64],
-    checksum: ChecksumTerms,
-) {
-    let (row_count, row_length) = (plan.workload.row_count, plan.row_length);
+) -> i64 {
     if plan.jobs.is_empty() {
-        return;
+        return 0;
     }
-    for job in &plan.jobs {
-        assert_readable(input, job.panels, job.input_rows, job.first_input_block);
-        assert_eq!(job.input_rows.len(), job.multipliers.len(), "input_rows and multipliers differ in length");
-    }
-    assert!(
-        row_count * row_length <= sums.len() && row_count <= failures.len(),
-        "{row_count} rows of {row_length} values exceed {} sums or {} failures",
-        sums.len(),
-        failures.len()
-    );
-    let output = Output {
-        sums: SharedSlice::new(&mut sums[plan.first_panel * PANEL_WIDTH..]),
-        failures: SharedSlice::new(failures),
-        checksum,
-        row_length,
-        wait_policy: pool.get_wait_policy(),
-    };
-    let jobs = plan.jobs.as_slice();
-    if should_buffer_sums(input, jobs, row_count) {
-        return BufferedReduction::run_jobs(kernels, pool, (input, &output), jobs, plan.panel_count, &plan.workload);
+    let (output, jobs) = (plan.create_output(pool, sums, failures), plan.jobs.as_slice());
+    let job_row_count: usize = jobs.iter().map(|job| job.output_rows.len()).sum();
+    if job_row_count >= MIN_STRIPED_JOBS_PER_ROW * plan.workload.row_count && fits_narrow_sums(&plan) {
+        return StripedProduct::new(kernels, pool, (plan, output), (1, 1), None).add_to_sums(pool);
     }
     let group_count = plan.panel_count / get_group_length(&jobs[0]);
-    plan.workload.run_pieces(pool, plan.panel_count, group_count, move |piece| {
-        dispatch!(kernels, |simd| reduce_piece(simd, input, jobs, &output, &piece));
-    });
+    ChecksumTerms::collect_checksum(pool, |checksum| {
+        plan.workload.run_pieces(pool, plan.panel_count, group_count, move |piece| {
+            let lane_totals = dispatch!(kernels, |simd| reduce_piece(simd, jobs, &output, &piece));
+            checksum.add_sums(piece.thread_index, &lane_totals);
+        });
+    })
 }
 
-/// Adds the contributions of `jobs` to the sums of `piece`, which the calling thread owns.
+/// Adds the contributions of `jobs` to the sums of `piece`, which the calling thread owns, and returns their lane totals.
 #[inline(always)]
-fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], output: &Output, piece: &Piece) {
+fn reduce_piece<S: Simd>(simd: S, jobs: &[ReducedJob], output: &Output, piece: &Piece) -> [i64; LANE_COUNT] {
     let (panels, lane_totals) = (piece.items.clone(), &Cell::default());
     for (job_index, job) in jobs.iter().enumerate() {
         let rows = piece.select_rows(job.output_rows);
@@ -215,7 +261,7 @@ fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], outp
                         .select_panels(next_panels.start..end_panel)
                 });
                 let job = chunk.select_panels(first_panel..end_panel);
-                ReducedProduct { job, first_panel, input, output, narrow_target: None, lane_totals }.compute_tiles(
+                ReducedProduct { job, first_panel, output, narrow_target: None, lane_totals }.compute_tiles(
                     simd,
                     next_job.as_ref(),
                     piece.is_streaming,
@@ -223,7 +269,7 @@ fn reduce_piece<S: Simd>(simd: S, input: &Activations, jobs: &[ReducedJob], outp
             }
         }
     }
-    output.checksum.add_sums(piece.thread_index, &lane_totals.get());
+    lane_totals.get()
 }
 
 /// Returns the panel count of a group.

@@ -18,7 +18,6 @@ use super::verify::PanelVerifier;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
-use crate::sum_checksum::ChecksumTerms;
 use crate::vector_math::ROUNDING_BIAS;
 
 /// A contribution of this magnitude or more is a failure, so the sum of 2^16 contributions cannot overflow.
@@ -32,12 +31,26 @@ const PREFETCHED_BLOCK_COUNT: usize = 12;
 const SIGN_AND_EXPONENT_MASK: i32 = !0 << 23;
 
 /// The 32-bit sums of one panel and one row.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct NarrowSums(pub(super) [[i32; LANE_COUNT]; 2]);
+pub(super) struct NarrowSums([[i32; LANE_COUNT]; 2]);
+
+impl NarrowSums {
+    #[inline(always)]
+    pub(super) fn load_vectors<S: Simd>(&self, simd: S) -> [S::I32; 2] {
+        [simd.load_bytes(bytemuck::cast_slice(&self.0[0])), simd.load_bytes(bytemuck::cast_slice(&self.0[1]))]
+    }
+
+    #[inline(always)]
+    pub(super) fn add_vectors<S: Simd>(&mut self, simd: S, addends: [S::I32; 2]) {
+        let [low, high] = self.load_vectors(simd);
+        self.0 = [simd.to_array_i32(simd.add_i32(low, addends[0])), simd.to_array_i32(simd.add_i32(high, addends[1]))];
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct ReducedJob<'a> {
+    pub(super) input: &'a Activations,
     pub(super) panels: Panels<'a>,
     pub(super) slice_block_count: usize,
     pub(super) first_input_block: usize,
@@ -75,7 +88,6 @@ impl<'a> ReducedJob<'a> {
 pub(super) struct Output<'a> {
     pub(super) sums: SharedSlice<'a, i64>,
     pub(super) failures: SharedSlice<'a, i64>,
-    pub(super) checksum: ChecksumTerms<'a>,
     pub(super) row_length: usize,
     pub(super) wait_policy: WaitPolicy,
 }
@@ -92,7 +104,7 @@ impl Output<'_> {
     }
 
     /// Polls, because a thread that slept in `Mutex::lock` would wake up long after a holder's few microseconds.
-    pub(super) fn lock_sums<'l>(&self, lock: &'l Mutex<()>) -> MutexGuard<'l, ()> {
+    pub(super) fn lock_sums<'l, T>(&self, lock: &'l Mutex<T>) -> MutexGuard<'l, T> {
         let mut backoff = Backoff::new(self.wait_policy);
         loop {
             match lock.try_lock() {
@@ -114,15 +126,14 @@ pub(super) struct NarrowTarget<'a> {
     /// Indexed by `row * row_stride + panel offset`.
     pub(super) sums: SharedSlice<'a, NarrowSums>,
     pub(super) row_stride: usize,
-    /// Guards the 64-bit sums of these panels.
-    pub(super) lock: &'a Mutex<()>,
+    /// Guards the 64-bit sums of these panels, and is set when the general path adds to them.
+    pub(super) has_wide_sums: &'a Mutex<bool>,
 }
 
 /// The rows of a job and one group of panels. Without a `narrow_target`, the calling thread must own their sums.
 pub(super) struct ReducedProduct<'a> {
     pub(super) job: ReducedJob<'a>,
     pub(super) first_panel: usize,
-    pub(super) input: &'a Activations,
     pub(super) output: &'a Output<'a>,
     pub(super) narrow_target: Option<NarrowTarget<'a>>,
     /// Also receives everything that is added to the 64-bit sums.
@@ -161,7 +172,7 @@ impl ReducedProduct<'_> {
     #[inline(always)]
     pub(super) fn compute_tiles<S: Simd>(self, simd: S, next_job: Option<&ReducedJob>, is_streaming: bool) {
         caldera_system::record_work_unit();
-        let (job, input) = (self.job, self.input);
+        let (job, input) = (self.job, self.job.input);
         let (row_count, height) = (job.input_rows.len(), get_tile_height::<S>(job.panels));
         let part_offsets = input.list_part_offsets(job.panels.weight_type);
         let pass_count = split_into_tiles(row_count, height).count() * part_offsets.len();
@@ -193,10 +204,10 @@ impl ReducedProduct<'_> {
                 for tile in split_into_tiles(row_count, height) {
                     match next_job {
                         Some(_) if tile.end < row_count => {
-                            prefetch_inputs(input, &job, tile.end..row_count.min(tile.end + height))
+                            prefetch_inputs(&job, tile.end..row_count.min(tile.end + height))
                         }
                         Some(next_job) if is_last => {
-                            prefetch_inputs(input, next_job, 0..next_job.input_rows.len().min(height))
+                            prefetch_inputs(next_job, 0..next_job.input_rows.len().min(height))
                         }
                         _ => {}
                     }
@@ -221,7 +232,7 @@ impl ReducedProduct<'_> {
 }
 
 #[inline(always)]
-fn prefetch_inputs(input: &Activations, job: &ReducedJob, rows: Range<usize>) {
+fn prefetch_inputs(job @ ReducedJob { input, .. }: &ReducedJob, rows: Range<usize>) {
     if job.panels.weight_type.is_quantized() {
         for &row in &job.input_rows[rows] {
             let blocks = &input.get_quantized_blocks()[row as usize * input.get_row_stride() + job.first_input_block..];
@@ -309,7 +320,7 @@ impl TileKernel for ReducedTile<'_, '_> {
         let ReducedJob { panels, slice_block_count, first_input_block, .. } = self.job;
         let (multipliers, output_rows) = (&self.job.multipliers[..R], &self.job.output_rows[..R]);
         let block_count = panels.block_count as usize;
-        let inputs = TileInputs::<F, R>::new(self.product.input, self.job.input_rows, first_input_block, block_count);
+        let inputs = TileInputs::<F, R>::new(self.job.input, self.job.input_rows, first_input_block, block_count);
         assert!(panels.weight_type == F::TYPE);
         let (mut prefetcher, mut verifier) = (*self.prefetcher, self.verifier.take());
         // The sign of zero does not affect a contribution, and with this one the first FMA becomes a multiplication.
@@ -354,9 +365,7 @@ impl TileKernel for ReducedTile<'_, '_> {
                     for row in 0..R {
                         // SAFETY: `locate_sums` checked the bounds, and the buffer belongs to this thread.
                         let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<NarrowSums>() };
-                        for (sums, total) in sums.0.iter_mut().zip(totals[row]) {
-                            *sums = simd.to_array_i32(simd.add_i32(simd.load_bytes(bytemuck::cast_slice(sums)), total));
-                        }
+                        sums.add_vectors(simd, totals[row]);
                     }
                     continue;
                 }
@@ -380,7 +389,9 @@ impl ReducedTile<'_, '_> {
     #[cold]
     #[inline(never)]
     fn run_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
-        let _guard = self.product.narrow_target.as_ref().map(|target| self.product.output.lock_sums(target.lock));
+        let target = self.product.narrow_target.as_ref();
+        let mut guard = target.map(|target| self.product.output.lock_sums(target.has_wide_sums));
+        guard.iter_mut().for_each(|has_wide_sums| **has_wide_sums = true);
         simd.vectorize(
             #[inline(always)]
             || self.reduce_wide(simd, panel_offset, blocks),
@@ -392,7 +403,7 @@ impl ReducedTile<'_, '_> {
     fn reduce_wide<S: Simd>(&self, simd: S, panel_offset: usize, blocks: Range<usize>) {
         let ReducedJob { slice_block_count, first_input_block, input_rows: rows, output_rows, multipliers, .. } =
             self.job;
-        let ReducedProduct { input: activations, output, first_panel, .. } = *self.product;
+        let (ReducedProduct { output, first_panel, .. }, activations) = (self.product, self.job.input);
         let panel = self.product.job.panels.select(panel_offset..panel_offset + 1);
         let (outputs, prefetcher) = (&mut [PanelRow::default(); MAX_TILE_HEIGHT], &mut PanelPrefetcher::default());
         for blocks in split_blocks(blocks, slice_block_count) {

@@ -1,7 +1,7 @@
-//! Runs the tasks of several micro-batches on the driver thread. It alone runs collectives and serves the links. Kernels
+//! Runs the tasks of several micro-batches on the driver thread. It alone waits for collectives and polls the links. Kernels
 //! block and use all threads, so only computation and transmission overlap.
 
-use std::task::{Poll, ready};
+use std::task::Poll;
 
 use caldera_collective::{CollectiveError, Communicator, Wait};
 
@@ -127,8 +127,14 @@ impl Dispatcher<'_> {
                 Task::AwaitTurn(_) => return Ok(status),
                 Task::Compute(task) => {
                     let joint_experts = batch.joint_experts.as_deref_mut().map(|experts| (experts, active.pass_index));
-                    let resources =
-                        TaskResources { context: &self.context, states: self.states, joint_experts, is_interleaved };
+                    let links = self.communicator.as_deref_mut().map(|communicator| (communicator, active.channel));
+                    let resources = TaskResources {
+                        context: &self.context,
+                        states: self.states,
+                        joint_experts,
+                        links,
+                        is_interleaved,
+                    };
                     let turn_count = pass.count_turns();
                     pass.next_task = pass.run_task(task, resources)?;
                     if is_interleaved && matches!(pass.next_task, Task::Compute(_)) {
@@ -141,11 +147,6 @@ impl Dispatcher<'_> {
                 Task::Collective(collective) => {
                     if !std::mem::replace(&mut active.has_started_collective, true) {
                         (self.on_progress)();
-                        if let (Collective::ReduceSums, Some(flag)) =
-                            (collective, &self.context.shard.sum_mismatch_flag)
-                        {
-                            flag.record_check(pass.batch.residual.are_sums_intact(self.context.pool));
-                        }
                     }
                     if self.poll_collective(pass, collective, active.channel, is_interleaved)?.is_pending() {
                         return Ok(status);
@@ -164,38 +165,35 @@ impl Dispatcher<'_> {
         is_interleaved: bool,
     ) -> Poll<Result<(), CollectiveError>> {
         let Some(communicator) = self.communicator.as_deref_mut() else { return Poll::Ready(Ok(())) };
-        let (LayerContext { shard, pool, .. }, stage) = (&self.context, pass.get_target_stage());
-        let MicroBatch { residual, input, mixers, prefetcher, scattered_rows, message, .. } = &mut *pass.batch;
-        let wait = if is_interleaved { Wait::None } else { Wait::BLOCKING };
-        let poll = match collective {
-            Collective::ExchangeSums(layer_index) => {
-                communicator.poll_all_reduce(pool, channel, mixers.get_exchange_sums(layer_index), wait)
-            }
-            Collective::ReduceSums => {
-                let reads = UpcomingReads { shard, states: self.states, mixers, rows: &input.rows, stage };
-                let prefetch = |thread_index| prefetcher.prefetch_next_bytes(&reads, thread_index);
-                let wait = if is_interleaved { Wait::None } else { Wait::Blocking(&prefetch) };
-                match scattered_rows {
-                    None => communicator.poll_all_reduce(pool, channel, residual.get_sums_and_checksum(), wait),
-                    Some(rows) => communicator.poll_reduce_scatter(
-                        pool,
-                        channel,
-                        residual.get_sums(),
-                        &rows.list_value_bounds(shard.config.hidden_size),
-                        wait,
-                    ),
-                }
-            }
-            Collective::GatherRows => communicator.poll_all_gather(pool, channel, message.get_bytes(), wait),
-        };
-        self.context.record_part(|times| &mut times.wait_ns);
-        ready!(poll)?;
-        if let Collective::GatherRows = collective {
-            let members = self.context.get_participants().iter();
-            let messages: Vec<_> =
-                members.map(|rank| (rank, communicator.get_gathered_message(channel, rank))).collect();
-            pass.batch.receive_rows(&self.context, stage, &messages)?;
+        let (context @ LayerContext { shard, pool, .. }, stage) = (&self.context, pass.get_target_stage());
+        let MicroBatch { residual, input, mixers, mlp, prefetcher, scattered_rows, .. } = &mut *pass.batch;
+        if let Collective::ExchangeSums(layer_index) = collective {
+            let wait = if is_interleaved { Wait::None } else { Wait::BLOCKING };
+            let poll = communicator.poll_all_reduce(pool, channel, mixers.get_exchange_sums(layer_index), wait);
+            context.record_part(|times| &mut times.wait_ns);
+            return poll;
         }
-        Poll::Ready(Ok(()))
+        let reads = UpcomingReads { shard, states: self.states, mixers, rows: &input.rows, stage };
+        let prefetch = |thread_index| prefetcher.prefetch_next_bytes(&reads, thread_index);
+        let wait = if is_interleaved { Wait::None } else { Wait::Blocking(&prefetch) };
+        let poll = match scattered_rows {
+            Some(rows) if matches!(collective, Collective::GatherRows) => {
+                let buffers = (residual, &mut input.activations, &mut mlp.routes[..]);
+                rows.poll_gather(context, stage, buffers, (communicator, channel), wait)
+            }
+            _ => {
+                if !residual.is_reducing {
+                    residual.complete_output(
+                        context,
+                        Some((communicator, channel)),
+                        scattered_rows.as_ref(),
+                        |_| {},
+                    )?;
+                }
+                residual.poll_reduction(context, (communicator, channel), wait)
+            }
+        };
+        context.record_part(|times| &mut times.wait_ns);
+        poll
     }
 }

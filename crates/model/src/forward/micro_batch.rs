@@ -8,7 +8,7 @@ use caldera_kernels::Activations;
 use super::checksum::Checksum;
 use super::prefetch::Prefetcher;
 use super::residual::{Residual, verify_checksum_difference};
-use super::scattered_rows::{GatheredMessages, RowMessage, ScatteredRows};
+use super::scattered_rows::ScatteredRows;
 use super::segment::SegmentList;
 use super::{Segment, Stage};
 use crate::ModelShard;
@@ -28,8 +28,6 @@ pub struct MicroBatch {
     pub expert_pairs: Vec<ExpertPair>,
     /// `None` if every rank normalizes and routes every row.
     pub scattered_rows: Option<ScatteredRows>,
-    /// The buffer of `scattered_rows`, which outlives a batch.
-    pub message: RowMessage,
     pub segments: SegmentList,
     pub prefetcher: Prefetcher,
     /// For each row, including those that the last layer removes. It is complete after `finish_rows`.
@@ -57,7 +55,6 @@ impl MicroBatch {
             experts: Experts::new(shard, row_capacity),
             expert_pairs: Vec::new(),
             scattered_rows: None,
-            message: RowMessage::default(),
         }
     }
 
@@ -94,7 +91,7 @@ impl MicroBatch {
     }
 
     /// Adds the reduced sums to the residual, normalizes it for `stage`, and selects the experts of an MLP stage.
-    /// Returns whether other ranks have done that for some rows, which `receive_rows` must then get for `message`.
+    /// Returns whether other ranks have done that for some rows, which an all-gather must then get.
     pub fn normalize_rows(&mut self, context: &LayerContext, stage: Stage) -> Result<bool, CollectiveError> {
         let local_rows = self.get_scattered_rows(stage).map(ScatteredRows::get_own_rows);
         let (is_gathered, own_rows) = (local_rows.is_some(), local_rows.unwrap_or(0..self.input.rows.len()));
@@ -107,37 +104,11 @@ impl MicroBatch {
             self.mlp.route_rows(context, layer_index, &self.input, own_rows.clone());
             self.experts.prefetch_experts(context, layer_index, &self.mlp.routes, own_rows, self.input.rows.len());
         }
-        if let Some(scattered_rows) = self.scattered_rows.as_ref().filter(|_| is_gathered) {
-            scattered_rows.encode_rows(
-                context,
-                stage,
-                (&self.residual, &self.input, &self.mlp.routes),
-                checksum_difference,
-                &mut self.message,
-            );
-        } else {
-            verify_checksum_difference(checksum_difference)?;
+        match self.scattered_rows.as_mut().filter(|_| is_gathered) {
+            Some(scattered_rows) => scattered_rows.checksum_difference = checksum_difference,
+            None => verify_checksum_difference(checksum_difference)?,
         }
         Ok(is_gathered)
-    }
-
-    pub fn receive_rows(
-        &mut self,
-        context: &LayerContext,
-        stage: Stage,
-        messages: &GatheredMessages,
-    ) -> Result<(), CollectiveError> {
-        let scattered_rows = self.scattered_rows.as_ref().expect("only scattered rows are gathered");
-        scattered_rows.decode_rows(
-            context,
-            stage,
-            (&self.message, messages),
-            (&mut self.residual, &mut self.input, &mut self.mlp.routes),
-        )?;
-        if stage == Stage::OutputHead {
-            self.residual.add_and_normalize(context, stage, 0..self.input.rows.len(), &mut self.input);
-        }
-        Ok(())
     }
 
     /// Completes the input of `stage` from the normalized rows. `joint_experts` has this micro-batch's index in them.
@@ -147,6 +118,9 @@ impl MicroBatch {
         stage: Stage,
         joint_experts: Option<(&mut JointExperts, usize)>,
     ) {
+        if stage == Stage::OutputHead && self.scattered_rows.is_some() {
+            self.residual.add_and_normalize(context, stage, 0..self.input.rows.len(), &mut self.input);
+        }
         let residual_multiplier = context.shard.config.residual_multiplier;
         self.input.multipliers.clear();
         self.input.multipliers.extend(self.residual.quanta.iter().map(|quantum| residual_multiplier / quantum));

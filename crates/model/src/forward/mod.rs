@@ -15,11 +15,14 @@ mod output_head;
 mod part;
 mod prefetch;
 mod prefill_tasks;
+#[allow(unsafe_code)]
 mod residual;
+#[allow(unsafe_code)]
 mod scattered_rows;
 mod segment;
 #[cfg(test)]
 mod sum_checksum_tests;
+mod sum_sender;
 mod task;
 mod times;
 

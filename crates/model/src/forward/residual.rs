@@ -1,24 +1,31 @@
 //! The residual stream of a micro-batch, and the integer sums that each stage adds to it.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::task::{Poll, ready};
 
-use caldera_collective::CollectiveError;
-use caldera_kernels::ResidualUpdate;
-use caldera_system::{AlignedBuffer, ThreadPool, split_evenly};
+use caldera_collective::{CollectiveError, Communicator, SumConsumer, SumShape, Tile, Wait};
+use caldera_kernels::{ResidualAdder, ResidualUpdate};
+use caldera_system::AlignedBuffer;
 
 use super::Stage;
 use super::checksum::Checksum;
+use super::scattered_rows::ScatteredRows;
+use super::sum_sender::SumSender;
 use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
 
 pub struct Residual {
     hidden_size: usize,
     /// With scattered rows, only the own rows are current before the output head.
-    values: AlignedBuffer<f32>,
-    /// Multiples of `quanta`, followed by their `StageOutput::checksum`. All are zero unless `has_sums`.
+    pub(super) values: AlignedBuffer<f32>,
+    /// Multiples of `quanta`. A reduction takes them, and with them those of the stage's last product, which it never stores.
     sums: AlignedBuffer<i64>,
-    has_sums: bool,
+    /// See `StageOutput::checksum`. All sums are zero if it is `None`.
+    sum_checksum: Option<i64>,
+    /// Whether a reduction has begun and not yet added its result to `values`.
+    pub is_reducing: bool,
+    /// The result of the last reduction, until `add_and_normalize` takes it.
+    checksum_difference: i64,
     /// This field and the next two have one entry for each row.
     pub quanta: Vec<f32>,
     /// Set for a row whose residual is not finite. Unlike `overflow_counts`, it is equal on all ranks.
@@ -38,8 +45,10 @@ impl Residual {
         Self {
             hidden_size,
             values: AlignedBuffer::new(row_capacity * hidden_size),
-            sums: AlignedBuffer::new(row_capacity * hidden_size + 1),
-            has_sums: false,
+            sums: AlignedBuffer::new(row_capacity * hidden_size),
+            sum_checksum: None,
+            is_reducing: false,
+            checksum_difference: 0,
             quanta: Vec::with_capacity(padded_capacity),
             non_finite_flags: Vec::with_capacity(padded_capacity),
             overflow_counts: Vec::with_capacity(padded_capacity),
@@ -58,9 +67,10 @@ impl Residual {
 
     /// Takes one row for each of `token_ids`, embeds `rows`, and discards the sums of an unfinished pass.
     pub fn embed_tokens(&mut self, context: &LayerContext, token_ids: &[u32], rows: Range<usize>) {
-        if std::mem::take(&mut self.has_sums) {
-            self.get_sums_and_checksum().fill(0);
+        if self.sum_checksum.take().is_some() {
+            self.get_sums().fill(0);
         }
+        (self.is_reducing, self.checksum_difference) = (false, 0);
         self.set_row_count(0);
         self.set_row_count(token_ids.len());
         let (ModelShard { config, weights, .. }, hidden_size) = (context.shard, self.hidden_size);
@@ -87,29 +97,57 @@ impl Residual {
         &mut self.sums[..self.quanta.len() * self.hidden_size]
     }
 
-    pub fn get_sums_and_checksum(&mut self) -> &mut [i64] {
-        &mut self.sums[..=self.quanta.len() * self.hidden_size]
-    }
-
-    /// Returns whether the complete output of a stage, before its reduction, matches its checksum.
-    pub fn are_sums_intact(&self, pool: &ThreadPool) -> bool {
-        let (value_count, total) = (self.quanta.len() * self.hidden_size, AtomicI64::new(0));
-        let thread_count = pool.get_thread_count();
-        pool.run(|thread_index| {
-            let sums = &self.sums[split_evenly(value_count, thread_count, thread_index)];
-            total.fetch_add(sums.iter().copied().fold(0, i64::wrapping_add), Ordering::Relaxed);
-        });
-        total.into_inner() == self.sums[value_count]
-    }
-
     /// Returns the buffers to which a stage adds its output.
     pub fn get_output(&mut self) -> StageOutput<'_> {
-        self.has_sums = true;
-        let (sums, tail) = self.sums.split_at_mut(self.quanta.len() * self.hidden_size);
-        StageOutput { sums, overflow_counts: &mut self.overflow_counts, checksum: &mut tail[0] }
+        let (sums, checksum) = (&mut self.sums[..self.quanta.len() * self.hidden_size], &mut self.sum_checksum);
+        StageOutput { sums, overflow_counts: &mut self.overflow_counts, checksum, runner: None }
     }
 
-    /// Adds the reduced sums of the previous stage, if there is one, to `rows`, and computes their input for `stage`.
+    /// Calls `add_product` for the last product of a stage, if it has one left, and begins the reduction of the stage's
+    /// output on the channel of `links`.
+    pub fn complete_output(
+        &mut self,
+        context: &LayerContext,
+        links: Option<(&mut Communicator, usize)>,
+        scattered_rows: Option<&ScatteredRows>,
+        add_product: impl FnOnce(StageOutput),
+    ) -> Result<(), CollectiveError> {
+        let Some((communicator, channel)) = links else {
+            add_product(self.get_output());
+            return Ok(());
+        };
+        let row_bounds = scattered_rows.into_iter().flat_map(ScatteredRows::get_bounds).copied().collect();
+        let shape =
+            SumShape { row_count: self.quanta.len(), row_length: self.hidden_size, row_bounds, has_checksum: true };
+        let mut sender = SumSender { communicator, channel, shape, result: None };
+        add_product(StageOutput { runner: Some(&mut sender), ..self.get_output() });
+        if sender.result.is_none() {
+            StageOutput { runner: Some(&mut sender), ..self.get_output() }.finish_products(context, std::iter::empty());
+        }
+        sender.result.expect("the runner was called")?;
+        (self.sum_checksum, self.is_reducing) = (None, true);
+        Ok(())
+    }
+
+    /// Continues the reduction of `complete_output`, whose threads add its result to the residual.
+    pub fn poll_reduction(
+        &mut self,
+        context: &LayerContext,
+        (communicator, channel): (&mut Communicator, usize),
+        wait: Wait,
+    ) -> Poll<Result<(), CollectiveError>> {
+        let adder = ResidualAdder::new(context.shard.kernels, &mut self.values, &self.quanta, self.hidden_size);
+        // SAFETY: a reduction delivers disjoint tiles of its shape.
+        let add_tile =
+            |tile: &Tile, sums: &[i64]| unsafe { adder.add_tile(tile.rows.clone(), tile.panels.clone(), sums) };
+        let prefetch_tile = &|tile: &Tile| adder.prefetch_tile(tile.rows.clone(), tile.panels.clone());
+        let consumer = SumConsumer { prefetch_tile, consume_sums: &add_tile };
+        self.checksum_difference = ready!(communicator.poll_reduction(context.pool, channel, consumer, wait))?;
+        self.is_reducing = false;
+        Poll::Ready(Ok(()))
+    }
+
+    /// Adds the sums of the previous stage to `rows`, unless a reduction has, and computes their input for `stage`.
     /// The sums of the other rows must be zero. Returns the checksum less the total of the added sums.
     pub fn add_and_normalize(
         &mut self,
@@ -118,7 +156,7 @@ impl Residual {
         rows: Range<usize>,
         input: &mut StageInput,
     ) -> i64 {
-        let checksum = std::mem::take(&mut self.sums[self.quanta.len() * self.hidden_size]);
+        let checksum = self.sum_checksum.take();
         let ModelShard { config, kernels, numerics, .. } = context.shard;
         let first_value = rows.start * self.hidden_size;
         let sums = &mut self.sums[first_value..];
@@ -126,7 +164,7 @@ impl Residual {
             row_count: rows.len(),
             first_output_row: rows.start,
             residual: &mut self.values[first_value..],
-            sums: std::mem::take(&mut self.has_sums).then_some(sums),
+            sums: checksum.and(Some(sums)),
             bias: stage.get_residual_bias(context.shard),
             quanta: &mut self.quanta[rows.clone()],
             failed: &mut self.non_finite_flags[rows],
@@ -136,7 +174,7 @@ impl Residual {
         };
         let added_total = kernels.advance_residual(context.pool, update, &mut input.activations);
         context.record_part(|times| &mut times.norm_ns);
-        checksum.wrapping_sub(added_total)
+        checksum.unwrap_or(std::mem::take(&mut self.checksum_difference)).wrapping_sub(added_total)
     }
 
     /// Moves `rows`, which ascend, to the front and removes the others. The sums must be zero.

@@ -2,48 +2,28 @@
 //! ranks receive what the next stage reads, which is 8-bit blocks for a quantized model. See journal/row-owners.md.
 
 use std::ops::Range;
+use std::task::{Poll, ready};
 
-use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
-use caldera_collective::{CollectiveError, LinkError};
-use caldera_kernels::RowEncoding;
-use caldera_system::{MAX_RANK_COUNT, split_evenly};
+use caldera_collective::{CollectiveError, Communicator, GatheredRows, LinkError, Wait};
+use caldera_kernels::{Activations, RowCodec, RowEncoding};
+use caldera_system::{SharedSlice, split_evenly};
 
 use super::Stage;
 use super::residual::{Residual, verify_checksum_difference};
-use crate::layers::{LayerContext, Route, StageInput};
+use crate::layers::{LayerContext, Route};
 
 pub struct ScatteredRows {
     /// Member `i` is the root of the rows from element `i` to element `i + 1`.
     bounds: Vec<usize>,
     member_index: usize,
+    /// The result of `Residual::add_and_normalize` for the own rows. The all-gather adds up those of all members.
+    pub checksum_difference: i64,
 }
 
-/// The rank and the `RowMessage` of each participant, which is `None` for this rank.
-pub type GatheredMessages<'a> = [(usize, Option<&'a [u8]>)];
+const CHECKSUM_BYTE_COUNT: usize = size_of::<u32>();
 
-/// The encoded rows of this rank, and a trailer: their checksum plus the result of its `Residual::add_and_normalize`.
-/// The buffer only grows.
-#[derive(Default)]
-pub struct RowMessage {
-    buffer: Vec<u8>,
-    byte_count: usize,
-}
-
-impl RowMessage {
-    pub fn get_bytes(&self) -> &[u8] {
-        &self.buffer[..self.byte_count]
-    }
-
-    /// Returns the space for the rows and for the trailer.
-    fn begin_message(&mut self, row_byte_count: usize) -> (&mut [u8], &mut [u8]) {
-        self.byte_count = row_byte_count + size_of::<i64>();
-        self.buffer.resize(self.buffer.len().max(self.byte_count), 0);
-        self.buffer[..self.byte_count].split_at_mut(row_byte_count)
-    }
-}
-
-/// A message has, for each row of its sender: this header, the row's routes, and its values.
+/// A gathered row consists of this header, its routes, its values, and the checksum of those.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct RowHeader {
@@ -62,19 +42,19 @@ struct RowFormat {
 }
 
 impl RowFormat {
-    fn new(context: &LayerContext, stage: Stage, input: &StageInput, routes: &[Route]) -> Self {
-        let (input_forms, activations) = (context.shard.weights.input_forms, &input.activations);
+    fn new(context: &LayerContext, stage: Stage, activations: &Activations, route_count: usize) -> Self {
+        let input_forms = context.shard.weights.input_forms;
         let encoding = match stage {
             Stage::Attention(_) => Some(RowEncoding::select_for_forms(input_forms.attention)),
             Stage::Mlp(_) => Some(RowEncoding::select_for_forms(input_forms.mlp)),
             Stage::OutputHead => None,
         };
-        let route_count = if let Stage::Mlp(_) = stage { routes.len() / input.rows.len() } else { 0 };
+        let route_count = if let Stage::Mlp(_) = stage { route_count } else { 0 };
         let value_offset = size_of::<RowHeader>() + route_count * size_of::<Route>();
         let value_byte_count = encoding
             .unwrap_or(RowEncoding::Float)
             .get_row_byte_count(activations.get_width(), activations.get_forms().remainder);
-        Self { encoding, route_count, value_offset, byte_count: value_offset + value_byte_count }
+        Self { encoding, route_count, value_offset, byte_count: value_offset + value_byte_count + CHECKSUM_BYTE_COUNT }
     }
 
     fn get_routes(self, row: usize) -> Range<usize> {
@@ -88,6 +68,7 @@ impl ScatteredRows {
         Self {
             bounds: (0..=members.len()).map(|index| split_evenly(row_count, members.len(), index).start).collect(),
             member_index: members.find_position(context.shard.share.rank).expect("this rank takes part in the step"),
+            checksum_difference: 0,
         }
     }
 
@@ -95,8 +76,8 @@ impl ScatteredRows {
         self.bounds[self.member_index]..self.bounds[self.member_index + 1]
     }
 
-    pub fn list_value_bounds(&self, hidden_size: usize) -> ArrayVec<usize, { MAX_RANK_COUNT + 1 }> {
-        self.bounds.iter().map(|row| row * hidden_size).collect()
+    pub fn get_bounds(&self) -> &[usize] {
+        &self.bounds
     }
 
     /// Follows `Residual::keep_rows`. Each remaining row keeps its root.
@@ -104,87 +85,82 @@ impl ScatteredRows {
         self.bounds.iter_mut().for_each(|bound| *bound = rows.partition_point(|row| row < bound));
     }
 
-    /// Replaces `message` with the rows of this rank.
-    pub fn encode_rows(
+    /// Sends the own rows, and completes the quanta, the input of `stage` and `routes` with the rows of the other members.
+    /// For the output head it completes the residual instead of the input. Also verifies the checksums of the rows and of
+    /// the reduce-scatter.
+    pub fn poll_gather(
         &self,
         context: &LayerContext,
         stage: Stage,
-        (residual, input, routes): (&Residual, &StageInput, &[Route]),
-        checksum_difference: i64,
-        message: &mut RowMessage,
-    ) {
-        let (format, own_rows) = (RowFormat::new(context, stage, input, routes), self.get_own_rows());
-        let (message, trailer) = message.begin_message(own_rows.len() * format.byte_count);
-        let part_row_count = own_rows.len().div_ceil(context.pool.get_thread_count()).max(1);
-        context.pool.run_with(message.chunks_mut(part_row_count * format.byte_count), |thread_index, part| {
-            for (row, bytes) in
-                (own_rows.start + thread_index * part_row_count..).zip(part.chunks_mut(format.byte_count))
-            {
-                let (prefix, values) = bytes.split_at_mut(format.value_offset);
-                let (header, route_bytes) = prefix.split_at_mut(size_of::<RowHeader>());
-                let (quantum, is_non_finite) = (residual.quanta[row], residual.non_finite_flags[row].into());
-                header.copy_from_slice(bytemuck::bytes_of(&RowHeader { quantum, is_non_finite }));
-                route_bytes.copy_from_slice(bytemuck::cast_slice(&routes[format.get_routes(row)]));
-                match format.encoding {
-                    Some(encoding) => input.activations.encode_row(row, encoding, values),
-                    None => values.copy_from_slice(bytemuck::cast_slice(residual.get_row(row))),
-                }
-            }
-        });
-        let row_checksum = context.shard.kernels.compute_checksum(message);
-        trailer.copy_from_slice(&checksum_difference.wrapping_add(row_checksum.into()).to_le_bytes());
-        context.record_part(|times| &mut times.norm_ns);
-    }
-
-    /// Completes the quanta, the input of `stage` and `routes` with the rows of the other members. For the output head it
-    /// completes the residual instead of the input. Also verifies the checksums of the rows and of the reduce-scatter.
-    pub fn decode_rows(
-        &self,
-        context: &LayerContext,
-        stage: Stage,
-        (own_message, messages): (&RowMessage, &GatheredMessages),
-        (residual, input, routes): (&mut Residual, &mut StageInput, &mut [Route]),
-    ) -> Result<(), CollectiveError> {
-        let (config, format) = (&context.shard.config, RowFormat::new(context, stage, input, routes));
+        (residual, activations, routes): (&mut Residual, &mut Activations, &mut [Route]),
+        (communicator, channel): (&mut Communicator, usize),
+        wait: Wait,
+    ) -> Poll<Result<(), CollectiveError>> {
+        let (config, kernels, members) = (&context.shard.config, context.shard.kernels, context.get_participants());
+        let format = RowFormat::new(context, stage, activations, routes.len() / residual.get_row_count());
+        let routes = SharedSlice::new(routes);
         let expert_count = config.experts.as_ref().map_or(0, |experts| experts.expert_count);
-        let (mut row_values, mut checksum_difference) = (vec![None; input.rows.len()], 0_i64);
-        for (&(peer_rank, peer_message), bounds) in messages.iter().zip(self.bounds.windows(2)) {
-            let create_error = |cause| CollectiveError::Link { peer_rank, error: LinkError::Malformed(cause) };
-            let parts = peer_message.unwrap_or(own_message.get_bytes()).split_last_chunk();
-            let Some((message, &trailer)) =
-                parts.filter(|(rows, _)| rows.len() == (bounds[1] - bounds[0]) * format.byte_count)
-            else {
-                return Err(create_error("the gathered rows have another size than their root's share"));
-            };
-            let row_checksum = context.shard.kernels.compute_checksum(message);
-            checksum_difference =
-                checksum_difference.wrapping_add(i64::from_le_bytes(trailer)).wrapping_sub(row_checksum.into());
-            if peer_message.is_none() {
-                continue;
-            }
-            for (row, bytes) in (bounds[0]..).zip(message.chunks(format.byte_count)) {
-                let (prefix, values) = bytes.split_at(format.value_offset);
-                let (header, route_bytes) = prefix.split_at(size_of::<RowHeader>());
-                let RowHeader { quantum, is_non_finite } = bytemuck::pod_read_unaligned(header);
-                (residual.quanta[row], residual.non_finite_flags[row]) = (quantum, is_non_finite != 0);
-                let row_routes = &mut routes[format.get_routes(row)];
-                bytemuck::cast_slice_mut(row_routes).copy_from_slice(route_bytes);
-                if row_routes.iter().any(|route| route.expert_index as usize >= expert_count) {
-                    return Err(create_error("a gathered route names no expert of the model"));
+        let codec = format.encoding.map(|encoding| RowCodec::new(kernels, activations, encoding));
+        let (quanta, flags) =
+            (SharedSlice::new(&mut residual.quanta), SharedSlice::new(&mut residual.non_finite_flags));
+        let residual = SharedSlice::new(&mut residual.values);
+        let get_indexes = |row: usize| row * config.hidden_size..(row + 1) * config.hidden_size;
+        let encode_row = |row: usize, bytes: &mut [u8]| {
+            let (bytes, checksum) = bytes.split_at_mut(format.byte_count - CHECKSUM_BYTE_COUNT);
+            let (prefix, values) = bytes.split_at_mut(format.value_offset);
+            let (header, route_bytes) = prefix.split_at_mut(size_of::<RowHeader>());
+            // SAFETY: the all-gather encodes only the own rows, and decodes none of them.
+            unsafe {
+                let (quantum, is_non_finite) = (quanta.get(row..row + 1)[0], flags.get(row..row + 1)[0].into());
+                header.copy_from_slice(bytemuck::bytes_of(&RowHeader { quantum, is_non_finite }));
+                route_bytes.copy_from_slice(bytemuck::cast_slice(routes.get(format.get_routes(row))));
+                match &codec {
+                    Some(codec) => codec.encode_row(row, values),
+                    None => values.copy_from_slice(bytemuck::cast_slice(residual.get(get_indexes(row)))),
                 }
-                row_values[row] = Some(values);
             }
-        }
-        verify_checksum_difference(checksum_difference)?;
-        if let Some(encoding) = format.encoding {
-            let (kernels, get_bytes) = (context.shard.kernels, |row: usize| row_values[row]);
-            kernels.decode_rows(context.pool, &mut input.activations, encoding, row_values.len(), get_bytes);
-        } else {
-            for (row, values) in residual.get_values_mut().chunks_mut(config.hidden_size).zip(row_values) {
-                values.inspect(|values| bytemuck::cast_slice_mut(row).copy_from_slice(values));
+            checksum.copy_from_slice(&kernels.compute_checksum(bytes).to_le_bytes());
+        };
+        let decode_row = |member_index: usize, row: usize, bytes: &[u8]| {
+            let (bytes, checksum) = bytes.split_at(format.byte_count - CHECKSUM_BYTE_COUNT);
+            if kernels.compute_checksum(bytes).to_le_bytes() != checksum {
+                return Err(CollectiveError::ChecksumMismatch);
             }
-        }
-        context.record_part(|times| &mut times.norm_ns);
-        Ok(())
+            let (prefix, values) = bytes.split_at(format.value_offset);
+            let (header, route_bytes) = prefix.split_at(size_of::<RowHeader>());
+            let RowHeader { quantum, is_non_finite } = bytemuck::pod_read_unaligned(header);
+            // SAFETY: the all-gather decodes each row once, and encodes none of those.
+            let row_routes = unsafe {
+                (quanta.get_mut(row..row + 1)[0], flags.get_mut(row..row + 1)[0]) = (quantum, is_non_finite != 0);
+                match &codec {
+                    Some(codec) => codec.decode_row(row, values),
+                    None => bytemuck::cast_slice_mut(residual.get_mut(get_indexes(row))).copy_from_slice(values),
+                }
+                routes.get_mut(format.get_routes(row))
+            };
+            bytemuck::cast_slice_mut(row_routes).copy_from_slice(route_bytes);
+            if row_routes.iter().all(|route| (route.expert_index as usize) < expert_count) {
+                return Ok(());
+            }
+            let peer_rank = members.iter().nth(member_index).expect("the row has a member as its root");
+            Err(CollectiveError::Link {
+                peer_rank,
+                error: LinkError::Malformed("a gathered route names no expert of the model"),
+            })
+        };
+        let rows = GatheredRows {
+            row_bounds: &self.bounds,
+            row_byte_count: format.byte_count,
+            term: self.checksum_difference,
+            encode_row: &encode_row,
+            prefetch_row: &|row| codec.iter().for_each(|codec| codec.prefetch_row(row)),
+            decode_row: &decode_row,
+        };
+        Poll::Ready(verify_checksum_difference(ready!(communicator.poll_all_gather(
+            context.pool,
+            channel,
+            rows,
+            wait
+        ))?))
     }
 }

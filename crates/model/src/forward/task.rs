@@ -1,9 +1,9 @@
 //! The forward pass of one micro-batch as a sequence of tasks. A compute task runs kernels and returns its successor. It
-//! never waits, and only names a collective, which the `Dispatcher` then runs.
+//! never waits. The last product of a stage begins its reduction, and the `Dispatcher` runs the rest of each collective.
 
 use std::ops::Range;
 
-use caldera_collective::CollectiveError;
+use caldera_collective::{CollectiveError, Communicator};
 
 use super::Stage;
 use super::micro_batch::MicroBatch;
@@ -78,6 +78,8 @@ pub struct TaskResources<'a, 'b> {
     pub states: &'a mut LayerStates,
     /// The experts that the micro-batches share, and this one's index in them.
     pub joint_experts: Option<(&'a mut JointExperts, usize)>,
+    /// The communicator, and the micro-batch's channel.
+    pub links: Option<(&'a mut Communicator, usize)>,
     /// Whether other work gains from shorter tasks.
     pub is_interleaved: bool,
 }
@@ -131,7 +133,7 @@ impl<'a> ForwardPass<'a> {
         }
     }
 
-    /// Runs `task`, and returns its successor. The only error is `CollectiveError::ChecksumMismatch`.
+    /// Runs `task`, and returns its successor.
     pub fn run_task(&mut self, task: ComputeTask, resources: TaskResources) -> Result<Task, CollectiveError> {
         let (context, stage, batch) = (resources.context, self.get_target_stage(), &mut *self.batch);
         Ok(match task {
@@ -155,7 +157,9 @@ impl<'a> ForwardPass<'a> {
             }
             ComputeTask::ProjectOutput(layer_index) => {
                 let mut mixer = batch.mixers.select_layer(context, layer_index);
-                mixer.project_output(&batch.input.multipliers, batch.residual.get_output());
+                batch.residual.complete_output(context, resources.links, batch.scattered_rows.as_ref(), |output| {
+                    mixer.project_output(&batch.input.multipliers, output)
+                })?;
                 Task::Collective(Collective::ReduceSums)
             }
             ComputeTask::RunDense(layer_index) => {
@@ -165,11 +169,11 @@ impl<'a> ForwardPass<'a> {
                     _ if batch.mlp.routes.is_empty() => Task::Collective(Collective::ReduceSums),
                     // The other micro-batch may add its rows before that task.
                     Some(_) => Task::Compute(ComputeTask::BeginJointRun(layer_index)),
-                    None => self.begin_expert_run(layer_index, resources),
+                    None => self.begin_expert_run(layer_index, resources)?,
                 }
             }
-            ComputeTask::BeginJointRun(layer_index) => self.begin_expert_run(layer_index, resources),
-            ComputeTask::RunExperts { run, part_index } => self.run_experts(run, part_index, resources),
+            ComputeTask::BeginJointRun(layer_index) => self.begin_expert_run(layer_index, resources)?,
+            ComputeTask::RunExperts { run, part_index } => self.run_experts(run, part_index, resources)?,
             ComputeTask::NormalizeRows => match batch.normalize_rows(context, stage)? {
                 true => Task::Collective(Collective::GatherRows),
                 false => self.run_task(ComputeTask::FinishInput, resources)?,
@@ -191,7 +195,7 @@ impl<'a> ForwardPass<'a> {
     }
 
     /// Groups the pairs of a run, and computes its first part.
-    fn begin_expert_run(&mut self, layer_index: usize, mut resources: TaskResources) -> Task {
+    fn begin_expert_run(&mut self, layer_index: usize, mut resources: TaskResources) -> Result<Task, CollectiveError> {
         let max_part_count = if resources.is_interleaved { OVERLAPPED_PART_COUNT } else { 1 };
         let (part_count, is_last) = if let Some((experts, index)) = &mut resources.joint_experts {
             let has_pending_pairs = experts.begin_run(resources.context, layer_index, *index);
@@ -205,25 +209,32 @@ impl<'a> ForwardPass<'a> {
         self.run_experts(ExpertRun { layer_index, part_count, is_last }, 0, resources)
     }
 
-    fn run_experts(&mut self, run: ExpertRun, part_index: usize, resources: TaskResources) -> Task {
+    fn run_experts(
+        &mut self,
+        run: ExpertRun,
+        part_index: usize,
+        resources: TaskResources,
+    ) -> Result<Task, CollectiveError> {
         let (ExpertRun { layer_index, part_count, is_last }, context) = (run, resources.context);
-        let MicroBatch { experts, input, residual, .. } = &mut *self.batch;
+        let MicroBatch { experts, input, residual, scattered_rows, .. } = &mut *self.batch;
         if part_index < part_count {
             match resources.joint_experts {
                 Some((experts, _)) => experts.project_gated(context, layer_index, part_index, part_count),
                 None => experts.project_gated(context, layer_index, &input.activations, part_index, part_count),
             }
-            return Task::Compute(ComputeTask::RunExperts { run, part_index: part_index + 1 });
+            return Ok(Task::Compute(ComputeTask::RunExperts { run, part_index: part_index + 1 }));
         }
         if let Some((experts, index)) = resources.joint_experts {
             experts.project_down(context, layer_index);
             if !is_last {
-                return Task::Compute(ComputeTask::BeginJointRun(layer_index));
+                return Ok(Task::Compute(ComputeTask::BeginJointRun(layer_index)));
             }
             experts.take_sums(context, index, residual.get_output());
         } else {
-            experts.project_down(context, layer_index, residual.get_output());
+            residual.complete_output(context, resources.links, scattered_rows.as_ref(), |output| {
+                experts.project_down(context, layer_index, output)
+            })?;
         }
-        Task::Collective(Collective::ReduceSums)
+        Ok(Task::Collective(Collective::ReduceSums))
     }
 }

@@ -132,6 +132,12 @@ impl StepTimer {
         total.expert_byte_count += get_mean(|totals| totals.times.expert_byte_count);
     }
 
+    /// Counts `duration_ns` of the current interval as `wait_ns`, instead of as the part of the next `record_part`.
+    pub(crate) fn record_wait(&mut self, duration_ns: u64) {
+        self.times.wait_ns += duration_ns;
+        self.last_ns += duration_ns;
+    }
+
     pub fn start_step(&mut self) {
         self.last_ns = get_monotonic_ns();
     }

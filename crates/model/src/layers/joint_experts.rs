@@ -31,7 +31,7 @@ pub struct JointExperts {
     pub(crate) sums: AlignedBuffer<i64>,
     overflow_counts: Vec<i64>,
     /// The checksum of the contributions to `sums`, less that of the sums that `take_sums` has moved.
-    checksum: i64,
+    checksum: Option<i64>,
     /// For each thread, the checksum of the sums that it has just moved.
     moved_checksums: Vec<CachePadded<i64>>,
     has_sums: [bool; 2],
@@ -55,7 +55,7 @@ impl JointExperts {
             run_pairs: Vec::new(),
             sums: AlignedBuffer::new(row_capacity * config.hidden_size),
             overflow_counts: vec![0; row_capacity],
-            checksum: 0,
+            checksum: None,
             moved_checksums: Vec::new(),
             has_sums: [false; 2],
             selection_counts: vec![vec![0; expert_count]; config.layer_count],
@@ -72,7 +72,7 @@ impl JointExperts {
         if std::mem::take(&mut self.has_sums).contains(&true) {
             self.sums.fill(0);
             self.overflow_counts.fill(0);
-            self.checksum = 0;
+            self.checksum = None;
         }
         (self.rows, self.is_routed) = ([0..0, split_row..split_row], [false; 2]);
         self.pending_pairs.clear();
@@ -126,12 +126,13 @@ impl JointExperts {
             sums: &mut self.sums,
             overflow_counts: &mut self.overflow_counts,
             checksum: &mut self.checksum,
+            runner: None,
         };
         self.experts.project_down(context, layer_index, output);
     }
 
     /// Moves the sums of micro-batch `index`, whose last run is complete, to `output`.
-    pub fn take_sums(&mut self, context: &LayerContext, index: usize, output: StageOutput) {
+    pub fn take_sums(&mut self, context: &LayerContext, index: usize, mut output: StageOutput) {
         let (rows, hidden_size) = (self.rows[index].clone(), self.input.get_width());
         let sums = &mut self.sums[rows.start * hidden_size..rows.end * hidden_size];
         let part_length = sums.len().div_ceil(context.pool.get_thread_count()).next_multiple_of(32);
@@ -153,10 +154,9 @@ impl JointExperts {
         // so detects an error in the sums of either.
         let checksum = match self.has_sums.contains(&true) {
             true => self.moved_checksums.iter().fold(0, |total, checksum| checksum.wrapping_add(total)),
-            false => self.checksum,
+            false => self.checksum.unwrap_or(0),
         };
-        (self.checksum, *output.checksum) =
-            (self.checksum.wrapping_sub(checksum), output.checksum.wrapping_add(checksum));
-        context.record_part(|times| &mut times.mlp_ns);
+        self.checksum = Some(self.checksum.unwrap_or(0).wrapping_sub(checksum));
+        output.add_checksum(checksum);
     }
 }

@@ -10,7 +10,7 @@ mod routing;
 use std::cell::RefCell;
 use std::ops::Range;
 
-use caldera_kernels::{Activations, Projection, ReducedProjection};
+use caldera_kernels::{Activations, Projection, ReducedProjection, StripedProduct, StripedSums};
 use caldera_system::{NodeSet, ThreadPool};
 
 pub use self::experts::{ExpertPair, Experts};
@@ -60,28 +60,53 @@ pub struct StageOutput<'a> {
     pub sums: &'a mut [i64],
     /// Positive for a row to which this rank contributed an out-of-range value.
     pub overflow_counts: &'a mut [i64],
-    /// The wrapping total of all contributions, as the kernels computed them.
-    pub checksum: &'a mut i64,
+    /// The wrapping total of all contributions, as the kernels computed them. It is `None` before the first.
+    pub checksum: &'a mut Option<i64>,
+    /// `Some` for the last product of the stage, which then covers all panels and leaves the sums zero.
+    pub runner: Option<&'a mut dyn ProductRunner>,
+}
+
+/// Takes the complete output of a stage from its last product, while that runs.
+pub trait ProductRunner {
+    /// Returns the range count and the bucket count of `StripedSums`.
+    fn count_column_parts(&self) -> (usize, usize);
+
+    fn run_product(&mut self, context: &LayerContext, product: &StripedProduct);
 }
 
 impl StageOutput<'_> {
+    pub fn add_checksum(&mut self, checksum: i64) {
+        *self.checksum = Some(checksum.wrapping_add(self.checksum.unwrap_or(0)));
+    }
+
+    /// Passes the sums and the products of `jobs` to the runner. Panics if there is none.
+    pub fn finish_products<'m>(
+        self,
+        context: &LayerContext,
+        jobs: impl Iterator<Item = (&'m Activations, ReducedProjection<'m>)>,
+    ) {
+        let (Self { sums, overflow_counts: failures, checksum, runner }, kernels) = (self, context.shard.kernels);
+        let runner = runner.expect("the product is the last of its stage");
+        let (range_count, bucket_count) = runner.count_column_parts();
+        let target = StripedSums { sums, failures, checksum: *checksum, range_count, bucket_count };
+        runner.run_product(context, &kernels.plan_striped_product(context.pool, jobs, target));
+    }
+
     /// See `Kernels::project_reduced_panels`.
     pub fn add_products<'m>(
-        self,
+        mut self,
         context: &LayerContext,
         input: &Activations,
         jobs: (usize, impl Fn(usize) -> ReducedProjection<'m>),
         panels: Range<usize>,
     ) {
-        let (kernels, Self { sums, overflow_counts, checksum }) = (context.shard.kernels, self);
-        *checksum = checksum.wrapping_add(kernels.project_reduced_panels(
-            context.pool,
-            input,
-            jobs,
-            panels,
-            sums,
-            overflow_counts,
-        ));
+        if self.runner.is_some() {
+            self.finish_products(context, (0..jobs.0).map(|index| (input, jobs.1(index))));
+        } else if jobs.0 > 0 {
+            let (kernels, pool) = (context.shard.kernels, context.pool);
+            let checksum = kernels.project_reduced_panels(pool, input, jobs, panels, self.sums, self.overflow_counts);
+            self.add_checksum(checksum);
+        }
     }
 }
 

@@ -19,10 +19,24 @@ pub const MAX_BLOCK_BYTE_COUNT: usize = 8 * BLOCK_VALUE_COUNT;
 const MAX_NARROW_WIDTH: usize = 16;
 
 /// Input is usually in another core's cache, which hardware prefetchers read at a fraction of the possible rate.
-const PREFETCH_BLOCK_COUNT: usize = 16;
 const PREFETCH_PACKED_BYTE_COUNT: usize = 1536;
 
-type Block = [i64; BLOCK_VALUE_COUNT];
+type Block<T = i64> = [T; BLOCK_VALUE_COUNT];
+
+/// Blocks that are packed panel by panel. That of a row and a panel is at `row * row_stride + panel`.
+#[derive(Clone, Copy)]
+pub struct BlockGrid<'a, T> {
+    pub blocks: &'a [Block<T>],
+    pub row_stride: usize,
+    pub row_count: usize,
+    pub panel_count: usize,
+}
+
+impl<'a> BlockGrid<'a, i64> {
+    fn from_blocks(blocks: &'a [Block]) -> Self {
+        Self { blocks, row_stride: 1, row_count: blocks.len(), panel_count: 1 }
+    }
+}
 
 /// Returns the size of the blocks that have `widths`.
 #[inline]
@@ -52,15 +66,24 @@ impl<'a> PackedReader<'a> {
         Self { widths, blocks }
     }
 
-    /// Returns the width of the next block, and the bytes from its start.
+    /// Prefetches the next `block_count` blocks.
+    pub(crate) fn prefetch_blocks(&self, block_count: usize) {
+        let blocks = &self.blocks[..get_packed_byte_count(&self.widths[..block_count])];
+        prefetch_bytes(blocks.get(PREFETCH_PACKED_BYTE_COUNT..).unwrap_or_default());
+    }
+
+    /// Calls `visit(index, width, bytes from the block's start)` for the next `block_count` blocks.
     #[inline(always)]
-    fn take_block(&mut self) -> (usize, &'a [u8]) {
-        let (width, bytes) = (usize::from(self.widths[0]), self.blocks);
-        if let Some(byte) = bytes.get(PREFETCH_PACKED_BYTE_COUNT) {
-            prefetch_bytes(std::slice::from_ref(byte));
+    fn take_blocks(&mut self, block_count: usize, mut visit: impl FnMut(usize, usize, &'a [u8])) {
+        let ((widths, later_widths), mut bytes) = (self.widths.split_at(block_count), self.blocks);
+        for (index, &width) in widths.iter().enumerate() {
+            if let Some(byte) = bytes.get(PREFETCH_PACKED_BYTE_COUNT) {
+                prefetch_bytes(std::slice::from_ref(byte));
+            }
+            visit(index, width.into(), bytes);
+            bytes = &bytes[4 * usize::from(width)..];
         }
-        (self.widths, self.blocks) = (&self.widths[1..], &bytes[4 * width..]);
-        (width, bytes)
+        (self.widths, self.blocks) = (later_widths, bytes);
     }
 }
 
@@ -68,14 +91,20 @@ impl<'a> PackedReader<'a> {
 #[derive(Clone, Copy)]
 pub struct Packer {
     name: &'static str,
-    pack_blocks: fn(&[Block], &mut [u8], &mut [u8]) -> usize,
+    pack_wide: fn(BlockGrid<i64>, &mut [u8], &mut [u8]) -> usize,
+    pack_narrow: fn(BlockGrid<i32>, &mut [u8], &mut [u8]) -> usize,
     add_blocks: fn(&mut [Block], bool, &mut [PackedReader<'_>]),
 }
 
 impl Packer {
     /// Returns the sets that this CPU supports, slowest first.
     pub fn list_available() -> Vec<Self> {
-        let portable = Self { name: "portable", pack_blocks: portable::pack_blocks, add_blocks: portable::add_blocks };
+        let portable = Self {
+            name: "portable",
+            pack_wide: portable::pack_blocks,
+            pack_narrow: portable::pack_blocks,
+            add_blocks: portable::add_blocks,
+        };
         #[cfg(target_arch = "x86_64")]
         let accelerated = x86::detect_packers();
         #[cfg(not(target_arch = "x86_64"))]
@@ -97,12 +126,25 @@ impl Packer {
     pub fn pack_values(&self, values: &[i64], widths: &mut [u8], blocks: &mut [u8]) -> usize {
         let (full_blocks, tail) = values.as_chunks();
         let (full_widths, tail_widths) = widths.split_at_mut(full_blocks.len());
-        prefetch_bytes(bytemuck::cast_slice(&full_blocks[..full_blocks.len().min(PREFETCH_BLOCK_COUNT)]));
-        let mut byte_count = (self.pack_blocks)(full_blocks, full_widths, blocks);
+        let mut byte_count = self.pack_wide_grid(BlockGrid::from_blocks(full_blocks), full_widths, blocks);
         if !tail.is_empty() {
-            byte_count += (self.pack_blocks)(&[pad_block(tail)], &mut tail_widths[..1], &mut blocks[byte_count..]);
+            let tail = [pad_block(tail)];
+            byte_count +=
+                self.pack_wide_grid(BlockGrid::from_blocks(&tail), &mut tail_widths[..1], &mut blocks[byte_count..]);
         }
         byte_count
+    }
+
+    /// Like `pack_values`.
+    #[inline]
+    pub fn pack_wide_grid(&self, grid: BlockGrid<i64>, widths: &mut [u8], blocks: &mut [u8]) -> usize {
+        (self.pack_wide)(grid, widths, blocks)
+    }
+
+    /// Writes the same bytes as `pack_wide_grid` for the same values.
+    #[inline]
+    pub fn pack_narrow_grid(&self, grid: BlockGrid<i32>, widths: &mut [u8], blocks: &mut [u8]) -> usize {
+        (self.pack_narrow)(grid, widths, blocks)
     }
 
     /// Sets `values` to the sum of `sources`, plus the previous `values` if `is_added`, and advances the sources.
@@ -117,17 +159,6 @@ impl Packer {
             tail.copy_from_slice(&padded[0][..tail.len()]);
         }
     }
-}
-
-/// Iterates over `blocks`, and prefetches those that follow.
-#[inline(always)]
-fn iterate_prefetched(blocks: &[Block]) -> impl Iterator<Item = &Block> {
-    blocks.iter().enumerate().map(|(index, block)| {
-        if let Some(later_block) = blocks.get(index + PREFETCH_BLOCK_COUNT) {
-            prefetch_bytes(bytemuck::bytes_of(later_block));
-        }
-        block
-    })
 }
 
 fn pad_block(tail: &[i64]) -> Block {

@@ -1,7 +1,10 @@
 //! Packing in plain Rust. The other kernel sets reuse its rare paths.
 
-use super::{BLOCK_VALUE_COUNT, Block, MAX_NARROW_WIDTH, PackedReader, iterate_prefetched};
+use super::{BLOCK_VALUE_COUNT, Block, BlockGrid, MAX_NARROW_WIDTH, PackedReader};
 use crate::bytes::read_array;
+
+/// One source after another is added to the 32-bit sums of this many blocks, so that its position stays in registers.
+const CHUNK_BLOCK_COUNT: usize = 16;
 
 /// Returns the width for `transition_bits`, the bitwise OR of `value ^ (value << 1)` over a block. The highest set bit
 /// of that expression is the position of the lowest sign bit.
@@ -76,32 +79,39 @@ fn add_narrow_block<const WIDTH: usize>(sums: &mut [i32; BLOCK_VALUE_COUNT], byt
 
 /// Packs narrow blocks with `pack_narrow_block(block, width, bytes)`. See `select_width` for the transition bits.
 #[inline(always)]
-pub(super) fn pack_blocks_with(
-    blocks: &[Block],
+pub(super) fn pack_blocks_with<T: Copy + Into<i64>>(
+    BlockGrid { blocks, row_stride, row_count, panel_count }: BlockGrid<T>,
     widths: &mut [u8],
     output: &mut [u8],
-    find_transition_bits: impl Fn(&Block) -> i64,
-    pack_narrow_block: impl Fn(&Block, usize, &mut [u8]),
+    find_transition_bits: impl Fn(&Block<T>) -> i64,
+    pack_narrow_block: impl Fn(&Block<T>, usize, &mut [u8]),
 ) -> usize {
     let mut offset = 0;
-    for (block, stored_width) in iterate_prefetched(blocks).zip(widths) {
-        let width = select_width(find_transition_bits(block));
-        if width <= MAX_NARROW_WIDTH {
-            pack_narrow_block(block, width, &mut output[offset..]);
-        } else {
-            pack_wide_block(block, width, &mut output[offset..]);
+    for panel in 0..panel_count {
+        for (row, stored_width) in widths[panel * row_count..][..row_count].iter_mut().enumerate() {
+            let block = &blocks[row * row_stride + panel];
+            let width = select_width(find_transition_bits(block));
+            if width <= MAX_NARROW_WIDTH {
+                pack_narrow_block(block, width, &mut output[offset..]);
+            } else {
+                pack_wide_block(&block.map(T::into), width, &mut output[offset..]);
+            }
+            *stored_width = width as u8;
+            offset += 4 * width;
         }
-        *stored_width = width as u8;
-        offset += 4 * width;
     }
     offset
 }
 
-pub(super) fn pack_blocks(blocks: &[Block], widths: &mut [u8], output: &mut [u8]) -> usize {
-    let find_transition_bits = |block: &Block| block.iter().fold(0, |bits, value| bits | (value ^ (value << 1)));
-    let pack_block =
-        |block: &Block, width: usize, bytes: &mut [u8]| dispatch_width!(width, pack_narrow_block(block, bytes));
-    pack_blocks_with(blocks, widths, output, find_transition_bits, pack_block)
+pub(super) fn pack_blocks<T: Copy + Into<i64>>(grid: BlockGrid<T>, widths: &mut [u8], output: &mut [u8]) -> usize {
+    let find_transition_bits = |block: &Block<T>| {
+        block.iter().map(|&value| value.into()).fold(0, |bits, value: i64| bits | (value ^ (value << 1)))
+    };
+    let pack_block = |block: &Block<T>, width: usize, bytes: &mut [u8]| {
+        let block = &block.map(T::into);
+        dispatch_width!(width, pack_narrow_block(block, bytes))
+    };
+    pack_blocks_with(grid, widths, output, find_transition_bits, pack_block)
 }
 
 /// Sums narrow blocks in 32-bit lanes with `add_narrow_block(sums, width, bytes)`, and widens once per block.
@@ -114,24 +124,30 @@ pub(super) fn add_blocks_with<Sums: Copy>(
     add_narrow_block: impl Fn(&mut Sums, usize, &[u8]),
     extract_sums: impl Fn(Sums) -> [i32; BLOCK_VALUE_COUNT],
 ) {
-    for block in blocks {
-        let (mut sums, mut is_added) = (zero, is_added);
+    for blocks in blocks.chunks_mut(CHUNK_BLOCK_COUNT) {
+        let (mut sums, mut is_added) = ([zero; CHUNK_BLOCK_COUNT], is_added);
         for source in &mut *sources {
-            match source.take_block() {
-                (width @ ..=MAX_NARROW_WIDTH, bytes) => add_narrow_block(&mut sums, width, bytes),
-                (width, bytes) => {
-                    if !std::mem::replace(&mut is_added, true) {
-                        block.fill(0);
+            source.take_blocks(
+                blocks.len(),
+                #[inline(always)]
+                |index, width, bytes| {
+                    if width <= MAX_NARROW_WIDTH {
+                        return add_narrow_block(&mut sums[index], width, bytes);
                     }
-                    add_wide_block(block, width, bytes);
-                }
-            }
+                    if !std::mem::replace(&mut is_added, true) {
+                        blocks.as_flattened_mut().fill(0);
+                    }
+                    add_wide_block(&mut blocks[index], width, bytes);
+                },
+            );
         }
-        let sums = block.iter_mut().zip(extract_sums(sums));
-        if is_added {
-            sums.for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
-        } else {
-            sums.for_each(|(value, sum)| *value = sum.into());
+        for (block, &sums) in blocks.iter_mut().zip(&sums) {
+            let sums = block.iter_mut().zip(extract_sums(sums));
+            if is_added {
+                sums.for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
+            } else {
+                sums.for_each(|(value, sum)| *value = sum.into());
+            }
         }
     }
 }
