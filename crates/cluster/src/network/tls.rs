@@ -219,14 +219,14 @@ impl Credentials {
 }
 
 async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
-    let mut sockets = Vec::new();
+    #[cfg_attr(not(target_os = "linux"), expect(unused_mut))]
+    let mut sockets = vec![(create_socket(route)?, None)];
     #[cfg(target_os = "linux")]
     for interface in route.source_ip.map_or(Ok(Vec::new()), super::shared_subnet::list_interfaces)? {
         let socket = create_socket(route)?;
         // The path of the routing table has priority.
         sockets.extend(socket.bind_device(Some(&interface.name)).map(|()| (socket, Some(CONNECT_TIMEOUT / 20))));
     }
-    sockets.push((create_socket(route)?, None));
     let attempts = sockets.into_iter().map(|(socket, delay)| {
         Box::pin(async move {
             OptionFuture::from(delay.map(sleep)).await;
