@@ -314,7 +314,9 @@ impl Indexer {
                 *sum = i64::from(pair[0]) | i64::from(pair[pair.len() - 1]) << POSITION_BIT_COUNT;
             }
         }
-        self.sums.push(self.sum_checksums(&self.own_rows));
+        if !self.sums.is_empty() {
+            self.sums.push(self.sum_checksums(&self.own_rows));
+        }
     }
 
     /// Takes the selections of all sparse rows from the reduced `sums`.
