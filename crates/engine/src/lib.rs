@@ -19,7 +19,7 @@ mod shard;
 mod state;
 
 pub use api::*;
-pub use block_manager::LOOKAHEAD_PAGE_COUNT;
+pub use block_manager::{LOOKAHEAD_PAGE_COUNT, predict_kv_repair_ns};
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use control::EpochControl;

@@ -4,7 +4,9 @@ use anyhow::{Context, Result};
 use caldera_checkpoint::Checkpoint;
 use caldera_cluster::ByteSize;
 use caldera_collective::Topology;
-use caldera_engine::{DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, predict_free_prefill_ns};
+use caldera_engine::{
+    DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, predict_free_prefill_ns, predict_kv_repair_ns,
+};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_model::Numerics;
 use caldera_node::{MemoryDemand, NodePlan};
@@ -96,6 +98,10 @@ pub struct RecoveryTimes {
     pub all_ranks_s: f64,
     /// The same if the disks hold no KV.
     pub recompute_s: f64,
+    /// After a restart, while the group serves: reading the standby copies from their cache, and receiving the KV of the
+    /// running sessions from replicas. A failover may need both. Each is 0 without such copies.
+    pub standby_load_s: f64,
+    pub kv_repair_s: f64,
 }
 
 /// What keeps the contexts from being longer.
@@ -278,7 +284,11 @@ impl<'a> Planner<'a> {
         let all_ranks_s = restart_s + load_s + partial_page_s;
         let recompute_s = restart_s + session_count as f64 * context_prefill_s;
         let one_rank_s = if has_kv_replicas { restart_s + partial_page_s } else { all_ranks_s };
-        RecoveryTimes { restart_s, has_kv_replicas, one_rank_s, all_ranks_s, recompute_s }
+        let standby_load_s = find_max_gb(|rank| rank.standby_byte_count) / hardware.disk_gb_per_s;
+        let step_ns = 1e6 * self.predict_decode(session_count, context_length).step_ms;
+        let repaired_gb = if has_kv_replicas { find_max_gb(|rank| rank.kv_byte_count) } else { 0.0 };
+        let kv_repair_s = predict_kv_repair_ns(1e9 * repaired_gb, hardware.link.gbps, step_ns) / 1e9;
+        RecoveryTimes { restart_s, has_kv_replicas, one_rank_s, all_ranks_s, recompute_s, standby_load_s, kv_repair_s }
     }
 
     fn predict_capacity(&self, memory: &[RankMemory], session_count: usize) -> Capacity {

@@ -125,6 +125,7 @@ fn a_rank_without_a_replica_reads_every_context_from_disk() {
     assert_near(replicated.all_ranks_s - replicated.one_rank_s, 16.0 * 16_000.0 * 96.0 * 85.0 / 1e9, 1e-6);
     let unreplicated = Case { rank_count: 4, ..Case::new(16, 16_000) }.predict(&checkpoint).recovery;
     assert!(!unreplicated.has_kv_replicas && unreplicated.one_rank_s == unreplicated.all_ranks_s);
+    assert!(replicated.kv_repair_s > replicated.all_ranks_s - replicated.one_rank_s && unreplicated.kv_repair_s == 0.0);
 }
 
 #[test]

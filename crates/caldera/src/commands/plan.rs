@@ -362,6 +362,8 @@ fn print_prediction(prediction: &Prediction) {
         (format!("one rank, KV {kv_source}"), recovery.one_rank_s),
         ("all ranks, KV read from disk".to_owned(), recovery.all_ranks_s),
         ("all ranks, KV recomputed".to_owned(), recovery.recompute_s),
+        ("while serving: load standby copies".to_owned(), recovery.standby_load_s),
+        ("while serving: copy KV from replicas".to_owned(), recovery.kv_repair_s),
     ];
     let recovery_rows = recoveries.map(|(name, duration_s)| [name, format_duration(duration_s)]);
     println!("{}", format_table(["RECOVERY", "TIME"], recovery_rows.into_iter()));

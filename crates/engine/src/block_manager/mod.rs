@@ -33,6 +33,7 @@ pub use self::eviction::{EvictionQueue, PageUse};
 use self::page_pool::PagePool;
 pub use self::recovery::merge_reports;
 use self::replication::Replication;
+pub use self::replication::{predict_kv_repair_ns, predict_transfer_ns};
 pub use self::retention::RetentionIndex;
 pub use self::tails::merge_tails;
 use crate::api::Generation;
@@ -54,8 +55,8 @@ pub struct GroupMemory {
     pub unused_start: usize,
     /// The most pages that one step copies for sequences that wait for them, and the most stale pages that it erases.
     pub max_transfer_count: usize,
-    /// The most pages that one step copies while no sequence waits for them.
-    pub background_transfer_count: usize,
+    /// The time that copying one page adds to a step.
+    pub page_transfer_ns: f64,
     pub recovered_pages: Vec<RecoveredPage>,
     pub recovered_tails: Vec<PageTail>,
     /// Of the nodes that have a disk cache.

@@ -6,7 +6,7 @@ use caldera_model::{ModelShard, Partition};
 use caldera_system::{NodeId, NodeSet};
 
 use crate::api::GroupLimits;
-use crate::block_manager::{GroupMemory, merge_reports, merge_tails};
+use crate::block_manager::{GroupMemory, merge_reports, merge_tails, predict_transfer_ns};
 use crate::error::EpochError;
 use crate::protocol::{DiskInventory, EpochStart, RankReport, decode_message};
 use crate::scheduler::{GroupPlacement, GroupShape};
@@ -14,10 +14,6 @@ use crate::state::StateLayout;
 
 /// The KV that one step copies for sequences that wait for it. It bounds the gap of the other streams.
 const STEP_TRANSFER_BYTE_COUNT: usize = 96 << 20;
-/// What copying adds to a step while no sequence waits for it.
-const BACKGROUND_TRANSFER_NS: f64 = 6e6;
-/// One thread at each end copies, hashes and encrypts the pages, at about this rate.
-const MAX_TRANSFER_GBPS: f64 = 8.0;
 /// The ratio of KV bytes saved to weight bytes added from which one replica computes a sequence's whole attention.
 const MIN_REPLICA_SAVING_RATIO: usize = 2;
 
@@ -132,8 +128,7 @@ impl EpochPlanner<'_> {
         let recovered_tails = merge_tails(tails, &recovered_pages, &state, page_count);
 
         let count_pages = |byte_count| state.count_fitting_pages(byte_count, members).max(1);
-        let background_byte_count =
-            communicator.get_link_model().gbps.min(MAX_TRANSFER_GBPS) / 8.0 * BACKGROUND_TRANSFER_NS;
+        let page_byte_count = members.iter().map(|node| state.get_page_byte_count(node)).fold(1, usize::max);
         let get_inventory = |(node, report): &(NodeId, RankReport)| {
             report
                 .kv
@@ -146,7 +141,7 @@ impl EpochPlanner<'_> {
             page_count,
             unused_start: reports.list_reports().map(|report| report.kv.unused_start).max().unwrap_or(0),
             max_transfer_count: count_pages(STEP_TRANSFER_BYTE_COUNT),
-            background_transfer_count: count_pages(background_byte_count as usize),
+            page_transfer_ns: predict_transfer_ns(page_byte_count as f64, communicator.get_link_model().gbps),
             recovered_pages,
             recovered_tails,
             inventories,

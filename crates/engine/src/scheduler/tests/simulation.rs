@@ -164,7 +164,7 @@ fn form_epoch(
             max_transfer_count: 8,
             recovered_pages,
             recovered_tails,
-            background_transfer_count: 2,
+            page_transfer_ns: 3e6,
             inventories,
             members,
             state,
