@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
 
+use super::recovery::merge_inventories;
 use super::{BlockManager, GroupMemory};
 use crate::protocol::{
-    DiskInventory, DiskOperation, DiskPlan, DiskReport, FileChange, GenerationId, LoadId, PageBackup, PageHash, PageId,
-    PageLoad, PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
+    DiskOperation, DiskPlan, DiskReport, FileChange, GenerationId, LoadId, PageBackup, PageHash, PageId, PageLoad,
+    PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
 };
 use crate::state::StateLayout;
 
@@ -83,15 +84,16 @@ impl DiskCatalog {
         let mut catalog = Self {
             state: memory.state.clone(),
             disk_nodes: memory.inventories.iter().map(|&(node, _)| node).collect(),
+            files: merge_inventories(&memory.inventories, memory.state.get_group_count()),
+            retaining_tags: memory
+                .inventories
+                .iter()
+                .flat_map(|(_, inventory)| &inventory.request_tags)
+                .copied()
+                .collect(),
             max_backup_count: memory.state.count_fitting_parts(BACKUP_BYTE_COUNT),
             ..Self::default()
         };
-        for (node, DiskInventory { files, request_tags }) in &memory.inventories {
-            files.iter().for_each(|&(locator, group_id)| {
-                catalog.apply_change(*node, FileChange { locator, group_id, is_stored: true })
-            });
-            catalog.retaining_tags.extend(request_tags);
-        }
         for page in &memory.recovered_pages {
             catalog.is_writing = !catalog.disk_nodes.is_empty();
             catalog.queue_backup(page.identity.hash);

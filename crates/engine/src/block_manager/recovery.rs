@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use caldera_system::{NodeId, NodeSet};
 
-use crate::protocol::{PageId, PageIdentity, RecoveredPage, ReportedPage, RequestTag};
+use crate::protocol::{DiskInventory, PageId, PageIdentity, PageLocator, RecoveredPage, ReportedPage, RequestTag};
 use crate::state::StateLayout;
 
 /// What all nodes know about one hash.
@@ -80,6 +80,29 @@ pub fn merge_reports<'a>(
     recovered_pages
 }
 
+/// Returns, for each page on a disk, the nodes that have each of its first `group_count` state groups. With sorted
+/// inventories, a page takes one insertion instead of a lookup for each of its copies.
+pub fn merge_inventories(
+    inventories: &[(NodeId, DiskInventory)],
+    group_count: usize,
+) -> HashMap<PageLocator, Vec<NodeSet>> {
+    let mut remainders: Vec<_> = inventories.iter().map(|(node, inventory)| (*node, &inventory.files[..])).collect();
+    let mut pages = HashMap::with_capacity(remainders.iter().map(|(_, files)| files.len()).max().unwrap_or(0));
+    while let Some(locator) = remainders.iter().filter_map(|(_, files)| Some(files.first()?.0)).min() {
+        let holders = pages.entry(locator).or_insert_with(|| vec![NodeSet::EMPTY; group_count]);
+        for (node, files) in &mut remainders {
+            while let Some((&(_, group_id), remainder)) = files.split_first().filter(|(file, _)| file.0 == locator) {
+                holders.get_mut(usize::from(group_id)).into_iter().for_each(|nodes| nodes.insert(*node));
+                *files = remainder;
+            }
+        }
+        if holders.iter().all(|nodes| nodes.is_empty()) {
+            pages.remove(&locator);
+        }
+    }
+    pages
+}
+
 /// Also returns the indexes of the known pages that descend from a root, in breadth-first order.
 fn collect_known_pages<'a>(
     reports: impl IntoIterator<Item = (NodeId, &'a [ReportedPage])>,
@@ -131,4 +154,22 @@ fn collect_known_pages<'a>(
         visited_count += 1;
     }
     (known_pages, indexes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inventories_merge_in_any_order_without_unknown_groups() {
+        let [first, second, third] = [1, 2, 3].map(|byte| PageLocator::from_hash(&[byte; 16]));
+        let files = [(0, vec![(first, 0), (second, 0), (first, 1)]), (31, vec![(third, 2), (second, 0), (first, 1)])];
+        let pages =
+            merge_inventories(&files.map(|(node, files)| (node, DiskInventory { files, request_tags: Vec::new() })), 2);
+        let nodes = NodeSet::from_iter([0, 31]);
+        assert_eq!(
+            pages,
+            HashMap::from([(first, vec![NodeSet::from_node(0), nodes]), (second, vec![nodes, NodeSet::EMPTY])])
+        );
+    }
 }

@@ -88,7 +88,10 @@ impl DiskTier {
 
     pub fn take_inventory(&mut self) -> Option<DiskInventory> {
         self.loads.0.clear();
-        self.disk.as_ref().map(KvDisk::take_inventory)
+        let mut inventory = self.disk.as_ref()?.take_inventory();
+        // The leader merges sorted inventories faster.
+        inventory.files.sort_unstable();
+        Some(inventory)
     }
 
     /// Returns the pages into which a load in progress has yet to write on this node.
