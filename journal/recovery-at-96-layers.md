@@ -24,6 +24,9 @@ released before a deletion is confirmed.
 Each start packed them from the model again. They now have a cache like the rank's own weights, `standby.shard`, which costs
 their size in disk space. The two caches can be written at once, so each checks the free space before every chunk.
 
+The example `measure_load` loaded 349 MB of copies of `wide-moe` with 2 threads, alternately from the model (389.0 ms, 556.6 ms, 369.3 ms)
+and from the cache (77.7 ms, 57.3 ms, 37.8 ms). The machine was busy and both files were in the page cache, so the rate relative to a disk is not measured.
+
 ## Formation with full caches
 
 Eight reports with 135,000 pages and 500,000 disk entries have 18.7 MB each. The guess was that merging the pages dominates, but
