@@ -44,7 +44,7 @@ impl MessageRouter {
         let has_one_root = operation == Operation::Gather;
         // (round, message, sender, receiver)
         let mut hops = BTreeSet::new();
-        for destination in topology.iterate_members().take(if has_one_root { 1 } else { usize::MAX }) {
+        for destination in topology.iterate_members().filter(|&rank| !has_one_root || rank == topology.get_leader()) {
             let next_hops = topology.compute_next_hops(NodeSet::from_node(destination));
             for source in topology.iterate_members() {
                 let path: Vec<_> = std::iter::successors(Some(source), |&rank| next_hops[rank]).collect();

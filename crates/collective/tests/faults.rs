@@ -205,3 +205,21 @@ fn invalid_arguments_are_errors() {
     assert!(matches!(result, Err(CollectiveError::InvalidArgument(_))));
     assert_eq!(format!("{:?}", LinkKeys { send: [1; 32], receive: [2; 32] }), "LinkKeys { .. }");
 }
+
+#[test]
+fn any_member_can_lead_on_a_graph_without_one_link() {
+    for (kind, leader) in caldera_collective::TopologyKind::ALL.into_iter().zip([1, 3, 5, 7]) {
+        let links = kind.build_topology(8).unwrap().get_links();
+        let topology = Topology::from_members(8, &links[1..], caldera_system::NodeSet::from_count(8), leader).unwrap();
+        common::run_group(&topology, |communicator, pool| {
+            let (mut message, mut incoming) = (vec![communicator.get_rank() as u8], vec![Vec::new(); 8]);
+            communicator.gather(pool, &message, &mut incoming).unwrap();
+            assert!(communicator.get_rank() != leader || incoming.concat() == Vec::from_iter(0..8));
+            communicator.broadcast(pool, &mut message).unwrap();
+            assert_eq!(message, [leader as u8]);
+            let mut values = vec![1; 64];
+            communicator.all_reduce(pool, &mut values).unwrap();
+            assert_eq!(values, [8; 64]);
+        });
+    }
+}

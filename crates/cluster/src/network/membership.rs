@@ -18,6 +18,7 @@ use super::acceptor::{bind_listener, run_acceptor};
 use super::api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 use super::channel::{ChannelHandle, run_dialer};
 use super::heartbeat_delta::HeartbeatBaseline;
+use super::leader_watch::LeaderHistory;
 use super::link_quality::LinkQuality;
 use super::links::LinkInbox;
 use super::maintenance::Maintenance;
@@ -146,6 +147,7 @@ pub(super) struct State {
     pub has_api_keys: Vec<bool>,
     pub straggler_detector: StragglerDetector,
     pub maintenance: Maintenance,
+    pub leader_history: LeaderHistory,
     is_shutting_down: bool,
     /// The ticks until the end of the last epoch is logged. Its reason can become more specific meanwhile.
     end_log_tick_count: Option<u32>,
@@ -245,6 +247,7 @@ impl Membership {
             has_api_keys: (0..rank_count).map(|node| node == rank && has_key_file).collect(),
             straggler_detector: StragglerDetector::default(),
             maintenance: Maintenance::default(),
+            leader_history: LeaderHistory::default(),
             is_shutting_down: false,
             end_log_tick_count: None,
             ticks_without_epoch: 0,

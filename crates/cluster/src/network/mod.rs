@@ -9,6 +9,7 @@ mod drain;
 mod drain_holders;
 mod group_resources;
 mod heartbeat_delta;
+mod leader_watch;
 mod link_quality;
 mod links;
 mod maintenance;

@@ -28,7 +28,7 @@ impl Membership {
         self.lock_state().diverged_ranks
     }
 
-    /// Returns the control of the epoch `epoch_id`, and on its leader the task that watches the steps.
+    /// Returns the control of the epoch `epoch_id`, and the task that watches the steps or, on the first follower, the leader.
     pub fn start_step_control(
         self: &Arc<Self>,
         epoch_id: u64,
@@ -54,7 +54,14 @@ impl Membership {
                 watched_control.wait_while_idle().await;
             }
         };
-        let is_leader = communicator.get_topology().get_leader() == self.rank;
-        (control, is_leader.then(|| AbortOnDropHandle::new(tokio::spawn(exit_on_panic(watch_steps)))))
+        let (topology, links) = (communicator.get_topology(), communicator.get_monitor());
+        let (leader, followers) = (topology.get_leader(), topology.get_members().without(topology.get_leader()));
+        let watch_leader = Arc::clone(self).watch_leader(epoch_id, leader, followers.without(self.rank), links);
+        let task = match self.rank {
+            rank if rank == leader => Some(tokio::spawn(exit_on_panic(watch_steps))),
+            rank if followers.first() == Some(rank) => Some(tokio::spawn(exit_on_panic(watch_leader))),
+            _ => None,
+        };
+        (control, task.map(AbortOnDropHandle::new))
     }
 }

@@ -1,0 +1,122 @@
+//! Finds a paused leader, long before its heartbeats time out. It runs on the first follower.
+//! See journal/leader-handover.md.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use caldera_collective::LinkMonitor;
+use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::membership::{Membership, State};
+use crate::formation::{ChannelId, EndCause, Obstacle};
+
+/// The leader gets a ping after each such interval in which requests run and no frame arrives.
+const POLL_INTERVAL: Duration = Duration::from_millis(8);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(40);
+/// A longer formation raises the timeout, because a handover would then cost more than a short pause does.
+const FAST_FORMATION_DURATION: Duration = Duration::from_millis(100);
+/// A later answer ends a pause, so it does not raise the timeout.
+const MAX_ANSWER_DURATION: Duration = Duration::from_millis(100);
+/// The slowest answer counts half after this time.
+const ANSWER_HALF_LIFE: Duration = Duration::from_secs(10);
+/// A leader that stays a member loses its role with this many pauses within `PAUSE_WINDOW`.
+const MAX_PAUSE_COUNT: usize = 3;
+const PAUSE_WINDOW: Duration = Duration::from_secs(30);
+
+/// The slowest recent answer to a ping, and its arrival. It outlives epochs.
+#[derive(Default)]
+pub struct LeaderHistory(Option<(Duration, Instant)>);
+
+impl LeaderHistory {
+    fn get_slowest_answer(&self) -> Duration {
+        self.0.map_or(Duration::ZERO, |(duration, arrival)| {
+            duration.mul_f64(0.5_f64.powf(arrival.elapsed().div_duration_f64(ANSWER_HALF_LIFE)))
+        })
+    }
+
+    fn record_answer(&mut self, duration: Duration) {
+        if (self.get_slowest_answer()..MAX_ANSWER_DURATION).contains(&duration) {
+            self.0 = Some((duration, Instant::now()));
+        }
+    }
+}
+
+impl State {
+    fn has_running_requests(&self, leader: NodeId) -> bool {
+        let scheduler = self.reports[leader].as_ref().and_then(|report| report.statistics.as_ref()?.scheduler.as_ref());
+        self.formation.is_serving(get_monotonic_ns())
+            && scheduler.is_some_and(|scheduler| !scheduler.sessions.is_empty())
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        // The first formation includes handshakes and a calibration, so it does not predict a handover.
+        let formation_ns = self.last_formation_ns.filter(|_| self.ended_epoch_count > 0).unwrap_or(0);
+        let excess_duration = Duration::from_nanos(formation_ns).saturating_sub(FAST_FORMATION_DURATION);
+        MIN_SILENCE_TIMEOUT.max(2 * self.leader_history.get_slowest_answer().max(excess_duration))
+    }
+}
+
+impl Membership {
+    /// Returns when it has ended the epoch. `witnesses` are the other followers.
+    pub(super) async fn watch_leader(
+        self: Arc<Self>,
+        epoch_id: u64,
+        leader: NodeId,
+        witnesses: NodeSet,
+        links: Arc<LinkMonitor>,
+    ) {
+        let (mut frame_count, mut pause_times) = (0, VecDeque::<Instant>::new());
+        while !witnesses.is_empty() {
+            let is_active = self.lock_state().has_running_requests(leader);
+            sleep(if is_active { POLL_INTERVAL } else { IDLE_POLL_INTERVAL }).await;
+            if std::mem::replace(&mut frame_count, links.count_received_frames()) != frame_count || !is_active {
+                continue;
+            }
+            let mut answer = std::pin::pin!(self.ping_node(leader));
+            tokio::select! {
+                biased;
+                _ = &mut answer => continue,
+                () = self.wait_for_silence_timeout(witnesses) => {}
+            }
+            let verdict = {
+                let formation = &self.lock_state().formation;
+                formation
+                    .get_excluded_node()
+                    .map_or(formation.check_group_without(leader), |node| Err(Obstacle::Unavailable(node)))
+            };
+            if verdict.is_ok() {
+                return self.end_epoch(epoch_id, EndCause::LeaderSilent { leader });
+            }
+            // The steps can do without a paused follower only if the standby copies are all that a group without it needs.
+            if answer.await.is_some_and(|duration| duration >= MAX_ANSWER_DURATION)
+                && verdict == Err(Obstacle::NotPermitted)
+            {
+                pause_times.retain(|time| time.elapsed() < PAUSE_WINDOW);
+                pause_times.push_back(Instant::now());
+                if pause_times.len() >= MAX_PAUSE_COUNT {
+                    return self.end_epoch(epoch_id, EndCause::LeaderStalling { leader });
+                }
+            }
+        }
+    }
+
+    /// Both halves of the timeout end with an answer of every witness. So it does not expire while this node, the
+    /// network or a machine that all nodes share is the cause of the silence.
+    async fn wait_for_silence_timeout(&self, witnesses: NodeSet) {
+        for _ in 0..2 {
+            let deadline = Instant::now() + self.lock_state().get_silence_timeout() / 2;
+            sleep_until(deadline).await;
+            join_all(witnesses.iter().map(|node| self.ping_node(node))).await;
+        }
+    }
+
+    async fn ping_node(&self, node: NodeId) -> Option<Duration> {
+        let duration = self.measure_echo(ChannelId::for_control(node), 0).await?;
+        self.lock_state().leader_history.record_answer(duration);
+        Some(duration)
+    }
+}
