@@ -15,7 +15,9 @@ Each rule is followed by the name of its violation. The last three are speed lim
   refuses: `no_failover`, `split_group`.
 - While cables connect all nodes, the group disables exactly the faulty ones, and all nodes serve: `wrong_cables`,
   `no_reroute`.
-- A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch: `spurious_outage`.
+- A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch, except those in which a
+  paused leader hands over: `spurious_outage`.
+- A leader that keeps pausing loses its role: `no_handover`.
 - A confirmed cancellation or deletion is permanent: `cancellation_undone`, `deletion_undone`.
 - No node exits by itself, and the group recovers: `incident`.
 - A process that lives for 30 minutes does not grow: `memory_growth`, `descriptor_growth`, `store_growth`.
@@ -177,7 +179,12 @@ def check_reroute(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
 
 def check_transient_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
     name = describe_fault(fault)
-    if fault.epoch_after != fault.epoch_before:
+    has_handed_over = fault.paused_leader_rank not in (None, fault.leader_rank_after)
+    if fault.kind == "stalling_leader" and not has_handed_over:
+        yield Violation("no_handover", f"the leader kept its role after {name}")
+    # One epoch without each paused leader, and one for its return.
+    max_epoch_count = 2 * len(fault.paused_ranks) if has_handed_over else 0
+    if not 0 <= (fault.epoch_after or 0) - (fault.epoch_before or 0) <= max_epoch_count:
         yield Violation("spurious_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
     for call in timeline.calls:
         is_failure = call.ending in ("broken", "timeout") or (call.error or {}).get("retryable")

@@ -65,6 +65,9 @@ class Fault:
     # The ranks at the ends of each faulty cable, and of each that the status had as disabled before `healed_at`.
     faulty_cables: list[list[int]] = field(default_factory=list)
     disabled_cables: list[list[int]] = field(default_factory=list)
+    # The leader, if this fault may cost it its role, and the leader at `settled_at`.
+    paused_leader_rank: int | None = None
+    leader_rank_after: int | None = None
 
 
 @dataclass

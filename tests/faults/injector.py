@@ -6,6 +6,7 @@
 - `kill_and_cancel`: The leader or all nodes die while three more clients have up to about 400 tokens. These cancel as
   soon as the group serves, and replay.
 - `pause_*`: SIGSTOP for 200 ms or 10 s. The second outlasts `outage_grace_s`, so streams end with an error event.
+- `stalling_leader`: The leader pauses for 200 ms, five times within 4 s.
 - `overlapping_pauses`: Two nodes pause for 600 ms each, and the second begins before the first ends.
 - `cut_*`: One or both directions of a cable, or of the control network: one pair, one node, or four nodes against
   four.
@@ -44,6 +45,7 @@ OUTAGE_S = HALT_LIMIT_S + 0.4
 FAILOVER_S = FAILOVER_LIMIT_S + 0.4
 OVERLAPPING_PAUSE_S = 0.6
 FLAP_S = 0.6
+LEADER_PAUSE_COUNT = 5
 LONG_PAUSE_S = 10.0
 MAX_READMISSION_DELAY_S = 300.0
 RECOVERY_TIMEOUT_S = 60.0
@@ -72,9 +74,10 @@ class Injector:
         self.generator = random.Random()
         self.faults: list[Fault] = []
         self.epoch: int | None = None
+        self.leader_rank = 0
         self.methods: dict[str, Callable[[], Awaitable[None]]] = {
             "kill_worker": lambda: self.inject_kill([self.choose_worker()]),
-            "kill_leader": lambda: self.inject_kill([0]),
+            "kill_leader": lambda: self.inject_kill([self.choose_leader()]),
             "kill_client_node": lambda: self.inject_kill([self.find_busiest_rank()]),
             "kill_kv_replicas": self.inject_replica_loss,
             "kill_all": lambda: self.inject_kill(self.killable_ranks),
@@ -85,6 +88,7 @@ class Injector:
             "kill_and_cancel": self.inject_kill_and_cancel,
             "pause_200_ms": self.inject_short_pause,
             "overlapping_pauses": self.inject_overlapping_pauses,
+            "stalling_leader": self.inject_leader_pauses,
             "pause_10_s": self.inject_long_pause,
             "cut_cable_one_way": functools.partial(self.inject_cable_cut, 1),
             "cut_cable_two_way": functools.partial(self.inject_cable_cut, 2),
@@ -102,8 +106,8 @@ class Injector:
             "old_disk": self.inject_old_disk,
             "seven_stale_disks_without_eighth": self.inject_stale_disks_without_eighth,
             "duplicate_process": self.inject_duplicate_process,
-            "isolate_leader": functools.partial(self.inject_partition, [0]),
-            "isolate_worker": lambda: self.inject_partition([self.generator.choice(RANKS[1:])]),
+            "isolate_leader": lambda: self.inject_partition([self.leader_rank]),
+            "isolate_worker": lambda: self.inject_partition([self.generator.choice(self.list_workers(RANKS))]),
             "partition_4_4": lambda: self.inject_partition(self.generator.sample(RANKS, len(RANKS) // 2)),
             "failover_command": self.inject_failover_command,
             "apply": self.inject_apply,
@@ -121,7 +125,7 @@ class Injector:
         await asyncio.sleep(self.generator.uniform(0.1, 0.7))
         if self.group.permits_reduced_groups():
             await self.wait_until_covered()
-        self.epoch = await self.fetch_epoch()
+        self.epoch, self.leader_rank = await self.fetch_epoch(), await self.fetch_leader_rank()
         try:
             await self.methods[kind]()
             await self.wait_for_recovery()
@@ -134,6 +138,12 @@ class Injector:
     async def fetch_epoch(self) -> int | None:
         epoch: int | None = (await self.client.fetch_cluster_status(0)).get("epoch")
         return epoch
+
+    async def fetch_leader_rank(self) -> int:
+        async with limit_time("the group has a leader"):
+            while (leader_rank := (await self.client.fetch_cluster_status(0)).get("leader_rank")) is None:
+                await asyncio.sleep(0.02)
+        return int(leader_rank)
 
     async def wait_until_serving(self) -> None:
         delay_s = MAX_READMISSION_DELAY_S if self.group.permits_reduced_groups() else 0.0
@@ -163,7 +173,7 @@ class Injector:
         fault.serving_at = time.monotonic()
         await self.wait_until_requests_advance()
         fault.settled_at = time.monotonic()
-        fault.epoch_after = await self.fetch_epoch()
+        fault.epoch_after, fault.leader_rank_after = await self.fetch_epoch(), await self.fetch_leader_rank()
 
     @contextlib.asynccontextmanager
     async def record_fault(
@@ -184,6 +194,9 @@ class Injector:
         fault.affected_ranks = down_ranks if len(down_ranks) == 1 else list(cut_ranks)
         if effect == "outage" and fault.affected_ranks and self.group.permits_reduced_groups():
             fault.effect = "failover"
+        may_hand_over = self.group.permits_reduced_groups() or self.kind == "stalling_leader"
+        if may_hand_over and self.leader_rank in fault.paused_ranks:
+            fault.paused_leader_rank = self.leader_rank
         self.faults.append(fault)
         try:
             yield
@@ -201,7 +214,14 @@ class Injector:
         return self.generator.choice(self.killable_ranks)
 
     def choose_worker(self) -> int:
-        return self.generator.choice([rank for rank in self.killable_ranks if rank != 0])
+        return self.generator.choice(self.list_workers(self.killable_ranks))
+
+    def list_workers(self, ranks: Iterable[int]) -> list[int]:
+        return [rank for rank in ranks if rank != self.leader_rank]
+
+    def choose_leader(self) -> int:
+        """Returns another node if the leader must survive."""
+        return self.leader_rank if self.leader_rank in self.killable_ranks else self.killable_ranks[0]
 
     def find_busiest_rank(self) -> int:
         return max(self.killable_ranks, key=[request.rank for request in self.load.open_requests.values()].count)
@@ -278,7 +298,7 @@ class Injector:
             ):
                 await asyncio.sleep(0.002)
         asyncio.get_running_loop().call_later(0.5, stop.set)
-        await self.inject_kill(self.generator.choice([self.killable_ranks[:1], self.killable_ranks]))
+        await self.inject_kill(self.generator.choice([[self.choose_leader()], self.killable_ranks]))
 
     async def inject_short_pause(self) -> None:
         rank = self.generator.choice(RANKS)
@@ -286,6 +306,15 @@ class Injector:
             async with self.record_fault("transient", f"rank {rank}", paused_ranks=[rank]):
                 await asyncio.sleep(SHORT_PAUSE_S)
         # A wrongly expired timeout would end the epoch within this time.
+        await asyncio.sleep(1.0)
+
+    async def inject_leader_pauses(self) -> None:
+        await self.wait_until_covered()
+        async with self.record_fault("transient", f"rank {self.leader_rank}", paused_ranks=[self.leader_rank]):
+            for _ in range(LEADER_PAUSE_COUNT):
+                with self.group.pause_node(self.leader_rank):
+                    await asyncio.sleep(SHORT_PAUSE_S)
+                await asyncio.sleep(3 * SHORT_PAUSE_S)
         await asyncio.sleep(1.0)
 
     async def inject_overlapping_pauses(self) -> None:

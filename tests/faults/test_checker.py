@@ -266,3 +266,15 @@ def test_reroute_needs_every_node_and_exactly_the_faulty_cables() -> None:
     fault.disabled_cables = [[2, 7]]
     inject_answering_isolated_node(history)
     assert check_history(history) == []
+
+
+@pytest.mark.parametrize(
+    ("epoch_after", "leader_rank_after", "expected_rules"),
+    [(4, 1, []), (5, 1, ["spurious_outage"]), (2, 0, ["no_handover"]), (3, 0, ["no_handover", "spurious_outage"])],
+)
+def test_pauses_end_epochs_only_for_a_handover(
+    epoch_after: int, leader_rank_after: int, expected_rules: list[str]
+) -> None:
+    fault = Fault("stalling_leader", "transient", "", 20.0, 23.0, [], [0], 24.0, 24.1, 2, epoch_after)
+    fault.paused_leader_rank, fault.leader_rank_after = 0, leader_rank_after
+    assert [violation.rule for violation in check_history(History([], [fault]))] == expected_rules
