@@ -63,14 +63,16 @@ impl CableHistory {
         }
     }
 
-    fn update_fault(&mut self, is_connected: bool, now_ns: u64) -> Option<CableFault> {
-        if let Some(fault) = if is_connected { self.measured_fault } else { Some(CableFault::Down) } {
+    /// A cable that `is_serving` was needed despite its backoff delay, and is not disabled for the rest of it.
+    fn update_fault(&mut self, is_connected: bool, is_serving: bool, now_ns: u64) -> Option<CableFault> {
+        let measured_fault = self.measured_fault.filter(|&fault| !is_serving || fault != CableFault::Recovering);
+        if let Some(fault) = if is_connected { measured_fault } else { Some(CableFault::Down) } {
             if is_connected || self.faulty_ns.is_some() || now_ns >= self.connect_deadline_ns {
                 self.record_fault(now_ns);
             }
             return Some(fault);
         }
-        if now_ns - self.faulty_ns? < compute_backoff_ns(FIRST_DELAY_NS, self.failure_count - 1) {
+        if now_ns - self.faulty_ns? < compute_backoff_ns(FIRST_DELAY_NS, self.failure_count - 1) && !is_serving {
             return Some(CableFault::Recovering);
         }
         (self.faulty_ns, self.admitted_ns) = (None, now_ns);
@@ -214,6 +216,7 @@ impl Formation {
             let control = self.get_channel(ChannelId::for_control(peer));
             let is_overdue = control.map(|channel| now_ns.saturating_sub(channel.received_ns) > OVERDUE_NS);
             let (is_connected, connect_deadline_ns) = (self.is_cable_connected(peer), now_ns + SILENCE_TIMEOUT_NS);
+            let is_serving = self.own.stage == Stage::Serving && self.is_channel_needed(ChannelId::for_cable(peer));
             let history = self.cable_histories.entry(peer).or_default();
             // A cable that fails together with the control channel shows a fault of a node.
             match is_overdue {
@@ -222,7 +225,9 @@ impl Formation {
                 Some(_) if self.pause.end == now_ns => history.connect_deadline_ns = connect_deadline_ns,
                 Some(_) => {}
             }
-            self.own.cable_faults.extend(history.update_fault(is_connected, now_ns).map(|fault| (peer, fault)));
+            self.own
+                .cable_faults
+                .extend(history.update_fault(is_connected, is_serving, now_ns).map(|fault| (peer, fault)));
             if history.data_loss_ns.is_some_and(|time_ns| now_ns < time_ns + LINK_SUSPICION_NS) {
                 self.own.data_loss_peers.insert(peer);
             }

@@ -25,9 +25,9 @@ const CONFIRMING_PROBE_COUNT: usize = 15;
 const MIN_PROBE_COUNT: usize = 5;
 const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 const PING_COUNT: usize = 4;
-/// A probe ends early with a block that takes `MAX_BLOCK_DURATION`.
 const BLOCK_BYTE_COUNTS: [usize; 3] = [2 << 10, 16 << 10, 128 << 10];
-const MAX_BLOCK_DURATION: Duration = Duration::from_millis(40);
+/// After a ping or a block that takes this long, a probe sends no further one.
+const MAX_ECHO_DURATION: Duration = Duration::from_millis(40);
 /// A cable is never slow below these durations. The second is that of the largest block at 1 Gbps.
 const MIN_SLOW_DURATIONS: ProbeDurations = [Duration::from_micros(500), Duration::from_millis(1)];
 /// The ratio of a slow cable's fastest probe to the median probe of the other cables.
@@ -181,13 +181,13 @@ impl Membership {
     /// Returns `None` if the cable's channel closes.
     async fn probe_cable(&self, peer: NodeId) -> Option<ProbeDurations> {
         let (id, mut ping_duration, mut block_duration) = (ChannelId::for_cable(peer), Duration::MAX, Duration::ZERO);
-        for _ in 0..PING_COUNT {
-            if ping_duration > MIN_SLOW_DURATIONS[0] {
+        for index in 0..PING_COUNT {
+            if index == 0 || (MIN_SLOW_DURATIONS[0]..MAX_ECHO_DURATION).contains(&ping_duration) {
                 ping_duration = ping_duration.min(self.measure_echo(id, 0).await?);
             }
         }
         for byte_count in BLOCK_BYTE_COUNTS {
-            if block_duration < ping_duration + MAX_BLOCK_DURATION {
+            if block_duration < MAX_ECHO_DURATION {
                 block_duration = self.measure_echo(id, byte_count).await?;
             }
         }

@@ -34,7 +34,7 @@ pub struct LeaderHistory(Option<(Duration, Instant)>);
 impl LeaderHistory {
     fn get_slowest_answer(&self) -> Duration {
         self.0.map_or(Duration::ZERO, |(duration, arrival)| {
-            duration.mul_f64(0.5_f64.powf(arrival.elapsed().div_duration_f64(ANSWER_HALF_LIFE)))
+            duration / 2_u32.saturating_pow(arrival.elapsed().div_duration_f64(ANSWER_HALF_LIFE) as u32)
         })
     }
 

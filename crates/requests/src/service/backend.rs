@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures_util::FutureExt;
+use futures_util::future::maybe_done;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -17,9 +19,11 @@ use crate::usage::{Usage, UsageFilter};
 /// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
+/// A call can meet both the epoch in which a paused leader hands over, and the one in which it returns.
+const MAX_REPETITION_COUNT: usize = 2;
 
 impl RequestService {
-    /// Repeats the call once if a planned change of the epoch fails it, and a repetition has the same result.
+    /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.
     async fn call_leader(
         &self,
         id: RequestId,
@@ -32,7 +36,8 @@ impl RequestService {
         let reads_store = matches!(operation, Operation::List { .. } | Operation::DeleteTombstones(_));
         let reply_timeout = if reads_store { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
         let router = &self.shared.router;
-        let mut is_repeatable = !matches!(operation, Operation::Submit(..) | Operation::Delete);
+        let is_repeatable = !matches!(operation, Operation::Submit(..) | Operation::Delete);
+        let mut remaining_count = if is_repeatable { MAX_REPETITION_COUNT } else { 0 };
         loop {
             router.wait_for_route().await?;
             let operation = operation.clone();
@@ -42,8 +47,10 @@ impl RequestService {
             let mut stall_monitor = JoinSet::new();
             stall_monitor.spawn(Arc::clone(router).refuse_call_if_queue_stalls(call_id));
             match timeout(reply_timeout, call.wait_for_reply()).await.map_err(|_| RequestError::Unavailable)? {
-                Err(RequestError::Unavailable) if is_repeatable && router.has_planned_change_failed_call().await => {
-                    is_repeatable = false;
+                Err(RequestError::Unavailable)
+                    if remaining_count > 0 && router.has_planned_change_failed_call().await =>
+                {
+                    remaining_count -= 1;
                 }
                 reply => return Ok((call, reply?)),
             }
@@ -77,22 +84,34 @@ impl RequestService {
 impl RequestBackend for RequestService {
     async fn submit_call(
         &self,
-        id: RequestId,
+        mut id: RequestId,
         request: NewRequest,
         later_choices: Vec<(RequestId, NewRequest)>,
         admission: Admission,
     ) -> Result<RequestStream, RequestError> {
+        // Later choices name `id`, so they cannot be repeated under another.
+        let attempt_count = if later_choices.is_empty() { 1 + MAX_REPETITION_COUNT } else { 1 };
         let later_choices = later_choices.into_iter().map(|(id, request)| (id, Arc::new(request))).collect();
         let (owner, operation) = (request.owner, Operation::Submit(Arc::new(request), later_choices));
-        self.shared.router.wait_for_route().await?;
-        let stream = match self.call_for_stream(id, owner, operation, None, admission).await {
-            // The ended epoch may have saved the request, which would otherwise run without a reader.
-            Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {
-                self.open_stream(owner, id, None, Admission::Granted).await.map_err(|_| RequestError::Unavailable)?
+        for _ in 0..attempt_count {
+            self.shared.router.wait_for_route().await?;
+            let stream = match self.call_for_stream(id, owner, operation.clone(), None, admission).await {
+                // The ended epoch may have saved the request, which would otherwise run without a reader.
+                Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {
+                    match self.open_stream(owner, id, None, Admission::Granted).await {
+                        Err(RequestError::NotFound) => None,
+                        result => Some(result.map_err(|_| RequestError::Unavailable)?),
+                    }
+                }
+                result => Some(result?),
+            };
+            if let Some(stream) = stream {
+                return Ok(RequestStream { is_new: stream.info.id == id, ..stream });
             }
-            result => result?,
-        };
-        Ok(RequestStream { is_new: stream.info.id == id, ..stream })
+            // An absent node may hold an unconfirmed record with this ID, so the call continues as a client's retry would.
+            id = RequestId(rand::random());
+        }
+        Err(RequestError::Unavailable)
     }
 
     async fn join_request(
@@ -180,6 +199,23 @@ impl RequestBackend for RequestService {
     }
 
     async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
-        self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await.map(drop)
+        // This read is queued before the deletion, but only a repeated deletion waits for it.
+        let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
+        let mut earlier_read = std::pin::pin!(maybe_done(self.execute_store_command(command)));
+        earlier_read.as_mut().now_or_never();
+        for attempt_index in 0..=MAX_REPETITION_COUNT {
+            match self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await {
+                Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {}
+                // The request was unknown, or the failed attempt has deleted it.
+                Err(RequestError::NotFound) if attempt_index > 0 => {
+                    let _ = timeout(REPLY_TIMEOUT, earlier_read.as_mut()).await;
+                    let Some(Ok(StoreReply::Records(records))) = earlier_read.as_mut().take_output() else { break };
+                    let body = records.first().and_then(|record| record.body.as_ref());
+                    return body.filter(|body| body.request.owner == owner).map(drop).ok_or(RequestError::Unavailable);
+                }
+                result => return result.map(drop),
+            }
+        }
+        Err(RequestError::Unavailable)
     }
 }
