@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{EndCause, Formation};
 
+/// A node can see a closed data link before the announcement with its cause, above all when it wakes from a pause.
+const UNKNOWN_CAUSE_TIMEOUT_NS: u64 = 100_000_000;
+
 /// Why a node intends to leave its group. It stays a member until it withdraws.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Departure {
@@ -30,9 +33,12 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
-    /// Returns whether this node's last epoch ended as planned within `MAX_HOLD_DURATION`.
+    /// Returns whether this node's last epoch ended as planned within `MAX_HOLD_DURATION`, or may just have done so.
     pub fn has_recent_planned_end(&self, now_ns: u64) -> bool {
-        self.own.last_end.as_ref().is_some_and(|end| end.cause.is_planned())
-            && u128::from(now_ns.saturating_sub(self.last_end_ns)) < MAX_HOLD_DURATION.as_nanos()
+        let age_ns = now_ns.saturating_sub(self.last_end_ns);
+        self.own.last_end.as_ref().is_some_and(|end| match end.cause {
+            EndCause::LinkFailed(_) | EndCause::PeerLeft { .. } => age_ns < UNKNOWN_CAUSE_TIMEOUT_NS,
+            _ => end.cause.is_planned() && u128::from(age_ns) < MAX_HOLD_DURATION.as_nanos(),
+        })
     }
 }

@@ -14,6 +14,7 @@ use super::open_call::OpenCall;
 use crate::api::*;
 use crate::listing::{RequestFilter, RequestListing};
 use crate::message::Operation;
+use crate::store::{ReadRange, StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
 
 /// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
