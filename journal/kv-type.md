@@ -59,7 +59,7 @@ This is the default of standard precision. [precision.md](precision.md) explains
 - **Q, K and V are rotated.** That divides the error of 8-bit K by 3 to 10, and that of 8-bit V by 2 on SmolLM2.
 - **Q and the probabilities have 16 bits.** 8 bits would halve the dot product instructions (`vpdpbusd`), but 8-bit
   probabilities alone cost more than the whole `k8v8` cache on all three models, and 8-bit Q costs five times the default
-  cache on SmolLM2. One 16-bit kernel therefore serves all types.
+  cache on SmolLM2. One 16-bit kernel therefore serves these types. [`all8`](attention-8bit.md) came later.
 - **Q is scaled by its L2 norm**, not its maximum. Two full-range 16-bit vectors overflow 32 bits after three products;
   with norms below 2^15 no dot product can. The cost is 1e-8.
 - **Scales are bf16, rounded up**: 4 bytes per token instead of 8, for less than 1% of the integer range.
