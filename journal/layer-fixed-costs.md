@@ -22,6 +22,20 @@ its sums to the residual.
 | One load for each line of a row before its sum of squares | 0 to +1 |
 | The heap in huge pages | Planning 25 against 29 µs, in one unpaired run. Not pursued |
 
+## All changes together
+
+These changes, [the router's split](router-split.md) and [the prefetch](expert-prefetch.md), against 8261f10d and without the new collectives. Figures are paired time ratios of
+9 to 15 rounds on 32 vCPUs with AVX2, at 0.1% to 0.6% steal in the layer runs.
+
+| Benchmark | Ratios |
+|---|---|
+| `bench layer`: 1, 16 and 48 rows, prefill | 0.951, 1.003, 1.003, 0.986 |
+| `bench step patents-16x2` on the scale model | 1.011 |
+| narrow-96: `short-1`, `short-16`, `prefill-512` | 1.010, 1.015, 1.000 |
+
+**On this host only one row gains.** With 48 rows the experts took 112 µs less, but collectives and norms 97 more, probably because their cache misses compete with the prefetch.
+Whether it pays beside the new all-gather is not measured. On 28 Zen 5 threads, the first round alone gave 0.82, 0.98 and 0.96 for 1, 16 and 48 rows.
+
 ## Distance to the roofline
 
 14 Zen 5 threads that read 227 GB/s, with the tile rates of [matmul-streaming](matmul-streaming.md). Each cell has the measured µs, then the greater of the
