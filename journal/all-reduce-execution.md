@@ -1,5 +1,7 @@
 # Running an all-reduce on several threads
 
+The barriers and pieces described here were later replaced by [ranges and tasks](streamed-collectives.md).
+
 ## Problem
 
 A token takes 192 all-reduces. In the first end-to-end run of 16 short sessions, ranks spent 20 of 25 ms per step in
