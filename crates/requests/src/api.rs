@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -329,6 +330,11 @@ pub enum Admission {
     Granted,
 }
 
+/// A call can meet both the epoch in which a paused leader hands over, and the one in which it returns.
+pub(crate) const MAX_REPETITION_COUNT: usize = 2;
+
+pub type SharedChoices = Vec<(RequestId, Arc<NewRequest>)>;
+
 /// Outside an epoch, or if the leader does not reply in time, every method returns `Unavailable`.
 /// A write that returns it may still have taken effect.
 #[async_trait]
@@ -336,17 +342,38 @@ pub trait RequestBackend: Send + Sync {
     /// `Ok` is the acknowledgement: every node has synced the request. A known idempotency key opens the stream of
     /// the earlier request from index 0.
     async fn submit(&self, request: NewRequest, admission: Admission) -> Result<RequestStream, RequestError> {
-        self.submit_call(RequestId(rand::random()), request, Vec::new(), admission).await
+        let assign_new_id = |mut choices: SharedChoices| vec![(RequestId(rand::random()), choices.remove(0).1)];
+        Ok(self.submit_with_retries(vec![(RequestId(rand::random()), request)], admission, assign_new_id).await?.0)
+    }
+
+    /// Repeats `submit_call` while it returns `NotFound`. Returns the stream of choice 0, and the IDs of the later choices.
+    /// Each attempt has new IDs, since an absent node may hold provisional records with the previous ones.
+    async fn submit_with_retries(
+        &self,
+        choices: Vec<(RequestId, NewRequest)>,
+        admission: Admission,
+        assign_new_ids: fn(SharedChoices) -> SharedChoices,
+    ) -> Result<(RequestStream, Vec<RequestId>), RequestError> {
+        let mut choices = Vec::from_iter(choices.into_iter().map(|(id, request)| (id, Arc::new(request))));
+        for _ in 0..=MAX_REPETITION_COUNT {
+            let ((first_id, first_request), later_choices) = (choices[0].clone(), &choices[1..]);
+            match self.submit_call(first_id, first_request, later_choices.to_vec(), admission).await {
+                Err(RequestError::NotFound) => choices = assign_new_ids(choices),
+                result => return Ok((result?, later_choices.iter().map(|&(id, _)| id).collect())),
+            }
+        }
+        Err(RequestError::Unavailable)
     }
 
     /// `submit` for choice 0 of a call. The `later_choices` are admitted and saved together with it, or all are refused.
     /// If the idempotency key of `request` is known, nothing is saved. Every ID must be new and random.
     /// It returns `Deleted` if the key is known, but only later choices of its call are still saved.
+    /// It returns `NotFound` if an epoch has ended as planned without saving the call.
     async fn submit_call(
         &self,
         id: RequestId,
-        request: NewRequest,
-        later_choices: Vec<(RequestId, NewRequest)>,
+        request: Arc<NewRequest>,
+        later_choices: SharedChoices,
         admission: Admission,
     ) -> Result<RequestStream, RequestError>;
 

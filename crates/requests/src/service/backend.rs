@@ -20,30 +20,28 @@ use crate::usage::{Usage, UsageFilter};
 /// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
-/// A call can meet both the epoch in which a paused leader hands over, and the one in which it returns.
-const MAX_REPETITION_COUNT: usize = 2;
 
 impl RequestService {
     /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.
+    /// Such a submission is looked up instead. It gets `NotFound` only if a later epoch does not have the request.
     async fn call_leader(
         &self,
         id: RequestId,
         owner: Owner,
-        operation: Operation,
+        mut operation: Operation,
         starting_after: Option<u32>,
-        admission: Admission,
+        mut admission: Admission,
     ) -> Result<(OpenCall, Option<RequestSnapshot>), RequestError> {
         // The first listing of an epoch reads the whole store, and so does a deletion by owner.
         let reads_store = matches!(operation, Operation::List { .. } | Operation::DeleteTombstones(_));
         let reply_timeout = if reads_store { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
         let router = &self.shared.router;
-        let is_repeatable = !matches!(operation, Operation::Submit(..) | Operation::Delete);
-        let mut remaining_count = if is_repeatable { MAX_REPETITION_COUNT } else { 0 };
+        let mut remaining_count = if matches!(operation, Operation::Delete) { 0 } else { MAX_REPETITION_COUNT };
+        let mut submission_change_count = None;
         loop {
             router.wait_for_route().await?;
-            let operation = operation.clone();
-            let call_id = router
-                .update_clients(|clients, _| clients.start_call(id, owner, operation, starting_after, admission))?;
+            let (call_id, change_count) = router
+                .start_call(|clients| clients.start_call(id, owner, operation.clone(), starting_after, admission))?;
             let call = OpenCall::new(Arc::clone(router), call_id);
             let mut stall_monitor = JoinSet::new();
             stall_monitor.spawn(Arc::clone(router).refuse_call_if_queue_stalls(call_id));
@@ -51,7 +49,18 @@ impl RequestService {
                 Err(RequestError::Unavailable)
                     if remaining_count > 0 && router.has_planned_change_failed_call().await =>
                 {
-                    remaining_count -= 1;
+                    if matches!(operation, Operation::Submit(..)) {
+                        // The ended epoch may have saved the request, which would otherwise run without a reader.
+                        (operation, admission) = (Operation::Open, Admission::Granted);
+                        submission_change_count = Some(change_count);
+                    } else {
+                        remaining_count -= 1;
+                    }
+                }
+                Err(error) if submission_change_count.is_some() => {
+                    // Within one epoch, the lookup can overtake the submission.
+                    let is_absent = error == RequestError::NotFound && submission_change_count != Some(change_count);
+                    return Err(if is_absent { error } else { RequestError::Unavailable });
                 }
                 reply => return Ok((call, reply?)),
             }
@@ -85,34 +94,20 @@ impl RequestService {
 impl RequestBackend for RequestService {
     async fn submit_call(
         &self,
-        mut id: RequestId,
-        request: NewRequest,
-        later_choices: Vec<(RequestId, NewRequest)>,
+        id: RequestId,
+        request: Arc<NewRequest>,
+        later_choices: SharedChoices,
         admission: Admission,
     ) -> Result<RequestStream, RequestError> {
-        // Later choices name `id`, so they cannot be repeated under another.
-        let attempt_count = if later_choices.is_empty() { 1 + MAX_REPETITION_COUNT } else { 1 };
-        let later_choices = later_choices.into_iter().map(|(id, request)| (id, Arc::new(request))).collect();
-        let (owner, operation) = (request.owner, Operation::Submit(Arc::new(request), later_choices));
-        for _ in 0..attempt_count {
-            self.shared.router.wait_for_route().await?;
-            let stream = match self.call_for_stream(id, owner, operation.clone(), None, admission).await {
-                // The ended epoch may have saved the request, which would otherwise run without a reader.
-                Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {
-                    match self.open_stream(owner, id, None, Admission::Granted).await {
-                        Err(RequestError::NotFound) => None,
-                        result => Some(result.map_err(|_| RequestError::Unavailable)?),
-                    }
-                }
-                result => Some(result?),
-            };
-            if let Some(stream) = stream {
-                return Ok(RequestStream { is_new: stream.info.id == id, ..stream });
+        let (owner, operation) = (request.owner, Operation::Submit(request, later_choices));
+        let stream = match self.call_for_stream(id, owner, operation, None, admission).await {
+            // A tombstone has an order. Its request was saved and then deleted, so it must not be submitted again.
+            Err(RequestError::NotFound) if self.find_order(owner, id).await != Ok(None) => {
+                return Err(RequestError::Unavailable);
             }
-            // An absent node may hold an unconfirmed record with this ID, so the call continues as a client's retry would.
-            id = RequestId(rand::random());
-        }
-        Err(RequestError::Unavailable)
+            result => result?,
+        };
+        Ok(RequestStream { is_new: stream.info.id == id, ..stream })
     }
 
     async fn join_request(

@@ -54,13 +54,16 @@ struct RouterState {
     last_route_id: RouteId,
     /// When a route was last closed.
     closed_at: Duration,
+    /// How often this node has joined or left an epoch as a member.
+    epoch_change_count: u64,
     /// Of the latest route.
     may_lack_writes: bool,
 }
 
 impl RouterState {
     fn close_route_if(&mut self, now: Duration, predicate: impl FnOnce(&mut OpenRoute) -> bool) {
-        if self.open_route.take_if(predicate).is_some() {
+        if let Some(closed) = self.open_route.take_if(predicate) {
+            self.epoch_change_count += u64::from(!closed.route.is_relayed);
             self.closed_at = now;
             self.clients.stop_serving(now);
         }
@@ -81,6 +84,7 @@ impl CallRouter {
             open_route: None,
             last_route_id: 0,
             closed_at: Duration::ZERO,
+            epoch_change_count: 0,
             may_lack_writes: false,
         };
         Self { state: Mutex::new(state), started_at: Instant::now(), planned_change_probe: OnceLock::new() }
@@ -106,6 +110,14 @@ impl CallRouter {
         self.update_state(|state, now| update(&mut state.clients, now))
     }
 
+    /// Also returns the `epoch_change_count` at the start. Two calls with different counts cannot both complete in one epoch.
+    pub fn start_call(
+        &self,
+        start: impl FnOnce(&mut Clients) -> Result<CallId, RequestError>,
+    ) -> Result<(CallId, u64), RequestError> {
+        self.update_state(|state, _| Ok((start(&mut state.clients)?, state.epoch_change_count)))
+    }
+
     /// Returns `None` for a relayed route while another route is open. A local one replaces any other.
     pub fn open_route(&self, route: Route) -> Option<RouteGuard<'_>> {
         let ((leader_sender, leader_messages), queued_count) = (unbounded_channel(), Arc::default());
@@ -114,6 +126,7 @@ impl CallRouter {
             state.open_route.is_none().then(|| {
                 let (id, session_senders) = (state.last_route_id + 1, BTreeMap::new());
                 (state.last_route_id, state.may_lack_writes) = (id, route.may_lack_writes);
+                state.epoch_change_count += u64::from(!route.is_relayed);
                 state.open_route = Some(OpenRoute {
                     id,
                     route,

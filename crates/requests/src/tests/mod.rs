@@ -18,6 +18,7 @@ mod random_schedules;
 mod relay;
 mod release;
 mod resources;
+mod resubmission;
 mod retention;
 mod scenarios;
 mod service;

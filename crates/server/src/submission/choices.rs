@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 
 use crate::error::ApiError;
 use crate::http::routes::ServerState;
+use crate::submission::prepare::assign_new_ids;
 
 /// Returns the idempotency key of a later choice. Saved choices have these keys, so the derivation must not change.
 pub fn derive_choice_key(owner: Owner, first_id: RequestId, choice_index: usize) -> Idempotency {
@@ -18,14 +19,14 @@ pub fn derive_choice_key(owner: Owner, first_id: RequestId, choice_index: usize)
 /// Returns one stream for each of `choices`, which are saved together, or for those of an earlier attempt of the call.
 pub async fn submit_choices(
     state: &Arc<ServerState>,
-    mut choices: Vec<(RequestId, NewRequest)>,
+    choices: Vec<(RequestId, NewRequest)>,
 ) -> Result<Vec<RequestStream>, ApiError> {
-    let (state, choice_count, (first_id, first_request)) = (Arc::clone(state), choices.len(), choices.remove(0));
-    let (owner, later_ids) = (first_request.owner, Vec::from_iter(choices.iter().map(|&(id, _)| id)));
+    let (state, choice_count, owner) = (Arc::clone(state), choices.len(), choices[0].1.owner);
     let submission = async move {
-        let (backend, admission) = (&state.get_services()?.backend, state.get_admission());
-        let first_stream = backend.submit_call(first_id, first_request, choices, admission).await;
-        let first_stream = first_stream.map_err(|error| describe_refusal(error, choice_count))?;
+        let backend = &state.get_services()?.backend;
+        let saved_call = backend.submit_with_retries(choices, state.get_admission(), assign_new_ids).await;
+        let (first_stream, later_ids) = saved_call.map_err(|error| describe_refusal(error, choice_count))?;
+        let first_id = first_stream.info.id;
         if !first_stream.is_new {
             return join_later_choices(&state, owner, first_stream, choice_count).await;
         }

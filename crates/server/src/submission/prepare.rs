@@ -1,6 +1,7 @@
 //! Turns a parsed call into the requests that the group saves. It runs on a worker thread.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::http::StatusCode;
@@ -67,6 +68,18 @@ impl PreparedChoice {
         request.presentation = serde_json::to_vec(&presentation).expect("the presentation is valid JSON");
         (id, request)
     }
+}
+
+/// Takes `PreparedCall::choices`, and returns the same call with new IDs.
+pub fn assign_new_ids(choices: Vec<(RequestId, Arc<NewRequest>)>) -> Vec<(RequestId, Arc<NewRequest>)> {
+    let (first_id, idempotency) = (RequestId(rand::random()), choices[0].1.idempotency.clone());
+    let assign_id = |(_, request)| {
+        let request = NewRequest { idempotency: idempotency.clone(), ..Arc::unwrap_or_clone(request) };
+        let presentation = serde_json::from_slice(&request.presentation).expect("`into_request` has serialized it");
+        let (id, request) = PreparedChoice { request, presentation }.into_request(first_id);
+        (id, Arc::new(request))
+    };
+    choices.into_iter().map(assign_id).collect()
 }
 
 type DefinitionCell = OnceCell<Result<DefinedConstraint, GrammarError>>;

@@ -62,6 +62,24 @@ async fn concurrent_attempts_join_one_call_that_exceeds_the_limit_of_an_empty_qu
 }
 
 #[tokio::test]
+async fn call_in_flight_at_a_planned_epoch_change_is_saved_once() {
+    for (choice_count, has_key) in [(1, false), (1, true), (3, false), (3, true)].repeat(2) {
+        let mut server = start_server().await;
+        // The second call with the key joins the choices under their new IDs.
+        for _ in 0..=usize::from(has_key) {
+            let request = server.post(COMPLETIONS, json!({"n": choice_count}));
+            let request = if has_key { request.header("Idempotency-Key", "1") } else { request };
+            let ((), reply) = tokio::join!(server.change_epoch_at_next_call(), fetch_json(request, 200));
+            assert_eq!(reply["choices"].as_array().unwrap().len(), choice_count);
+        }
+        let ids = list_members(&server, "id").await;
+        assert_eq!(ids.len(), choice_count);
+        fetch_json(server.build_request(Method::DELETE, &format!("/v1/requests/{}", ids[0])), 200).await;
+        assert!(list_members(&server, "id").await.is_empty());
+    }
+}
+
+#[tokio::test]
 async fn retry_does_not_create_an_erased_choice_again() {
     let server = start_server().await;
     let build_request = || server.post(COMPLETIONS, json!({"n": 3})).header("Idempotency-Key", "1");

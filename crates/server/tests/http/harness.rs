@@ -65,6 +65,9 @@ pub struct Group {
     pub service: RequestService,
     pub is_draining: AtomicBool,
     pub is_disk_full: AtomicBool,
+    /// Calls reach the request service even between epochs, and wait there.
+    has_planned_change: AtomicBool,
+    ends_epoch_at_next_call: AtomicBool,
 }
 
 impl GroupView for Group {
@@ -79,7 +82,7 @@ impl GroupView for Group {
     }
 
     fn is_serving(&self) -> bool {
-        self.service.is_serving()
+        self.has_planned_change.load(Ordering::Relaxed) || self.service.is_serving()
     }
 
     fn is_draining(&self) -> bool {
@@ -113,7 +116,13 @@ impl TestServer {
         (setup.configure)(&mut options);
         let server = Server::bind(options).unwrap();
         let (address, vocabulary_size) = (server.get_address(), text.get_token_count());
-        let group = Arc::new(Group { service: service.clone(), is_draining: false.into(), is_disk_full: false.into() });
+        let group = Arc::new(Group {
+            service: service.clone(),
+            is_draining: false.into(),
+            is_disk_full: false.into(),
+            has_planned_change: false.into(),
+            ends_epoch_at_next_call: false.into(),
+        });
         let services = Services {
             grammars: service.get_grammars(),
             backend: Arc::new(service),
@@ -152,6 +161,13 @@ impl TestServer {
         std::thread::spawn(move || run_script(&script, port));
         let (service, ended) = (self.group.service.clone(), CancellationToken::new());
         let (sender, receiver) = tokio::sync::mpsc::unbounded_channel();
+        let (group, lease_ended) = (Arc::clone(&self.group), ended.clone());
+        let check_lease = move || {
+            if group.ends_epoch_at_next_call.swap(false, Ordering::Relaxed) {
+                lease_ended.cancel();
+            }
+            true
+        };
         let epoch = RequestEpoch {
             counter: service.get_last_epoch_counter() + 1,
             rank: 0,
@@ -160,18 +176,28 @@ impl TestServer {
             is_full: true,
             send: Box::new(move |rank, message| drop(sender.send((rank, message)))),
             receiver,
-            lease: Box::new(|| true),
+            lease: Box::new(check_lease),
             ended: ended.clone(),
         };
         self.epoch =
             Some((ended.drop_guard(), tokio::spawn(async move { service.run_epoch(epoch, Some(scheduler)).await })));
-        wait_until(|| self.group.is_serving()).await;
+        wait_until(|| self.group.service.is_serving()).await;
     }
 
     pub async fn end_epoch(&mut self) {
         let (guard, task) = self.epoch.take().unwrap();
         drop(guard);
         task.await.unwrap();
+    }
+
+    /// Ends the epoch as planned while the next call is in flight, and starts another.
+    pub async fn change_epoch_at_next_call(&mut self) {
+        self.group.service.set_planned_change_probe(|| true);
+        self.group.has_planned_change.store(true, Ordering::Relaxed);
+        self.group.ends_epoch_at_next_call.store(true, Ordering::Relaxed);
+        wait_until(|| !self.group.ends_epoch_at_next_call.load(Ordering::Relaxed)).await;
+        self.end_epoch().await;
+        self.start_epoch().await;
     }
 
     /// Stops in the order that a node does.
