@@ -58,5 +58,7 @@ run, 16 operations whose command, leader or last node was killed had gaps of 0.3
   are now saved apart from the write.
 - The dead member had saved its certificates but not the write, and did not try them on its return. It now does, which
   has not been run.
-- **Open:** 4 calls failed in 14 operations without a killed node. No node logged a failed request. The likely cause is a
-  submission that is in flight when the epoch ends: it is looked up in the next epoch, but not sent again.
+- A submission that was in flight when the epoch ended was looked up in the next one, but not sent again. With 16 clients
+  of one-token calls over 15 changes, 33 of 2,955 calls got 503. It is now repeated, and 0 of 4,286 failed, with exactly one
+  saved request for each choice. A repetition needs new IDs, because an absent node may hold a provisional record with
+  another order. It also needs a lookup in a later epoch, since within one the lookup can overtake the submission.
