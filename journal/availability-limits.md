@@ -16,6 +16,7 @@
 
 - **A disk that stays full.** Every member must sync each write, so no write can be confirmed. Generation now pauses when a store has released its reserve on a nearly
   full disk, which leaves those 8 MiB to reads and deletions. Only a simulation tests the pause. A quota does not show in the free space, so it pauses nothing.
+  That case stays a known issue, because the same pause could preserve reads and deletions under a quota.
 - **A slow disk delays calls for up to 30 s.** That disk may be the only one that survives. An earlier 503 would not undo the write, and its retry would add another.
 - **Pauses without a round trip between them.** The other nodes see no echo, exactly as after a cut, which demands a refusal within 2 s. Service returns by itself.
 - **A slow node in a reduced group.** It is the only holder of some slices, so no step can omit it.

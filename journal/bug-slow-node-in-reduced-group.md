@@ -11,5 +11,5 @@ applies to every remaining node.
 needs a third copy of every weight and of the KV, which is another design with half as much memory again. Keeping an
 exclusion across epochs would only save the two or three slow steps after a return, and was not tried.
 
-**Test.** `known_issue_stalling_node_does_not_slow_a_reduced_group` in
+**Test.** `reduced_group_waits_for_a_stalling_node` in
 `crates/engine/src/scheduler/tests/exclusion.rs`.
