@@ -3,6 +3,7 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use caldera_cluster::NodeState;
@@ -63,8 +64,9 @@ fn frozen_rank_is_named_within_two_seconds_and_rejoins_unaided() {
     site.verify_outputs();
 }
 
-/// Forwards to `target`. When the returned counter increases, each open connection that has carried more bytes than
-/// heartbeats do discards all further bytes toward `target`.
+/// Forwards to `target`. When the returned counter increases, each open data connection that has carried more bytes
+/// than a handshake discards all further bytes toward `target`. The heartbeat connection, which precedes its data
+/// connections and also carries large probes, is never cut.
 fn start_data_cutting_proxy(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>) {
     let (listener, cut_count) = (TcpListener::bind((target.ip(), 0)).unwrap(), Arc::new(AtomicUsize::new(0)));
     let result = (listener.local_addr().unwrap(), Arc::clone(&cut_count));
@@ -80,12 +82,18 @@ fn start_data_cutting_proxy(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>
                 }
             }
             let _ = sink.shutdown(std::net::Shutdown::Both);
-        });
+        })
     };
     std::thread::spawn(move || {
+        let mut heartbeat_thread: Option<JoinHandle<()>> = None;
         for dialer in listener.incoming().flatten() {
             let Ok(acceptor) = TcpStream::connect(target) else { continue };
-            forward_bytes(dialer.try_clone().unwrap(), acceptor.try_clone().unwrap(), Arc::clone(&cut_count));
+            let (source, sink) = (dialer.try_clone().unwrap(), acceptor.try_clone().unwrap());
+            if heartbeat_thread.as_ref().is_none_or(JoinHandle::is_finished) {
+                heartbeat_thread = Some(forward_bytes(source, sink, Arc::default()));
+            } else {
+                forward_bytes(source, sink, Arc::clone(&cut_count));
+            }
             forward_bytes(acceptor, dialer, Arc::default());
         }
     });
