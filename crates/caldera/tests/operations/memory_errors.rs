@@ -35,30 +35,53 @@ impl NodeMemory {
         ranges.map(|(start, end)| [start, end].map(|address| u64::from_str_radix(address, 16).unwrap())).collect()
     }
 
-    /// Returns the address of a high byte in the first row of each buffer of partial sums of an idle node. The capacity
-    /// and the length of its `Vec` are a multiple of 4,096 values, plus the checksum and a cache line of padding.
-    fn find_sums(&self) -> BTreeSet<u64> {
+    /// Returns the addresses that `match_words` returns for any `WORD_COUNT` consecutive words of writable memory.
+    fn scan_words<const WORD_COUNT: usize>(
+        &self,
+        match_words: impl Fn([u64; WORD_COUNT]) -> Option<u64>,
+    ) -> BTreeSet<u64> {
         let mut addresses = BTreeSet::new();
         for [start, end] in self.list_writable_ranges() {
             let mut bytes = vec![0; (end - start) as usize];
             // The mapping may have been removed since.
             let _ = self.file.read_exact_at(&mut bytes, start);
-            for words in bytes.as_chunks().0.windows(3) {
-                let [capacity, address, length] = [0, 1, 2].map(|index| u64::from_ne_bytes(words[index]));
-                let mut values = [1; 256];
-                if (capacity == length && length > 4096 && length % 4096 == 9)
-                    && (self.file.read_exact_at(&mut values, address).is_ok() && values == [0; 256])
-                {
-                    addresses.insert(address + 128 + 5);
-                }
+            for words in bytes.as_chunks().0.windows(WORD_COUNT) {
+                addresses.extend(match_words(std::array::from_fn(|index| u64::from_ne_bytes(words[index]))));
             }
         }
         addresses
     }
 
-    /// Returns the number of buffers.
-    fn set_bit_in_sums(&self) -> usize {
-        self.find_sums().into_iter().map(|address| self.file.write_at(&[0x10], address).unwrap()).sum()
+    fn is_zeroed(&self, address: u64, byte_count: u64) -> bool {
+        let mut bytes = vec![1; byte_count as usize];
+        self.file.read_exact_at(&mut bytes, address).is_ok() && bytes.iter().all(|&byte| byte == 0)
+    }
+
+    /// Returns the address of a high byte in the first row of each buffer of 64-bit partial sums of an idle node. The
+    /// capacity and the length of its `Vec` are a multiple of 4,096 values, plus a cache line of padding.
+    fn find_wide_sums(&self) -> BTreeSet<u64> {
+        self.scan_words(|[capacity, address, length]| {
+            (capacity == length && length > 4096 && length % 4096 == 8 && self.is_zeroed(address, 256))
+                .then(|| address + 128 + 5)
+        })
+    }
+
+    /// Returns the address of a high byte of the first 32-bit sum in each spare `StripeBuffer` of an idle node. That has
+    /// a `Vec` of 128-byte blocks, a `Vec` of row flags, an odd row stride and a null pointer.
+    fn find_narrow_sums(&self) -> BTreeSet<u64> {
+        self.scan_words(|[capacity, address, length, row_capacity, flags_address, row_count, first, second]| {
+            let row_stride = first.max(second);
+            let has_layout = (capacity < 1 << 16 && (1..=capacity).contains(&length) && address % 64 == 0)
+                && (row_capacity < 1 << 16 && (1..=row_capacity).contains(&row_count))
+                && (first.min(second) == 0 && row_stride % 2 == 1 && row_stride <= length / row_count);
+            (has_layout && self.is_zeroed(address, length * 128) && self.is_zeroed(flags_address, row_count))
+                .then(|| address + 2)
+        })
+    }
+
+    /// Returns the number of changed bytes.
+    fn set_bits(&self, addresses: BTreeSet<u64>) -> usize {
+        addresses.into_iter().map(|address| self.file.write_at(&[0x10], address).unwrap()).sum()
     }
 
     /// Returns the address of the weight arena, which has `pattern` at `offset` and starts at a huge page.
@@ -185,7 +208,7 @@ fn recurring_mismatch_of_sums_names_its_node_and_fails_no_request() {
         ("serving without ws1: faulty memory on ws1", "caldera_memory_faulty{node=\"ws1\",rank=\"1\"} 1"),
     ] {
         complete_request(&mut site);
-        assert!(memory.set_bit_in_sums() > 0);
+        assert!(memory.set_bits(memory.find_narrow_sums()) > 0);
         // The steps may do without ws1 for a while on a busy machine.
         let ended_epoch_count = site.get_status(2).ended_epoch_count;
         wait_until(TIMEOUT, "the epoch ends", || {
@@ -203,9 +226,9 @@ fn mismatch_of_sums_in_the_draft_model_names_the_node_and_does_not_stop_it() {
     let Some(memory) = NodeMemory::open(&site, 0) else { return };
     wait_until(TIMEOUT, "both models have their buffers", || {
         complete_request(&mut site);
-        memory.find_sums().len() >= 2
+        memory.find_wide_sums().len() >= 2
     });
-    memory.set_bit_in_sums();
+    memory.set_bits(memory.find_wide_sums());
     wait_until(TIMEOUT, "the status names the draft model", || {
         complete_request(&mut site);
         site.get_status(0).warning.is_some_and(|warning| warning.contains("1 on ws0, the last in the draft model"))

@@ -126,6 +126,8 @@ pub(super) struct NarrowTarget<'a> {
     /// Indexed by `row * row_stride + panel offset`.
     pub(super) sums: SharedSlice<'a, NarrowSums>,
     pub(super) row_stride: usize,
+    /// Also receives everything that is added to `sums`, with wrapping.
+    pub(super) lane_totals: &'a Cell<NarrowSums>,
     /// Guards the 64-bit sums of these panels, and is set when the general path adds to them.
     pub(super) has_wide_sums: &'a Mutex<bool>,
 }
@@ -361,12 +363,15 @@ impl TileKernel for ReducedTile<'_, '_> {
                     self.run_wide(simd, self.panel_offsets.start + panel_index, blocks);
                     continue;
                 };
-                if self.product.narrow_target.is_some() {
+                if let Some(target) = &self.product.narrow_target {
+                    let mut lane_totals = target.lane_totals.get();
                     for row in 0..R {
                         // SAFETY: `locate_sums` checked the bounds, and the buffer belongs to this thread.
                         let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<NarrowSums>() };
                         sums.add_vectors(simd, totals[row]);
+                        lane_totals.add_vectors(simd, totals[row]);
                     }
+                    target.lane_totals.set(lane_totals);
                     continue;
                 }
                 let mut lane_totals = self.product.lane_totals.get();

@@ -60,7 +60,10 @@ struct StripeState {
     unit_count: usize,
     buffers: Vec<StripeBuffer>,
     /// That of the contributions to the 64-bit sums, less that of the sums which a sink has taken from there.
+    /// A mismatch of the 32-bit sums is added to it.
     checksum: i64,
+    /// The wrapping total of the contributions to the 32-bit sums, as the kernel computed them.
+    narrow_checksum: i32,
 }
 
 #[derive(Default)]
@@ -166,7 +169,7 @@ impl<'a> StripedProduct<'a> {
         self.run_units(thread_index, Some(sink));
     }
 
-    /// After `run_thread`, returns whether the 64-bit sums that went to the sinks matched their checksum.
+    /// After `run_thread`, returns whether the sums that went to the sinks matched their checksums.
     pub fn are_sums_intact(&self) -> bool {
         self.get_checksum() == 0
     }
@@ -239,6 +242,7 @@ impl<'a> StripedProduct<'a> {
         let mut next_job = next_unit.and_then(|unit| self.find_job(unit));
         dispatch!(self.kernels, |simd| while let Some(Unit { stripe_index, .. }) = next_unit {
             let (panels, lane_totals) = (self.get_panels(stripe_index), &Cell::default());
+            let narrow_totals = &Cell::<NarrowSums>::default();
             let (mut buffer, mut unit_count) = (StripeBuffer::take_spare(workload.row_count, row_stride), 0);
             while next_unit.is_some_and(|unit| unit.stripe_index == stripe_index) {
                 (next_unit, unit_count) = (self.claim_unit(stripe_index), unit_count + 1);
@@ -258,35 +262,46 @@ impl<'a> StripedProduct<'a> {
                     first_panel,
                     output: &self.output,
                     lane_totals,
-                    narrow_target: Some(NarrowTarget { sums, row_stride, has_wide_sums }),
+                    narrow_target: Some(NarrowTarget { sums, row_stride, lane_totals: narrow_totals, has_wide_sums }),
                 };
                 product.compute_tiles(simd, next_job.as_ref().map(|(job, _)| job), self.is_streaming);
                 cost += unit_cost;
             }
             let checksum = compute_sum_checksum(&lane_totals.get());
-            self.leave_stripe(simd, stripe_index, (buffer, unit_count, checksum), &mut sink);
+            let [low, high] = narrow_totals.get().load_vectors(simd);
+            let narrow_checksum = simd.to_array_i32(simd.add_i32(low, high)).into_iter().fold(0, i32::wrapping_add);
+            self.leave_stripe(simd, stripe_index, (buffer, unit_count, checksum, narrow_checksum), &mut sink);
         });
     }
 
-    /// `buffer` has the sums of `unit_count` units, which added contributions with `checksum` to the 64-bit sums.
+    /// `buffer` has the sums of `unit_count` units, which added contributions with `checksum` to the 64-bit sums, and
+    /// with `narrow_checksum` to `buffer`.
     #[inline(always)]
     fn leave_stripe<S: Simd>(
         &self,
         simd: S,
         stripe_index: usize,
-        (mut buffer, unit_count, checksum): (StripeBuffer, usize, i64),
+        (mut buffer, unit_count, checksum, narrow_checksum): (StripeBuffer, usize, i64, i32),
         sink: &mut Option<&mut dyn StripeSink>,
     ) {
         let (stripe, panels) = (&self.stripes[stripe_index], self.get_panels(stripe_index));
         let state = &mut *self.output.lock_sums(&stripe.state);
         (state.unit_count, state.checksum) = (state.unit_count + unit_count, state.checksum.wrapping_add(checksum));
+        state.narrow_checksum = state.narrow_checksum.wrapping_add(narrow_checksum);
         if state.unit_count < self.count_stripe_units() {
             return state.buffers.push(buffer);
         }
         for other in &state.buffers {
             buffer.add_buffer(simd, other, panels.len());
         }
-        let checksum = state.checksum.wrapping_add(buffer.compute_checksum(simd, panels.len()));
+        if sink.is_some() {
+            // A sink also reads the rows without contributions, so they must be verified and zeroed too.
+            buffer.is_row_used.fill(true);
+        }
+        let buffer_checksum = buffer.compute_checksum(simd, panels.len());
+        let narrow_difference = state.narrow_checksum.wrapping_sub(buffer_checksum as i32);
+        state.checksum = state.checksum.wrapping_add(narrow_difference.into());
+        let checksum = state.checksum.wrapping_add(buffer_checksum);
         match sink {
             Some(sink) if !self.has_sums && !*self.output.lock_sums(&stripe.has_wide_sums) => {
                 let sums = StripeSums::Narrow(bytemuck::cast_slice(&buffer.sums));
