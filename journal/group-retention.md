@@ -91,5 +91,13 @@ The last column is a new cost of an outage in which the nodes keep running: abou
   disk's copy. Letting a local expiry lose to earlier runs is not associative: a confirmed expiry of run 1, a copy of run 1
   and a local expiry of run 2 give content in one order and a tombstone in another.
 
+An independent check confirmed both limits, which `docs/guarantees.md` states.
+
+- The first is no defect. The request was due by the only retention in force when its expiry began, and a copy that won
+  would revive it after a 404.
+- The second has no fix within this join. It needs a whole group on restored disks, none of which has saved the raise.
+
+The join combines `is_deleted` by OR across all runs, so a restored local expiry revives no deletion.
+
 **Tests.** `retention.rs` and `raised_retention.rs` in `crates/requests/src/tests`, and
 `status_and_doctor_name_differing_retentions`.
