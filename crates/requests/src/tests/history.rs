@@ -502,8 +502,9 @@ impl Epoch<'_> {
             system.check_promise(is_proven, "restored disks answer 404 for a request that the absent node may have");
         } else if !system.history.has_restore {
             system.record_answer();
-            system.history.is_retained |=
-                has_raised_member && system.last_answer.is_ok() && !system.history.may_have_group_expiry;
+            let has_synced_group_expiry = system.history.may_have_group_expiry
+                && system.disks.iter().filter_map(get_summary).any(|summary| summary.state.is_expired);
+            system.history.is_retained |= has_raised_member && system.last_answer.is_ok() && !has_synced_group_expiry;
         }
     }
 }
