@@ -216,3 +216,31 @@ SmolLM2-1.7B ran again on the Zen 5 machine, in three alternating rounds with ne
 |---|---|---|
 | 4 | 1.07, 1.03, 1.01 | 0.96, 0.95, 1.13 |
 | 16 | 1.03, 0.99, 1.00 | 1.03, 1.03, 1.06 |
+
+## Other requests, and the prompt of the MTP layer
+
+Prompt lookup now also searches the uncached tokens of requests that had ended before this one arrived, for the same owner and cache scope.
+Identical requests are left out, because a repeated benchmark would otherwise copy its own reply. **Its gain on a real model is not measured.**
+Without it, SmolLM2-360M gave 1.11 and 1.09 tokens per step for two sets of ten writing prompts at temperature 0.7, and 1.24 for ten greedy ones.
+
+The step of a first token now samples up to 15 more prompt rows, whose hidden states start the MTP layer's context. No trained layer was
+available, so neither that gain nor the cost to the first token is measured.
+
+## The selection follows changed costs too slowly
+
+A closed loop of the selection and the cost model ran 16 sessions at 68% agreement, with the step times of the fit above and 12% noise.
+Cells are the total rate of 300 steps, in percent of a selection that knows the true costs, as means of 12 seeds. Except in the first
+column, the model had been fitted to 600 steps of the original costs. None of the variants is built.
+
+| Cost model | New process | All costs 0.7 times | Fixed cost 4 times, rows 0.3 times | Mean of 14 cases |
+|---|---|---|---|---|
+| Current | 96.9 | 86.3 | 79.1 | 94.1 |
+| 64 sweeps instead of 8 | 97.1 | 86.1 | 78.6 | 94.2 |
+| Exploration every 8 steps | 96.6 | 87.8 | 83.6 | 94.3 |
+| Exploration of fewer drafts too | 96.8 | 87.2 | 76.6 | 94.3 |
+| Samples divided by the correction to the power 0.9 | 96.2 | 92.3 | 87.7 | 94.7 |
+| The fit keeps one sample's weight when the correction leaves 0.9 to 1.1 | 96.9 | 95.7 | 97.6 | 97.1 |
+| The same with 16 samples' weight | 96.9 | 88.5 | 96.7 | 95.7 |
+
+So a new process finds its costs, but old samples mislead it after a change. Forgetting them also forgets what prompt rows cost, which bounds
+the gaps, and one stalled step would trigger it. That has to be measured first.

@@ -78,7 +78,7 @@ faster kernels. The first threshold for shared reads, a ratio of 1.8 between 64 
 
 ## Not tried
 
-A chunk holds one prompt. Prompts of 321 to 1,000 tokens therefore get smaller chunks than several of them together could.
+A chunk held one prompt. [shared-chunks.md](shared-chunks.md) measures chunks with several.
 
 ## The resulting rules
 
@@ -89,7 +89,7 @@ starts at once. If their rows share the reads of experts, they may fill three qu
 A **long prompt** needs no slot until its first token. It is computed in chunks of up to `max_prefill_tokens` (2,048)
 tokens, or 1,024 for a model without experts, and a chunk passes a few stages between two decode steps, or
 [in their waits](background-prefill.md). So each weight is read once per chunk. A pause for prefill is at most the difference
-between the decode step and 200 ms, or a fifth of the step if that is more. While nothing decodes, a new request waits for 8
+between the decode step and 200 ms, or half of the step if that is more. While nothing decodes, a new request waits for 8
 layers of a chunk, within 50 ms and 1 s.
 
 | Rate of decode alone | Time for prefill |
@@ -97,3 +97,5 @@ layers of a chunk, within 50 ms and 1 s.
 | Above `min_tokens_per_s` | All that keeps the slowest request at that rate, and at least a tenth of the decode time |
 | Half of it or less | A third of the decode time for each owner with a prompt, or more beside fewer than three requests, up to twice the decode time |
 | In between | It rises linearly from the tenth to that share |
+
+The tenth applies for each of up to two owners with a prompt. An owner with several long interactive prompts counts as 1.5 owners.
