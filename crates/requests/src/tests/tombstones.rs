@@ -143,10 +143,14 @@ async fn order_of_an_erased_request_survives_a_restart_of_all_nodes() {
     services[1].delete_request(OWNER, id).await.unwrap();
     epoch.end_epoch().await;
     drop(services);
-    for service in open_services(&directories) {
+    let services = open_services(&directories);
+    assert_eq!(services[1].find_order(OWNER, id).await, Err(crate::RequestError::Unavailable));
+    let epoch = RunningEpoch::start(&services).await;
+    for service in &services {
         assert_eq!(service.find_order(OWNER, id).await, Ok(Some(order)));
         assert_eq!(service.find_order(Owner([2; 32]), id).await, Ok(None));
     }
+    epoch.end_epoch().await;
 }
 
 /// Request 1 is a later choice of request 0, and request 3 has another owner and key.
