@@ -40,3 +40,6 @@ test and the fault histories.
 **Ports in one subnet.** The routing table uses one of them. The dialer now also tries a socket that is bound to the
 cable's port, and the acceptor has a listener on it. Binding alone could break two ports on one switch. `.ci/cable` fails
 without the change.
+
+The reproducer of [an excluded node's stream](bug-excluded-node-holds-stream.md) cuts one cable, which no longer excludes a node, so it stops at its own
+precondition. With both cables of that node cut, its stream received all 1,500 tokens through the relay.
