@@ -49,3 +49,10 @@ token. The other rows had arbitrary tokens, so they measure only memory. For 599
 
 The check comes after the tokenizer and the records are loaded. [An independent check](reference-check.md) added the parsers of
 constrained records to the estimate.
+
+## A session of 64,000 tokens
+
+Eight ranks of ba558832 served `generated:full-width,layers=18` on one machine with 32 Zen 5 vCPUs and 126 GiB, without standby
+copies. They held 102 GiB of weights. The session had 63,872 prompt tokens and 128 sampled ones, and its first token took 374 s.
+With `--memory-limit 22GiB`, all 128 tokens equalled the streaming reference, which took 736 s and a peak RSS of 8.4 GiB.
+Both are single runs beside other work. 19 layers, which need another 5.5 GiB, were not tried.
