@@ -67,3 +67,15 @@ mentions again. `known_issue_tags_inside_json_cannot_set_an_omitted_argument` re
 Another model found a regression from 0.5.0, for which no fix was attempted. When the grammar allows any object, the decoder still
 uses the schema's types. So after an unterminated quote, it reads GLM's end tags as part of the string, and a required call becomes
 content. `known_issue_required_call_of_a_non_strict_tool_may_have_an_unterminated_string` shows it.
+
+## Detailed rules
+
+Qwen3-Coder, MiMo and GLM write values without quotes, so the tool's schema gives their types. A value that may be a
+string stays one, unless it spells another type that the schema allows and is no string of an `enum`: `1.10` stays a
+string for `["string", "integer"]`. One line feed on each side of a value is removed only if the template writes them,
+as Qwen3-Coder's does.
+
+These formats have no escapes. A value ends at the first end tag that precedes a key tag or the end of the call, unless
+that tag is inside a JSON string. A string with such tags therefore has the same text as two arguments, and is read as
+those. Nor can a string hold the end of one call and the start of another with a key. A call that gives one key two values
+is malformed. Under a constraint, the key takes its last value instead, and an end tag before a form feed ends a value too.

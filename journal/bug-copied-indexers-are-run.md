@@ -16,3 +16,8 @@ request continued with other tokens. A corrected schedule now changes the hash. 
 with the hashes from before that fix.
 
 **Tests.** `copied_indexers_need_a_schedule`, and `schedule_of_glm_5_2_applies_only_to_copied_indexers`, which failed before the comparison of norms.
+
+## Detailed rules
+
+Some GGUF files of GLM-5.2 omit which layers select tokens for sparse attention. From a context
+length of 1,048,576, a file with copied indexers gets the published pattern: layers 0, 1, 2 and then every fourth.

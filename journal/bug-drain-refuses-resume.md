@@ -19,3 +19,9 @@ crash lost.
 rejected: it would admit a resume after the drain had returned. The request now stays `running` for the 5 s, which every
 disk already has. After a fault it runs to its end, and the drain waits for it. That costs up to 5 s of tokens without a
 reader. The test is `drain_waits_for_the_resume_of_a_broken_stream_in_the_next_epoch`.
+
+## Detailed rules
+
+While a drain still waits, it admits a resume or retry of an interrupted request, and waits for that too. A request whose
+stream closes meanwhile keeps running for 5 s, so that its client can resume it. Once the drain has returned, such a call
+gets `group_draining`, and a cancellation that must generate lost tokens stays `cancelling` until the drain ends.

@@ -46,3 +46,17 @@ allows a carriage return. Saved requests hold their grammar, and do not change. 
 
 **Tests.** In `grammar/tests/masks/patterns.rs`, all 19 patterns of `a_pattern_has_the_meaning_of_ecma_262` failed without the
 fix. Of `a_pattern_with_rust_syntax_keeps_its_meaning`, only the comment did.
+
+## Detailed rules
+
+pydantic sends
+patterns for Rust's `regex`, so a pattern with one of these constructs is an exception:
+
+| Construct | Examples | Result |
+|---|---|---|
+| Syntax that JavaScript rejects | A leading `(?u)` or `(?i)`, `(?P<name>a)` | Rust's meaning |
+| Rust's syntax that JavaScript accepts too | `\A`, `\pL`, `(?s:.)`, `[[:alpha:]]`, `[^]]`, `[]a]` | `unsupported_schema` |
+| A nested class | `[a-z[_.]]`, but not `[^[.]+\[[a-z]+]` | `unsupported_schema` |
+| `&&`, `--` or `~~` between sets that overlap | `[a-z&&b]`, but not `[+--]` or `[a-z&&]` | `unsupported_schema` |
+
+After that error, start the pattern with `(?u)` for Rust's meaning, or escape the literal characters.

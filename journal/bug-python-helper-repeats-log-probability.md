@@ -23,3 +23,10 @@ retry by this helper gets the additional chunks, also for an older request, and 
 
 **Tests.** `python_stream_helper_gets_an_opening_chunk_for_each_later_choice`, and
 `test_python_sdk_lists_each_log_probability_once`, which runs the SDK. Both failed without the fix.
+
+## Detailed rules
+
+The stream helpers of OpenAI's SDKs list the log-probabilities of a choice's first chunk twice: in Node.js for every
+choice, and in Python for each after the first. For these helpers alone, such a choice of a chat with `logprobs` starts
+with a chunk that has only the role. Caldera recognizes them by their `X-Stainless-*` headers, which a gateway must
+forward.

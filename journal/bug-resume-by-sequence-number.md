@@ -52,3 +52,11 @@ A client that needs an index in every error resumes by `token_index`.
 The three tests of a `resume_beyond_the_saved_tokens` in `crates/server/tests/http/protocols/errors.rs` cover the wait.
 
 **Later.** A token is now [synced before it leaves](token-sync.md), so only a lost disk loses one.
+
+## Detailed rules
+
+A node needs
+the saved tokens to map that number to an index. So during an outage, or while the group generates again a token that no
+member has, the refusal of a resume has `last_sequence_number` instead of `last_delivered_index`. In the second case, the
+headers wait for that token for up to 270 s.
+To resume, repeat the same call. A resume by `token_index`, at `/v1/requests/{id}/stream`, never waits for its headers.

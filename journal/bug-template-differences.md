@@ -29,3 +29,17 @@ compared with Jinja2.
 
 `nested_floats_print_as_in_python` failed before the first fix, and `adding_to_markup_escapes_the_other_operand` before the
 second. Jinja2 3.1.6 rendered the expected texts of its table.
+
+## Detailed rules
+
+Caldera adapts messages to the template. It joins text parts with a line feed, treats an assistant's `content: null` as
+empty, and joins system messages if the template takes only one. It turns `developer` into `system` if the template
+does not render that role, and passes tool arguments as an object or as text, whichever the template needs. If the
+template prints no `name`, that of a user or system message precedes its text. Tool results are sorted into the order of
+their calls, and one whose position would still suggest another call starts with a line that names its own. If the
+template takes one call in a message, as Llama 3's does, parallel calls become successive turns, each with its result.
+
+SmolLM3's template removes `/think` and `/no_think` from the system message, and lets them override `enable_thinking`.
+Unlike in Transformers, they stay text inside a URL, a longer word or `</think>`. If Chinese or Japanese text in a URL's
+path precedes the switch, it may be either, and the request gets `chat_template_error`. Put a space before a switch, or
+set `enable_thinking` to keep it as text.

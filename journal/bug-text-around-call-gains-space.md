@@ -21,3 +21,8 @@ line feed of 0.5.0.
 
 **Tests.** `text_around_a_call_returns_to_the_prompt_as_the_model_wrote_it` and
 `words_around_a_call_of_another_release_or_server_stay_separate` failed before their fixes.
+
+## Detailed rules
+
+When a reply returns as input, its texts around a call are joined as they were delivered.
+A reply gains a space there only if two numbers would otherwise touch. If the call has the ID of another server, a line feed precedes a text that does not start with whitespace.

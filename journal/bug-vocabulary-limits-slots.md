@@ -21,3 +21,9 @@ A `memory_limit` that reduces the step to fewer than 512 rows still limits the s
 **Tests.** Without the fix, these three failed: `slots_beyond_the_sampled_rows_of_a_large_vocabulary_decode_in_rotation`,
 `slots_beyond_the_sampled_rows_are_added_only_if_the_rate_holds_in_rotation` and `tentative_rows_of_batch_requests_do_not_displace_interactive_rows`.
 On real processes with 262,144 tokens, 256 streams decoded at once on one rank and on two, in one epoch. The 64 that were repeated alone had the same tokens.
+
+## Detailed rules
+
+The vocabulary limits the rows that
+a step samples, to 381 for 151,936 tokens and 221 for 262,144. More slots than that decode in rotation, and the 72% then
+apply to a whole rotation. If a step has too few rows, interactive requests and one batch request get them first.

@@ -73,3 +73,24 @@ heartbeat ends the access.
 
 **Second review.** The replacement is stricter about peer data, and weaker only for the node's own configuration and counters.
 By reading, routes other than the status routes and the pages' files answer 503 until the peers' lists arrive.
+
+## Detailed rules
+
+`keys create` and `keys revoke` exit with 1 if no group confirms the change within 5 s; repeat the command on a node that
+serves. All nodes together can confirm it while they load. While all are stopped, both commands work on a machine that
+has every data directory, as with `caldera up`. Any other machine creates no key. It saves a revocation, which takes
+effect when its node connects, but one by name exits with 1, since another node may have a newer key. So does one in a
+[reduced group](../docs/guarantees.md#reduced-groups) that cannot prove its disks current; repeat it when the absent node has
+rejoined.
+
+`api-keys.json` in each data directory holds only hashes. A damaged one is replaced from a peer, and the group then
+requires a key even if no list has survived; create the keys again in that case. A corrupt file is kept as
+`api-keys.corrupt-*`. An unreadable one is kept as `api-keys.unreadable-*`, and changes that only it has take effect when
+it is readable again. Meanwhile, a revocation by owner exits with 1 and names that node, even if it has since stopped.
+To give up on the file, delete it and restart the node.
+
+A node that is in no group answers 503 to every key, also for the status and the metrics, unless its peers confirm its
+list within 1 s. That takes all nodes, or two that have served since they started. `/health` does not wait, and names
+the cause of an outage to a monitoring key in the node's own list. `caldera status` needs no key. On loopback, an empty
+node requires a key from its first contact with a peer that has keys. If it reaches none within 1 s of its start, it
+equals a new node, and shows its own status, models and metrics without a key.

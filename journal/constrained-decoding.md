@@ -83,3 +83,18 @@ most 400 tokens. Python's `jsonschema` validated the replies.
 
 The lenient mode of `llguidance` would accept most of the refused schemas by ignoring those keywords. It stays off, and a schema
 cannot turn it on, because a client that asks for a schema does not validate again.
+
+## Detailed rules
+
+A schema that cannot be enforced, for example with `uniqueItems`, `not`, `if`, overlapping `oneOf` alternatives, a
+remote `$ref` or an integer constant beyond 64 bits that parsing would round, gets `unsupported_schema`, which names
+the cause. A constant such as `6.022e23` is enforced. The same error goes to a call whose
+grammar exceeds 4 MiB, or whose compilation exceeds 4 s of CPU time or 384 MiB, and to one whose choices together need
+over 512 MiB for their parsers. Each grammar is compiled in a child process, one at a time for each owner and node. A
+tool without `strict` is not refused for its schema, and may then get any object as its arguments. The tool calls of GLM
+and Qwen3-Coder can restrict a top-level string only by `enum` or `const`. Beside an array or object, such a constant must
+not start like one of its values, as `[1-3]` does for an array of numbers. OpenAPI's `nullable: true` allows null.
+
+The work for a reply grows with its length times the alternatives that match it, so a long reply to a very ambiguous
+schema can get `constraint_failed`. So can a value whose nesting depth, times the longest chain of `$ref`, `allOf`,
+`anyOf` and `oneOf` in its schema, approaches 16,384.

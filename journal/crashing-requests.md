@@ -67,3 +67,12 @@ Such a request costs 7 crashes if it crashes at once, and about 11 if it crashes
 request only if four in a row miss a control period and hit the trial that follows. For faults at random times, at the
 worst rate, that has a probability below 2 in a million for each sequence of trials. While epochs keep lasting less than
 the control period, suspects run in [every fifth](bug-suspect-waits-for-ever.md).
+
+## Detailed rules
+
+If the group keeps failing while a request makes no progress, that request becomes a **suspect**. The leader holds it
+back for a **control period** to see whether the group also fails without it, and then runs it alone for a short
+**trial**, while other streams pause. Progress clears it. After four trials fail in a row, it ends with
+`request_crashed_group`. That costs 7 to 11 crashes. Random unrelated faults fail a request with a probability
+[below 2 in a million](crashing-requests.md) for each sequence of trials. While no group outlasts the control
+period, a suspect runs beside the other requests in every fifth one.

@@ -43,3 +43,12 @@ without the change.
 
 The reproducer of [an excluded node's stream](bug-excluded-node-holds-stream.md) cuts one cable, which no longer excludes a node, so it stops at its own
 precondition. With both cables of that node cut, its stream received all 1,500 tokens through the relay.
+
+## Detailed rules
+
+| `fault` | Evidence |
+|---|---|
+| `down` | No heartbeat for 1 s, during which streams wait |
+| `lossy` | Five retransmissions or missed heartbeats in 13 s, and four times as many as on the node's other cables |
+| `slow` | At both ends, 15 probes in a row took three times as long as on their other cables, and over 0.5 ms for a round trip or 1 ms for 128 KiB |
+| `recovering` | The fault has ended. The cable returns after 1 s, doubled for each recent failure, up to 5 minutes |

@@ -93,3 +93,14 @@ closed its connections. A panic of a compute, cluster, coordinator or store thre
   member.
 - If a cable carries heartbeats but no data connection, a group [forms without one of its ends](bug-cable-without-data.md),
   where the settings permit it.
+
+## Detailed rules
+
+Heartbeats also carry counters, which reveal these faults:
+
+| Fault | Evidence |
+|---|---|
+| A cable lost data | Bytes that the peer sent have not arrived for 1 s. The cable is [disabled](../docs/architecture.md#disabled-cables). A node with several such cables is left out, where the settings permit it |
+| A compute thread blocks or spins | For 1.4 s, a rank has received no byte, finished no matrix tile or span of attention, and waited for no rank that did |
+| The request service hangs | Its thread has answered no ping for 1.4 s. New calls get 503, and the epoch ends after 5 s, or 20 s while the group forms. Its node then fails calls in flight, and starts `outage_grace_s` or a relay |
+| A disk or file system hangs | A write or a check of the free space has made no progress for 1.4 s |

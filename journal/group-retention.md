@@ -101,3 +101,10 @@ The join combines `is_deleted` by OR across all runs, so a restored local expiry
 
 **Tests.** `retention.rs` and `raised_retention.rs` in `crates/requests/src/tests`, and
 `status_and_doctor_name_differing_retentions`.
+
+## Detailed rules
+
+The group uses the longest setting of its nodes, and for an absent node the last one that it knew. A node in
+no group erases its own copies by the settings that it last saved. The next group restores those that it retains and a
+member still has, and expires the others. So a raised retention covers every request that its first group has, unless
+an earlier group had begun to expire it. A raise brings back no request that a group has expired.

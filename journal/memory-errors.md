@@ -123,3 +123,19 @@ that reads it, so earlier KV is right and stays cached. A test of the divergence
 - `caldera reference`, whose kernels set a flag that nothing reads. A draft model's errors are reported, but not repaired.
 
 A [second review](memory-error-check.md) confirmed the repair by reading, and added [checksums to the ranks' messages](sum-checksum.md#link-buffers).
+
+## Detailed rules
+
+| Mismatch | Repair |
+|---|---|
+| Weights, standby copies, norms or biases | The node reads the damaged parts, and 2 MiB on each side, from the model again |
+| A KV page | It comes from a replica or a disk, or is computed again. If several are damaged, so do all of the node's pages. If one arrives damaged, all cached KV is discarded |
+| The ranks' hidden states | All cached KV is discarded. The nodes outside the majority, or all if there is none, reload their embedding, norms and routers |
+| Partial sums | The step is repeated, and `sum_mismatches` counts it. Any node may be the cause, so for the next hour each verifies its own sums, and one that fails again is named |
+| Rows, logits, plans or reports in a link's buffers | The step is repeated, and no node counts as faulty |
+| A draft model's weights, KV or sums | None, since no token changes. The step continues, and drafts may be worse until the node restarts |
+
+A node's memory is **faulty** after three errors within an hour in one panel of a matrix, vector or KV page, or in its sums,
+three whose location is unknown, or errors in three consecutive steps. The same applies if a repair needs a part of the model
+that has changed or cannot be read. It then stays out of the group until it restarts, so the others serve only as a
+[reduced group](../docs/guarantees.md#reduced-groups).

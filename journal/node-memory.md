@@ -36,3 +36,19 @@ the shape of Kimi K2 on 8 ranks. That was not measured.
 
 The queues of the KV pages on disk take up to 200 MiB, and at most the configured KV memory. They are empty unless pages load or the disk falls behind. Counted among the buffers, they put
 the plan more than 10% above the peak after a prompt, so the plan names them separately.
+
+## Detailed rules
+
+The default `kv_memory` shrinks by up to 75% if the largest steps would not fit beside it, and further for the smallest
+steps, but not below the KV of one full context. That can make requests wait, and never shortens the longest request.
+If the largest steps do not fit on some member, the group uses smaller ones, from 1,024 rows down to 32, and that node
+logs the count with its plan. Prefill is then slower, and sessions may decode in rotation.
+
+Unfinished requests get the remaining memory, normally at least 24 MiB, and the least amount of any node applies. A request
+counts 96 KiB, 16 bytes for each prompt token and 64 for each byte of its grammar. An owner who would hold over three
+quarters of what the others leave gets 429, except for the group's only request. The limit does not cover the
+tokenization of a body of many MiB, or a grammar's compiler process and caches.
+
+Under a tight limit, a node builds its tokenizer before it loads weights, and measures its own memory. If the predicted
+peak with 32 rows exceeds the limit, it omits default standby copies, unless they add at most 1% of the limit. It then
+reduces the memory for requests with a warning, and refuses to start if less than 4 MiB is left.

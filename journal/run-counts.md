@@ -120,3 +120,18 @@ day's usage and the owner of each of its tombstones. A deletion by owner scans a
   A read in format 5 confirms such a completion.
 - **Cancelled requests of 0.5.0 and earlier.** They have no `released_count`, so hiding a returning leader's tokens could
   hide delivered ones. No migration can recover the count, and the request keeps every token.
+
+## Detailed rules
+
+A group whose disks were all restored from a backup serves the backup's state. When a newer disk joins it, every
+deletion and cancellation of either history holds, a completion wins over a cancellation or failure, a resume wins over
+an expiry, and usage counts each request once. These limits remain:
+
+- If both histories have resumed or continued a request since the backup, an expiry in either can erase it.
+  A request that the restored group has run expires by that group's retention.
+- A request that the restored group has run returns even if it had expired on the newer disk. A deletion by ID or owner
+  prevents that. A deletion by label does not, since an expired request has no labels.
+
+Each **run** of a request, from a submission, a resume or a new
+epoch, takes two writes, and so does a completion. The second proves that every member has the first, so a run wins over
+an earlier expiry, and a completion over any other end. A submission that was never acknowledged can be erased.

@@ -65,3 +65,22 @@ The rest is probably the frames' longer keys, the usage account in each row, and
   after overwritten bytes they allow the loss only of a record whose ID is in the same page.
 - A quarantine renames two files. A crash in between left the log under the new name and the database under the old one, which silently
   lost the log's commits. The next start now completes the rename.
+
+## Detailed rules
+
+If the only copy of a request's latest state is destroyed, the request returns to its last readable state, so a cancelled
+one can run again. If the only store's clock is destroyed, expiry is late by the time since its latest request ended.
+
+The next group erases the quarantined file if the store has each of its records. Otherwise the next deletion or expiry
+erases it, even one that matches nothing or that the node learns as it catches up, or else the end of `request_retention_s`.
+To keep such a file for recovery, copy it before the node rejoins.
+
+An unreadable sector is read again while its file exists. Each success repeats the copy, for which calls wait. Recovered
+records end the epoch, and the next group has them. For the first 60 s of that node's uptime:
+
+- Nothing erases the file. Deletions get 503, and a request that expires stays in the file until then.
+- A group serves only if two members have kept running with intact stores since a group that lacked no writes. If their
+  disks were restored from a backup, a request that only the sector holds gets 404 until it is readable.
+
+If a node has running requests and an unreadable sector in the used part of its token log, its start waits up to 60 s for
+that sector. Tokens that no node can read are then generated again.

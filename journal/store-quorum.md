@@ -33,3 +33,8 @@ The last is built, as `StoreQuorum`. Three nodes therefore keep the command.
 - A full group needs no merged store, because one surviving disk must restore the others.
 
 `tests/formation/power_failure.rs` runs the counterexamples on the real state machine, with f up to 3.
+
+## Detailed rules
+
+A replaced process that still runs stops counting as caught up when it meets a node that has been in an
+epoch with its successor.

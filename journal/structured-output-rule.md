@@ -100,3 +100,19 @@ The first and last rows are of the first version, which examined all tokens with
 104 µs above 0.6.0, so it now does that only near an end tag.
 
 The fuzz target `schema` ran 7,000 inputs on the first version, in 6 minutes of CPU time without a finding.
+
+## Detailed rules
+
+Numbers may have an exponent. Digits that only an exponent can make valid are held back, and sent only if the model itself
+completes a valid number. Otherwise it selects again without them. A number that is still undecided after 24 such tokens
+gets `constraint_failed`. The validator reads any number other than a 64-bit integer as binary64, as most clients do.
+
+| Schema | The model starts | Reply |
+|---|---|---|
+| Between 0 and 1 | `2.5e-9` | `2.5e-9` |
+| Between 0 and 1 | `7.5` for 7.5% | Its choice within the range, such as `0.075` |
+| `number` from 0 | `-5` | `-0`, which equals 0 |
+| `duration` | `PT1.5H` | Its next choice after the `1`, such as `PT1H30M` or `PT15H` |
+| `integer` | `12.5e6` | `12.5e6` |
+| `integer` | `15.0` | `15` |
+| `integer` | `4.5` | Its next choice after the `4`, such as `4`, `45` or `4500000000`. Use `number` if a fraction is possible |

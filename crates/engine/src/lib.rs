@@ -1,4 +1,20 @@
 //! The scheduler, the prefix cache and the step loop of a rank.
+//!
+//! # Modules of the engine
+//!
+//! A module imports only those above it. `journal/engine-parts.md` lists the state of each part.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `protocol` | All messages between ranks |
+//! | `state` | The **state groups** of a page: which ranks hold each part, and its size |
+//! | `block_manager` | The leader's pages, prefix cache, and commits of tokens |
+//! | `kv_disk`, `kv_store` | A rank's pages on disk and in memory, and their transfers |
+//! | `scheduler` | `Admission`, and the planners of batches, drafts and prefill chunks |
+//! | `rank` | `LeaderLoop`, and the `StepExecutor` with its `ModelRunner` and `RowSampler` |
+//!
+//! The scheduler, the choice of a batch layout and `caldera plan` predict times from the same `LayerWork` and `MachineRates`,
+//! in the `cost` module of `model`.
 
 mod api;
 mod block_manager;

@@ -1,4 +1,16 @@
 //! Moves authenticated frames between neighbors. It knows nothing of their payloads, or of the topology beyond them.
+//!
+//! # Adding a transport
+//!
+//! | Crate | Files | Change |
+//! |---|---|---|
+//! | `collective` | `transport/NAME.rs`, `transport/mod.rs` | A `LinkStream`, which is a non-blocking byte stream, like that of `tcp.rs` |
+//! | `cluster` | `network/links.rs` | Connecting and authenticating a `DataLink`, which holds a TCP socket |
+//! | `node` | `epochs.rs` | Passing the links to the communicator |
+//! | `node` | `observer.rs` | The detection of lost data, which reads the receive queue of each TCP socket |
+//!
+//! Frames, encryption, emulation and reductions work unchanged.
+//! In the forward pass, only `model/src/forward/dispatcher.rs` waits for collectives.
 
 pub(crate) mod connection;
 mod emulation;

@@ -2,6 +2,33 @@
 //!
 //! Each kind has one module, with its weights, their split among ranks, the descriptions of its state and its work,
 //! and its `TokenMixer`. Only `kinds` lists them.
+//!
+//! # Adding a layer kind
+//!
+//! The forward pass carries a rank's state as an opaque `LayerStates`, whose contents only the mixers and the engine's `kv_store` access. A new kind
+//! with paged state touches these files under `crates/*/src`, besides its kernels:
+//!
+//! | Crate | Files | Change |
+//! |---|---|---|
+//! | `checkpoint` | `architecture.rs`, `attention.rs`, `part.rs`, `lib.rs` | Its model family, its hyperparameters, and which layers have it |
+//! | `checkpoint` | `mixer_tensors.rs`, `binding/{mod,mixers}.rs` | Its tensors and their shapes |
+//! | `checkpoint` | `gguf/{attention,config}.rs`, `transformers/{attention,names}.rs` | Its configuration keys and tensor names in each format |
+//! | `checkpoint` | `generate/{shape,tensors}.rs` | A generated model, which the tests run |
+//! | `model` | `mixers/KIND.rs` | Its weights, their split, its `LayerState`, `HeadReplication`, `MixerWork` and `TokenMixer` |
+//! | `model` | `mixers/{kinds,mod}.rs` | One arm in each `match`, and the module declaration |
+//!
+//! All layers share one split of the heads, so a kind with its own head count also changes `partition.rs` in `model`.
+//!
+//! No kind has recurrent state, and the engine assumes that every prefix of a page is a valid state. A recurrent kind
+//! therefore needs at least these further changes:
+//!
+//! | Crate | Files | Change |
+//! |---|---|---|
+//! | `model` | `mixers/states.rs` | A variant of `LayerState`, and its memory in `LayerStates` |
+//! | `model` | `forward/segment.rs`, and the code that creates a `Segment` | The index of a sequence's state, beside its pages |
+//! | `engine` | `state.rs`, `kv_store/{memory,page_table}.rs` | State groups for snapshots, and their export, import and verification |
+//! | `engine` | `protocol/step.rs`, `scheduler`, `block_manager` | Allocation of states, snapshot positions, and rollback of rejected drafts |
+//! | `node`, `engine` | `memory_plan.rs`, `reference/memory.rs` | Its size in the memory predictions |
 
 mod grouped;
 mod head_groups;
