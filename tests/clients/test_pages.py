@@ -171,6 +171,7 @@ def test_long_text_stays_in_the_box(group: Group, page: Page, tmp_path: Path) ->
     long_text = "A bell for a bicycle. " * 3000
     send_prompt(page, long_text)
     expect(page.get_by_role("alert")).to_contain_text("too long for the model")
+    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"\d+ tokens, .* length is 8192"))
     expect(prompt_input).to_have_value(long_text)
     assert prompt_input.evaluate("(input) => input.offsetHeight") > 3 * initial_height
     page.screenshot(path=tmp_path / "too-long.png")
@@ -188,15 +189,68 @@ def test_double_click_sends_one_message(group: Group, page: Page) -> None:
     expect(page.locator(".user")).to_have_count(1)
 
 
-def test_message_stopped_in_an_outage_is_marked_as_not_sent(group: Group, page: Page, tmp_path: Path) -> None:
+def test_double_click_on_stop_keeps_the_next_message(group: Group, page: Page) -> None:
+    page.route("**/v1/chat/completions", lambda route: None)
+    page.goto(f"{group.get_url()}/chat")
+    page.get_by_label("Message").fill("Say hello.")
+    page.keyboard.press("Enter")
+    page.get_by_label("Message").fill("An unfinished")
+    page.get_by_role("button", name="Stop").dblclick(delay=100)
+    expect(page.get_by_role("status").first).to_contain_text("Stopped")
+    expect(page.locator(".user")).to_have_count(1)
+    expect(page.get_by_label("Message")).to_have_value("An unfinished")
+
+
+def test_transcript_follows_the_reply_after_a_paste(group: Group, page: Page) -> None:
+    page.route("**/v1/chat/completions", lambda route: None)
+    page.goto(f"{group.get_url()}/chat")
+    for _ in range(3):
+        page.get_by_label("Message").fill("A line.\n" * 100)
+        page.keyboard.press("Enter")
+        click_button(page, "Stop")
+        expect(page.get_by_role("status").last).to_contain_text("Stopped")
+    page.get_by_label("Message").fill("A pasted line.\n" * 8)
+    transcript = page.locator("#transcript")
+    assert transcript.evaluate("(e) => e.scrollTop > 0 && e.scrollHeight - e.scrollTop - e.clientHeight < 2")
+
+
+def test_cluster_view_ignores_the_first_status_after_its_nodes_pause(group: Group, page: Page) -> None:
+    status = group.fetch_status()
+    for node in status["nodes"][1:]:
+        node["state"] = "missing"
+    page.route("**/v1/cluster", lambda route: route.fulfill(json=status), times=1)
+    page.add_init_script(
+        """new MutationObserver(() => window.wasBlamed ||= /missing/.test(window.ranks?.textContent))
+             .observe(document, { childList: true, subtree: true })"""
+    )
+    page.goto(group.get_url())
+    expect(page.locator("#tiles")).to_contain_text("8 of 8")
+    assert page.evaluate("window.wasBlamed") is False
+
+
+def test_refused_message_is_marked_as_not_sent(group: Group, page: Page) -> None:
+    error = {"code": "queue_full", "message": "the queue is full", "retryable": True}
+    page.route("**/v1/chat/completions", lambda route: route.fulfill(status=429, json={"error": error}))
+    page.goto(f"{group.get_url()}/chat")
+    page.get_by_label("Message").fill("Say hello.")
+    # Stop is clicked between two attempts, so that none is in flight.
+    page.evaluate(
+        """new MutationObserver(() => /Retrying/.test(transcript.textContent) && composer.stop.click())
+             .observe(transcript, { childList: true, subtree: true })"""
+    )
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("status")).to_contain_text("Not sent")
+
+
+def test_message_stopped_in_an_outage_is_marked_as_unconfirmed(group: Group, page: Page, tmp_path: Path) -> None:
     page.goto(f"{group.get_url()}/chat")
     with group.pause_rank(5):
         wait_until(lambda: group.fetch_status()["state"] == "forming", "the outage is detected")
         send_prompt(page, "Say hello.")
         expect(page.get_by_role("status")).to_contain_text("A machine is unavailable")
         click_button(page, "Stop")
-        expect(page.get_by_role("status")).to_contain_text("Not sent")
-        page.screenshot(path=tmp_path / "not-sent.png")
+        expect(page.get_by_role("status")).to_contain_text("may have saved this message")
+        page.screenshot(path=tmp_path / "unconfirmed.png")
     click_button(page, "Send again")
     expect(page.get_by_role("status")).to_contain_text(re.compile("Complete|Cut off"))
 
@@ -214,7 +268,7 @@ def test_deletion_erases_a_call_that_was_stopped_before_its_acknowledgement(grou
     page.goto(f"{group.get_url()}/chat")
     page.get_by_label("Message").fill("Say hello.")
     page.keyboard.press("Enter")
-    expect(page.get_by_role("status")).to_contain_text(re.compile("Not sent|Stopped"))
+    expect(page.get_by_role("status")).to_contain_text("may have saved this message")
     [request_url] = request_urls
     assert page.request.get(request_url).status == 200
     delete_conversation(page)

@@ -6,6 +6,7 @@ import { SilenceWatchdog, connectToGroup, discardPage, fetchFromActiveNode, fetc
 import { ReplyStream } from "./reply.js";
 
 const CONVERSATION_ITEM = "conversation";
+const UNCONFIRMED = "Stopped before a confirmation. The group may have saved this message, but later replies will not use it.";
 
 /**
  * @typedef {object} Turn
@@ -16,6 +17,7 @@ const CONVERSATION_ITEM = "conversation";
  * @property {number} tokenCount
  * @property {string} idempotencyKey
  * @property {string} [requestId] Set when the group has saved the request.
+ * @property {boolean} [mayBeSaved] Set while the outcome of a submission is unknown.
  * @property {string | null} owner Only this owner can delete the request.
  * @property {string} [finishReason]
  * @property {number} [cachedTokenCount]
@@ -58,17 +60,20 @@ function saveConversation() {
 }
 
 /** Returns the status text and the severity of a turn that does not stream. */
-function describeTurn({ state, requestId, finishReason, tokenCount, cachedTokenCount, errorMessage }) {
+function describeTurn({ state, requestId, mayBeSaved, finishReason, tokenCount, cachedTokenCount, errorMessage }) {
   if (state === "running") return ["Sending…"];
   if (state === "failed") return [`Failed. This reply is incomplete. ${errorMessage}`, "bad"];
-  if (state === "stopped") return [requestId ? "Stopped. This reply is incomplete." : "Not sent. The model will not see this message.", "warning"];
+  if (state === "stopped" && requestId) return ["Stopped. This reply is incomplete.", "warning"];
+  if (state === "stopped") return [mayBeSaved ? UNCONFIRMED : "Not sent. The model will not see this message.", "warning"];
   const summary = `${formatNumber(tokenCount)} tokens${cachedTokenCount ? `, ${formatNumber(cachedTokenCount)} prompt tokens from the cache` : ""}.`;
   return finishReason === "length" ? [`Cut off at the length limit. This reply is incomplete. ${summary}`, "warning"] : [`Complete: ${summary}`];
 }
 
+const isScrolledToEnd = () => transcript.scrollHeight - transcript.scrollTop - transcript.clientHeight < 40;
+
 function renderTurn(turn, [statusText, severity = "muted"] = describeTurn(turn)) {
   const findPart = (selector) => turnElements.get(turn).querySelector(selector);
-  const wasAtEnd = transcript.scrollHeight - transcript.scrollTop - transcript.clientHeight < 40;
+  const wasAtEnd = isScrolledToEnd();
   renderMarkdown(findPart(".content"), turn.content);
   findPart(".reasoning").textContent = turn.reasoning;
   findPart("details").hidden = !turn.reasoning;
@@ -150,8 +155,10 @@ async function runTurn(turn) {
 }
 
 function fitPromptHeight() {
+  const wasAtEnd = isScrolledToEnd();
   promptInput.style.height = "auto";
   promptInput.style.height = `${promptInput.scrollHeight + promptInput.offsetHeight - promptInput.clientHeight}px`;
+  if (wasAtEnd) transcript.scrollTop = transcript.scrollHeight;
 }
 
 function setPromptText(text) {
@@ -218,7 +225,8 @@ promptInput.onkeydown = (event) => {
   sendPrompt();
 };
 promptInput.oninput = fitPromptHeight;
-// Stop replaces Send, so it receives the second click of a double-click.
+// Send and Stop replace each other, so each receives the second click of a double-click on the other.
+getElement("send").onclick = (event) => event.detail < 2;
 getElement("stop").onclick = (event) => event.detail < 2 && activeController?.abort();
 getElement("delete").onclick = deleteConversation;
 getElement("new").onclick = async () => {

@@ -5,6 +5,7 @@ import { connectToGroup, fetchFromActiveNode, otherNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
+const RECONNECTION_DELAY_MS = 500;
 const GRAPH_RADIUS = 165;
 // With more cables the labels overlap, and only the tooltips show the latency.
 const MAX_LABELLED_LINK_COUNT = 28;
@@ -152,9 +153,21 @@ function showUnreachableNode(response) {
   getElement("outage").append(...otherNodes.flatMap(({ name, url }) => [" ", Object.assign(createElement("a", "", name), { href: url })]));
 }
 
-async function refreshStatus() {
+async function fetchStatus() {
   const response = await fetchFromActiveNode("v1/cluster", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
-  const status = response?.ok ? await response.json().catch(() => null) : null;
+  return { response, status: response?.ok ? await response.json().catch(() => null) : null };
+}
+
+/** After its own pause, a node reports its peers as missing until it has reconnected, so such a status is read again. */
+async function fetchConfirmedStatus() {
+  const result = await fetchStatus();
+  if (!result.status?.nodes.some((node) => node.state === "missing")) return result;
+  await new Promise((resolve) => setTimeout(resolve, RECONNECTION_DELAY_MS));
+  return fetchStatus();
+}
+
+async function refreshStatus() {
+  const { response, status } = await fetchConfirmedStatus();
   document.body.classList.toggle("stale", !status);
   if (status) renderStatus(status);
   else showUnreachableNode(response);

@@ -26,7 +26,9 @@ const EXPLANATIONS = {
 /** An error in the API's shape, with a message for the user. */
 class ApiError extends Error {
   constructor({ code, message, retryable }) {
-    super(EXPLANATIONS[code] ?? message);
+    const explanation = EXPLANATIONS[code] ?? message;
+    // The server's message has the size and the limit.
+    super(explanation === TOO_LONG ? `${explanation} (${message})` : explanation);
     // After a revocation, the next attempt asks for a key.
     this.isRetryable = retryable || code === "invalid_api_key";
   }
@@ -81,7 +83,11 @@ export class ReplyStream {
   async streamOnce(stopSignal) {
     const watchdog = new SilenceWatchdog();
     try {
+      const wasUnconfirmed = this.turn.mayBeSaved;
+      this.turn.mayBeSaved = true;
       const response = await this.openStream(AbortSignal.any([stopSignal, watchdog.signal]));
+      // A call that was in flight when the group or a proxy failed may have taken effect.
+      if (!response.ok && response.status < 500) this.turn.mayBeSaved = wasUnconfirmed;
       if (!response.ok) throw await readApiError(response);
       if (!this.turn.requestId) this.turn.owner = getOwner();
       this.turn.requestId = response.headers.get("x-request-id");

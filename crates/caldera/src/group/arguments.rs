@@ -108,9 +108,6 @@ pub struct GroupArguments {
     /// A fixed date for chat templates, so that cached prompts outlive midnight
     #[arg(long, value_name = "YYYY-MM-DD")]
     template_date: Option<String>,
-    /// Has no effect. Commands that were written for 0.4.0 may have it
-    #[arg(long, hide = true)]
-    lanes: Option<usize>,
     /// Disable speculative decoding. The output is the same
     #[arg(long)]
     no_speculation: bool,
