@@ -38,9 +38,9 @@ Collectives now include packing and socket calls inside kernels, the addition to
 gain undo a serial checksum of gathered rows that 0.6.0 did not have. At 48 rows, projections and experts grew by 220 µs in the second
 run, and shrank by 70 in the first. The parts of the design were not measured separately. **The budgets of 170, 200 and 2,000 µs were missed.**
 
-**Narrow models and ranks with few threads lose.** With 3 threads, a layer of `narrow-96` takes 1.03, 1.06 and 1.11 times as long at 1, 16 and 48
-rows, and 1.18 in prefill. Its products were split by row, so its sums stayed on one core, and its dense MLP does not yet send from the
-kernel. With 8 ranks of 2 threads, `caldera bench collectives` takes 77, 100 and 305 µs for 512, 8,192 and 114,688
+**Narrow models and ranks with few threads lose.** With 3 threads, a layer of `narrow-96` takes 1.03, 1.04 and 1.09 times as long at 1, 16 and 48
+rows, and 1.09 in prefill. Its products were split by row, so its sums stayed on one core. Before its dense MLP also sent from the kernel, the
+ratios were 1.03, 1.06, 1.11 and 1.18. With 8 ranks of 2 threads, `caldera bench collectives` takes 77, 100 and 305 µs for 512, 8,192 and 114,688
 values, against 77, 94 and 220. A likely cause of the last is that one thread sums a whole bucket, which is one stripe there, and does so twice.
 
 With 8 ranks of 2 threads on a mesh of 2,100 µs and 1.9 Gbps, one noisy run of `bench step` gave 0.90 for `patents-16x2` and 0.99 for `prefill-1024`. It
@@ -84,6 +84,3 @@ Decode is within 25 µs a hop of the latency at 16 rows, so only work during the
 - A shared expert in the same striped product as the routed ones. Models that have one still pass through the 64-bit sums in that stage.
 - Experts that only a rank's own rows select, computed after its frames have left. [Their prefetch](expert-prefetch.md) uses them for the previous hop.
 - Gathered blocks without their half sums, which would save a tenth of the bytes.
-
-**An unmerged tuning** is in 5fe24ff3. It scatters 16 rows on 28 threads, streams dense MLPs, and halved narrow-96's loss in prefill. It is reverted only
-because the test suites have not run with it.

@@ -57,6 +57,13 @@ fn prefill_of_a_rank_with_many_threads_on_fast_links_has_one_micro_batch() {
 }
 
 #[test]
+fn a_rank_with_many_threads_scatters_16_rows_but_not_1() {
+    let (config, model) = (describe_model("full-width"), LinkModel { thread_count: 28, ..LinkModel::default() });
+    assert_eq!(choose_layout(&config, 8, model, &[1; 16]), (None, true, false));
+    assert_eq!(choose_layout(&config, 8, model, &[1]), (None, false, false));
+}
+
+#[test]
 fn a_chunk_that_exceeds_one_reduction_is_split_even_on_one_rank() {
     let mut config = describe_model("narrow-96");
     config.0.hidden_size = 16_384;

@@ -21,6 +21,7 @@ const ROUND_OVERHEAD_US: f64 = 1.0;
 const RECEIVE_TO_SEND_RATIO: f64 = 0.2;
 /// Calibration times one link at a time with warm caches. With all links active, frames cost this much more.
 const LOADED_COST_RATIO: f64 = 1.5;
+/// After a kernel has replaced the caches' content, sending and receiving a frame cost this many calibrated sends.
 const COLD_COST_RATIO: f64 = 4.0;
 /// A frame of this size stays in the L2 cache between its copies.
 const CACHED_FRAME_BYTE_COUNT: f64 = 256e3;
@@ -148,7 +149,7 @@ impl ScheduleCost {
             let frames_per_thread = find_maximum(|load| load.sent_frame_count) / model.thread_count as f64;
             let serial_frame_count = frames_per_thread.ceil();
             // Only threads without a link compute during the copies.
-            byte_us += frame_size * (wire_us + 2.0 * copy_us * (serial_frame_count - frames_per_thread));
+            byte_us += frame_size * (wire_us + COLD_COST_RATIO * copy_us * (serial_frame_count - frames_per_thread));
             min_range_count = min_range_count.max(frame_size * byte_count / CACHED_FRAME_BYTE_COUNT);
             frame_us += serial_frame_count * (1.0 + RECEIVE_TO_SEND_RATIO) * LOADED_COST_RATIO * model.message_cpu_us;
             receive_us = serial_frame_count * frame_size * copy_us;

@@ -15,6 +15,8 @@ const SCATTERED_ROW_OVERHEAD_US: f64 = 30.0;
 const MICRO_BATCH_OVERHEAD_US: f64 = 100.0;
 /// Between kernels, small frames cost more CPU time than in a blocking collective, whose caches are warm.
 const OVERLAPPED_CPU_RATIO: f64 = 1.5;
+/// The time that the threads save by reading the experts of their own rows during the gather.
+const PREFETCHED_EXPERT_US: f64 = 35.0;
 /// In decode, a further round starts only between two kernels, and the longer wait makes joint experts repeat more reads.
 /// This is the cost in a layer, relative to the idle time that scattered rows add to an all-reduce.
 const LATE_ROUND_RATIO: f64 = 1.8;
@@ -168,7 +170,10 @@ impl<'a> LayerModel<'a> {
             self.estimate_expert_us(part_row_count),
         );
         if layout.split_row.is_none() {
-            let product_us = projection_us + dense_us + expert_us;
+            let has_prefetch = layout.has_scattered_rows && row_count as f64 >= self.member_count;
+            let prefetched_us =
+                if has_prefetch { PREFETCHED_EXPERT_US.min(expert_us / self.member_count) } else { 0.0 };
+            let product_us = projection_us + dense_us + expert_us - prefetched_us;
             return LayoutEstimate { layout, input_us, product_us, wait_us: 2.0 * collectives.duration_us };
         }
         // With joint experts, only those that the first micro-batch did not read run during its reduction.

@@ -164,9 +164,17 @@ impl<'a> ForwardPass<'a> {
             }
             ComputeTask::RunDense(layer_index) => {
                 let rows = 0..batch.input.rows.len();
+                if batch.mlp.routes.is_empty() {
+                    batch.residual.complete_output(
+                        context,
+                        resources.links,
+                        batch.scattered_rows.as_ref(),
+                        |output| batch.mlp.run_dense(context, layer_index, &batch.input, rows, output),
+                    )?;
+                    return Ok(Task::Collective(Collective::ReduceSums));
+                }
                 batch.mlp.run_dense(context, layer_index, &batch.input, rows, batch.residual.get_output());
                 match resources.joint_experts {
-                    _ if batch.mlp.routes.is_empty() => Task::Collective(Collective::ReduceSums),
                     // The other micro-batch may add its rows before that task.
                     Some(_) => Task::Compute(ComputeTask::BeginJointRun(layer_index)),
                     None => self.begin_expert_run(layer_index, resources)?,
