@@ -200,6 +200,37 @@ impl<'a> SumPayloads<'a> {
         (readers, checksum.wrapping_add(read_checksum(bytes, 0)))
     }
 
+    /// Returns the part of a stripe in which this rank has already packed `sum` for a frame, if there is one.
+    fn find_packed_part(&self, sum: &Sum, stripe_index: usize) -> Option<&'a [u8]> {
+        self.plan.rounds.iter().enumerate().find_map(|(stage, round)| {
+            let part_index = round.sums.iter().position(|other| other.partial == sum.partial && other.is_computed())?;
+            Some(self.find_stripe_part(stage, stripe_index, part_index)?.0)
+        })
+    }
+
+    /// Like `create_readers`, for one of `RankPlan::final_sums`. A sum that is already packed is not computed again.
+    fn create_result_readers<'r>(
+        &'r self,
+        inboxes: Inboxes<'r>,
+        sum: &Sum,
+        stripe_index: usize,
+        tile: &Tile,
+    ) -> (Readers<'r>, i64) {
+        if sum.is_computed()
+            && let Some(bytes) = self.find_packed_part(sum, stripe_index)
+        {
+            let (widths, blocks) = bytes[CHECKSUM_BYTE_COUNT..].split_at(tile.get_block_count());
+            return (Readers::from_iter([PackedReader::new(widths, blocks, 0)]), read_checksum(bytes, 0));
+        }
+        let (mut readers, mut checksum) = self.create_readers(inboxes, sum, stripe_index, tile);
+        if !sum.includes_values {
+            let (bytes, _) = self.find_stripe_part(0, stripe_index, sum.partial.bucket).expect("the stripe is packed");
+            checksum = checksum.wrapping_sub(read_checksum(bytes, 0));
+            readers.swap_remove(0);
+        }
+        (readers, checksum)
+    }
+
     /// Prefetches `tile` of the operands of `sum` that have arrived since the last call, while `task` waits for the others.
     fn prefetch_operands(&self, inboxes: Inboxes, task: &mut Task, sum: &Sum, tile: &Tile) {
         let range = self.get_range(task.index);
@@ -273,13 +304,7 @@ impl Payloads for SumPayloads<'_> {
         }
         let mut total = 0_i64;
         for (sum, tile) in sums.iter().filter_map(|sum| Some((sum, get_tile(sum)?))) {
-            let (mut readers, mut checksum) = self.create_readers(inboxes, sum, stripe_index, &tile);
-            if !sum.includes_values {
-                let (bytes, _) =
-                    self.find_stripe_part(0, stripe_index, sum.partial.bucket).expect("it was found above");
-                checksum = checksum.wrapping_sub(read_checksum(bytes, 0));
-                readers.swap_remove(0);
-            }
+            let (mut readers, checksum) = self.create_result_readers(inboxes, sum, stripe_index, &tile);
             self.visit_sums(tile, &mut readers, |tile, sums| {
                 total = total.wrapping_sub((self.consumer.consume_sums)(tile, sums))
             });
