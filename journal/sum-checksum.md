@@ -26,8 +26,11 @@ A mismatch fails the pass before its next stage and closes the links, which ends
 - **The first mismatch names no node**, since every rank sees the same total. For the next hour, each rank totals its own sums before each reduction, which
   [locates a recurring fault](memory-error-check.md#defects), except one in the buffers of the links.
 - Two flips of one bit position in opposite directions cancel within a stage, as do two of the highest bit, or two exchanged values.
-- The expert kernel's private 32-bit buffers are checked only from their flush. An indexer's selections, the activations and the logits are not checked.
+- An indexer's selections, the activations and the logits are not checked.
 - The reference has no epoch, so a mismatch there is a panic.
+
+The kernels' private 32-bit buffers were first checked modulo 2^32, so two flips of bit 31 in one stripe cancelled. A tile now adds its vectors in 32 bits where
+that cannot overflow, and widens the result once. That also removes a pass over the buffer, except while a rank checks its own sums.
 
 ## Tests
 

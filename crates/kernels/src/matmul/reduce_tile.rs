@@ -126,8 +126,6 @@ pub(super) struct NarrowTarget<'a> {
     /// Indexed by `row * row_stride + panel offset`.
     pub(super) sums: SharedSlice<'a, NarrowSums>,
     pub(super) row_stride: usize,
-    /// Also receives everything that is added to `sums`, with wrapping.
-    pub(super) lane_totals: &'a Cell<NarrowSums>,
     /// Guards the 64-bit sums of these panels, and is set when the general path adds to them.
     pub(super) has_wide_sums: &'a Mutex<bool>,
 }
@@ -138,7 +136,7 @@ pub(super) struct ReducedProduct<'a> {
     pub(super) first_panel: usize,
     pub(super) output: &'a Output<'a>,
     pub(super) narrow_target: Option<NarrowTarget<'a>>,
-    /// Also receives everything that is added to the 64-bit sums.
+    /// Also receives everything that is added to the 32-bit or the 64-bit sums.
     pub(super) lane_totals: &'a Cell<[i64; LANE_COUNT]>,
 }
 
@@ -332,6 +330,7 @@ impl TileKernel for ReducedTile<'_, '_> {
             *sums = self.product.locate_sums(row, &self.panel_offsets);
         }
         let max_block_count = slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT);
+        let is_tile_total_narrow = block_count <= slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT / (2 * R));
         for (panel_index, panel) in (0..self.panel_offsets.len()).zip(split_panels(panels)) {
             let first_sum_line = panel_index * sum_line_count;
             for sums in &row_sums {
@@ -363,27 +362,34 @@ impl TileKernel for ReducedTile<'_, '_> {
                     self.run_wide(simd, self.panel_offsets.start + panel_index, blocks);
                     continue;
                 };
-                if let Some(target) = &self.product.narrow_target {
-                    let mut lane_totals = target.lane_totals.get();
+                let (mut lane_totals, vectors) = (self.product.lane_totals.get(), totals.as_flattened());
+                if is_tile_total_narrow {
+                    let mut tile_total = vectors[0];
+                    for &vector in &vectors[1..] {
+                        tile_total = simd.add_i32(tile_total, vector);
+                    }
+                    simd.add_to_i64(tile_total, &mut lane_totals);
+                } else {
+                    for &vector in vectors {
+                        simd.add_to_i64(vector, &mut lane_totals);
+                    }
+                }
+                self.product.lane_totals.set(lane_totals);
+                if self.product.narrow_target.is_some() {
                     for row in 0..R {
                         // SAFETY: `locate_sums` checked the bounds, and the buffer belongs to this thread.
                         let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<NarrowSums>() };
                         sums.add_vectors(simd, totals[row]);
-                        lane_totals.add_vectors(simd, totals[row]);
                     }
-                    target.lane_totals.set(lane_totals);
                     continue;
                 }
-                let mut lane_totals = self.product.lane_totals.get();
                 for row in 0..R {
                     // SAFETY: `locate_sums` checked the bounds, and this thread owns the tile.
                     let sums = unsafe { &mut *row_sums[row].add(first_sum_line).cast::<[[i64; LANE_COUNT]; 2]>() };
                     for (sums, total) in sums.iter_mut().zip(totals[row]) {
                         simd.add_to_i64(total, sums);
-                        simd.add_to_i64(total, &mut lane_totals);
                     }
                 }
-                self.product.lane_totals.set(lane_totals);
             }
         }
         *self.prefetcher = prefetcher;

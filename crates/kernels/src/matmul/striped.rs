@@ -52,6 +52,9 @@ pub trait StripeSink {
 
     /// Called every few microseconds.
     fn serve_links(&mut self);
+
+    /// Returns whether the caller will use `StripedProduct::are_sums_intact`, which costs a further pass over the sums.
+    fn is_checking(&self) -> bool;
 }
 
 /// What the threads that have left a stripe have contributed.
@@ -59,11 +62,8 @@ pub trait StripeSink {
 struct StripeState {
     unit_count: usize,
     buffers: Vec<StripeBuffer>,
-    /// That of the contributions to the 64-bit sums, less that of the sums which a sink has taken from there.
-    /// A mismatch of the 32-bit sums is added to it.
+    /// That of the contributions as the kernel computed them, less that of the sums which a checking sink has taken.
     checksum: i64,
-    /// The wrapping total of the contributions to the 32-bit sums, as the kernel computed them.
-    narrow_checksum: i32,
 }
 
 #[derive(Default)]
@@ -169,7 +169,7 @@ impl<'a> StripedProduct<'a> {
         self.run_units(thread_index, Some(sink));
     }
 
-    /// After `run_thread`, returns whether the sums that went to the sinks matched their checksums.
+    /// After `run_thread` with checking sinks, returns whether the sums that went to them matched their checksums.
     pub fn are_sums_intact(&self) -> bool {
         self.get_checksum() == 0
     }
@@ -242,7 +242,6 @@ impl<'a> StripedProduct<'a> {
         let mut next_job = next_unit.and_then(|unit| self.find_job(unit));
         dispatch!(self.kernels, |simd| while let Some(Unit { stripe_index, .. }) = next_unit {
             let (panels, lane_totals) = (self.get_panels(stripe_index), &Cell::default());
-            let narrow_totals = &Cell::<NarrowSums>::default();
             let (mut buffer, mut unit_count) = (StripeBuffer::take_spare(workload.row_count, row_stride), 0);
             while next_unit.is_some_and(|unit| unit.stripe_index == stripe_index) {
                 (next_unit, unit_count) = (self.claim_unit(stripe_index), unit_count + 1);
@@ -262,46 +261,42 @@ impl<'a> StripedProduct<'a> {
                     first_panel,
                     output: &self.output,
                     lane_totals,
-                    narrow_target: Some(NarrowTarget { sums, row_stride, lane_totals: narrow_totals, has_wide_sums }),
+                    narrow_target: Some(NarrowTarget { sums, row_stride, has_wide_sums }),
                 };
                 product.compute_tiles(simd, next_job.as_ref().map(|(job, _)| job), self.is_streaming);
                 cost += unit_cost;
             }
             let checksum = compute_sum_checksum(&lane_totals.get());
-            let [low, high] = narrow_totals.get().load_vectors(simd);
-            let narrow_checksum = simd.to_array_i32(simd.add_i32(low, high)).into_iter().fold(0, i32::wrapping_add);
-            self.leave_stripe(simd, stripe_index, (buffer, unit_count, checksum, narrow_checksum), &mut sink);
+            self.leave_stripe(simd, stripe_index, (buffer, unit_count, checksum), &mut sink);
         });
     }
 
-    /// `buffer` has the sums of `unit_count` units, which added contributions with `checksum` to the 64-bit sums, and
-    /// with `narrow_checksum` to `buffer`.
+    /// `buffer` has the sums of `unit_count` units, whose contributions to it and to the 64-bit sums have `checksum`.
     #[inline(always)]
     fn leave_stripe<S: Simd>(
         &self,
         simd: S,
         stripe_index: usize,
-        (mut buffer, unit_count, checksum, narrow_checksum): (StripeBuffer, usize, i64, i32),
+        (mut buffer, unit_count, checksum): (StripeBuffer, usize, i64),
         sink: &mut Option<&mut dyn StripeSink>,
     ) {
         let (stripe, panels) = (&self.stripes[stripe_index], self.get_panels(stripe_index));
         let state = &mut *self.output.lock_sums(&stripe.state);
         (state.unit_count, state.checksum) = (state.unit_count + unit_count, state.checksum.wrapping_add(checksum));
-        state.narrow_checksum = state.narrow_checksum.wrapping_add(narrow_checksum);
         if state.unit_count < self.count_stripe_units() {
             return state.buffers.push(buffer);
         }
         for other in &state.buffers {
             buffer.add_buffer(simd, other, panels.len());
         }
+        let (checksum, is_checking) = (state.checksum, sink.as_ref().is_some_and(|sink| sink.is_checking()));
         if sink.is_some() {
             // A sink also reads the rows without contributions, so they must be verified and zeroed too.
             buffer.is_row_used.fill(true);
         }
-        let buffer_checksum = buffer.compute_checksum(simd, panels.len());
-        let narrow_difference = state.narrow_checksum.wrapping_sub(buffer_checksum as i32);
-        state.checksum = state.checksum.wrapping_add(narrow_difference.into());
-        let checksum = state.checksum.wrapping_add(buffer_checksum);
+        if is_checking {
+            state.checksum = state.checksum.wrapping_sub(buffer.compute_checksum(simd, panels.len()));
+        }
         match sink {
             Some(sink) if !self.has_sums && !*self.output.lock_sums(&stripe.has_wide_sums) => {
                 let sums = StripeSums::Narrow(bytemuck::cast_slice(&buffer.sums));
@@ -311,7 +306,10 @@ impl<'a> StripedProduct<'a> {
                 thread_local!(static WIDE_SUMS: RefCell<Vec<[i64; PANEL_WIDTH]>> = const { RefCell::new(Vec::new()) });
                 let mut sums = WIDE_SUMS.take();
                 // SAFETY: all other threads have left the stripe.
-                state.checksum = state.checksum.wrapping_sub(unsafe { self.take_wide_sums(&panels, &mut sums) });
+                unsafe { self.take_wide_sums(&panels, &mut sums) };
+                if is_checking {
+                    state.checksum = state.checksum.wrapping_sub(compute_sum_checksum(sums.as_flattened()));
+                }
                 for (row, addends) in buffer.list_rows(panels.len()) {
                     add_narrow_sums(simd, addends, &mut sums[row * panels.len()..]);
                 }
@@ -323,7 +321,6 @@ impl<'a> StripedProduct<'a> {
                     // SAFETY: all other threads have left the stripe.
                     add_narrow_sums(simd, addends, unsafe { self.get_wide_sums(row, &panels) });
                 }
-                state.checksum = checksum;
             }
         }
         state.buffers.drain(..).chain([buffer]).for_each(|buffer| buffer.release_buffer(panels.len()));
@@ -345,12 +342,12 @@ impl<'a> StripedProduct<'a> {
         sums.as_chunks_mut().0
     }
 
-    /// Replaces `target` with the 64-bit sums of `panels`, which become zero, and returns their checksum.
+    /// Replaces `target` with the 64-bit sums of `panels`, which become zero.
     ///
     /// # Safety
     /// As for `get_wide_sums`.
     #[inline(always)]
-    unsafe fn take_wide_sums(&self, panels: &Range<usize>, target: &mut Vec<[i64; PANEL_WIDTH]>) -> i64 {
+    unsafe fn take_wide_sums(&self, panels: &Range<usize>, target: &mut Vec<[i64; PANEL_WIDTH]>) {
         target.clear();
         for row in 0..self.plan.workload.row_count {
             // SAFETY: the caller's guarantee.
@@ -358,7 +355,6 @@ impl<'a> StripedProduct<'a> {
             target.extend_from_slice(sums);
             sums.as_flattened_mut().fill(0);
         }
-        compute_sum_checksum(target.as_flattened())
     }
 }
 
@@ -367,6 +363,46 @@ fn add_narrow_sums<S: Simd>(simd: S, addends: &[NarrowSums], sums: &mut [[i64; P
     for (addends, sums) in addends.iter().zip(sums) {
         for (addends, sums) in addends.load_vectors(simd).into_iter().zip(sums.as_chunks_mut::<LANE_COUNT>().0) {
             simd.add_to_i64(addends, sums);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use caldera_system::PoolOptions;
+
+    use super::*;
+    use crate::StripedSums;
+
+    /// Holds the checksums of the stripes less the total of their sums.
+    struct DifferenceSink(i64);
+
+    impl StripeSink for DifferenceSink {
+        fn write_stripe(&mut self, _: usize, sums: StripeSums, _: usize, checksum: i64) {
+            let StripeSums::Narrow(blocks) = sums else { panic!("the product has no 64-bit sums") };
+            self.0 += checksum - blocks[0].iter().copied().map(i64::from).sum::<i64>();
+        }
+
+        fn serve_links(&mut self) {}
+
+        fn is_checking(&self) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn flips_whose_total_is_a_multiple_of_2_to_the_32_change_the_checksum() {
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(1));
+        for (bit, flip_count) in [(31, 2), (30, 4), (0, 0)] {
+            let mut buffer = StripeBuffer::take_spare(1, 1);
+            bytemuck::cast_slice_mut::<_, u32>(&mut buffer.sums)[..flip_count].fill(1 << bit);
+            buffer.release_buffer(1);
+            let (sums, failures) = (&mut [0; PANEL_WIDTH], &mut [0]);
+            let target = StripedSums { sums, failures, checksum: None, range_count: 1, bucket_count: 1 };
+            let product = Kernels::detect().plan_striped_product(&pool, std::iter::empty(), target);
+            let mut sink = DifferenceSink(0);
+            product.run_thread(0, &mut sink);
+            assert_eq!([sink.0 == 0, product.are_sums_intact()], [flip_count == 0; 2], "bit {bit}");
         }
     }
 }

@@ -14,7 +14,10 @@ pub struct SumSender<'a> {
     pub result: Option<Result<(), CollectiveError>>,
 }
 
-struct LinkSink<'a, 'b, 'c>(&'a mut StripeWriter<'b, 'c>);
+struct LinkSink<'a, 'b, 'c> {
+    writer: &'a mut StripeWriter<'b, 'c>,
+    is_checking: bool,
+}
 
 impl StripeSink for LinkSink<'_, '_, '_> {
     fn write_stripe(&mut self, stripe_index: usize, sums: StripeSums, row_stride: usize, checksum: i64) {
@@ -22,11 +25,15 @@ impl StripeSink for LinkSink<'_, '_, '_> {
             StripeSums::Narrow(blocks) => StripeBlocks::Narrow(blocks),
             StripeSums::Wide(blocks) => StripeBlocks::Wide(blocks),
         };
-        self.0.write_stripe(stripe_index, blocks, row_stride, checksum);
+        self.writer.write_stripe(stripe_index, blocks, row_stride, checksum);
     }
 
     fn serve_links(&mut self) {
-        self.0.serve_links();
+        self.writer.serve_links();
+    }
+
+    fn is_checking(&self) -> bool {
+        self.is_checking
     }
 }
 
@@ -36,8 +43,10 @@ impl ProductRunner for SumSender<'_> {
     }
 
     fn run_product(&mut self, context: &LayerContext, product: &StripedProduct) {
-        let run_kernel =
-            |writer: &mut StripeWriter| product.run_thread(writer.get_thread_index(), &mut LinkSink(writer));
+        let is_checking = context.shard.sum_mismatch_flag.is_some();
+        let run_kernel = |writer: &mut StripeWriter| {
+            product.run_thread(writer.get_thread_index(), &mut LinkSink { writer, is_checking })
+        };
         let (start_ns, stripe_count) = (get_monotonic_ns(), product.get_stripe_count());
         let result =
             self.communicator.begin_reduction(context.pool, self.channel, &self.shape, stripe_count, &run_kernel);
