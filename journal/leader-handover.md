@@ -29,6 +29,10 @@ raises the timeout.
 - Submissions in flight got 503. They are now repeated, under a new ID, because the absent leader may hold an unconfirmed
   record with the old one. A call with several choices still gets 503 if it was not saved.
 - The woken leader saw its closed data links before their cause, and refused calls meanwhile. It now holds them for 100 ms.
+- Once its relay was connected, about 15 ms after it woke, the old leader refused calls like any excluded node: until
+  the readmission a few milliseconds later, or for the seconds of its backoff. Waiting cannot cover the backoff, so a node
+  that was excluded for a pause now forwards new calls through its relay. It does so only while it hears every member, so
+  one end of a cut still refuses within 2 s. Its `/health` gives 503 meanwhile.
 
 **Changed test.** The fault histories required that a 200 ms pause ends no epoch. They now allow two if the paused leader
 has lost its role, and still allow no error.

@@ -64,6 +64,8 @@ pub enum NodeMode {
     Normal,
     /// They wait, since the epoch has ended as planned and the next one is forming.
     ChangingEpoch,
+    /// They pass through a member, since the others serve without this node only because it was paused.
+    Forwarding,
     /// They are refused, since the others serve without this node. Its open streams continue through a member.
     Relaying,
     /// They are refused, since this node is drained or stopping. Its open streams continue.

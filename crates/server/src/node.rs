@@ -37,7 +37,11 @@ impl GroupView for NodeView {
         if self.membership.get_current().is_departing() {
             NodeMode::Departing
         } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
-            NodeMode::Relaying
+            if self.membership.get_current().has_recent_planned_end() {
+                NodeMode::Forwarding
+            } else {
+                NodeMode::Relaying
+            }
         } else if self.membership.get_current().has_recent_planned_end() && !self.is_serving() {
             NodeMode::ChangingEpoch
         } else {

@@ -16,6 +16,7 @@ mod maintenance;
 mod memory;
 mod memory_errors;
 mod model_text;
+mod pauses;
 mod site;
 mod slices;
 mod start;

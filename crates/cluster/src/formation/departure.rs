@@ -34,11 +34,13 @@ impl Formation {
     }
 
     /// Returns whether this node's last epoch ended as planned within `MAX_HOLD_DURATION`, or may just have done so.
+    /// The return from a pause counts as planned too.
     pub fn has_recent_planned_end(&self, now_ns: u64) -> bool {
         let age_ns = now_ns.saturating_sub(self.last_end_ns);
-        self.own.last_end.as_ref().is_some_and(|end| match end.cause {
-            EndCause::LinkFailed(_) | EndCause::PeerLeft { .. } => age_ns < UNKNOWN_CAUSE_TIMEOUT_NS,
-            _ => end.cause.is_planned() && u128::from(age_ns) < MAX_HOLD_DURATION.as_nanos(),
-        })
+        self.is_returning_from_pause(now_ns)
+            || self.own.last_end.as_ref().is_some_and(|end| match end.cause {
+                EndCause::LinkFailed(_) | EndCause::PeerLeft { .. } => age_ns < UNKNOWN_CAUSE_TIMEOUT_NS,
+                _ => end.cause.is_planned() && u128::from(age_ns) < MAX_HOLD_DURATION.as_nanos(),
+            })
     }
 }

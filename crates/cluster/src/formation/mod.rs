@@ -11,6 +11,7 @@ mod departure;
 mod leader_choice;
 mod member_choice;
 mod messages;
+mod pause_return;
 mod readmission;
 mod reconfiguration;
 mod stall;
@@ -105,6 +106,8 @@ pub struct Formation {
     last_run_ns: Option<u64>,
     /// The latest time in which this process did not run.
     pause: Range<u64>,
+    /// When this node, excluded after a pause, last heard from all members.
+    relay_contact_ns: Option<u64>,
 }
 
 impl Formation {
@@ -131,6 +134,7 @@ impl Formation {
             last_end_ns: 0,
             last_run_ns: None,
             pause: 0..0,
+            relay_contact_ns: None,
             rules,
         }
     }
@@ -564,6 +568,7 @@ impl Formation {
             self.link_failures.iter().map(|(&peer, failure)| (peer, failure.epoch_counter)).collect();
         self.own.superseded_peers =
             self.rules.get_all_nodes().iter().filter(|&peer| self.is_peer_superseded(peer)).collect();
+        self.update_relay_contact();
         self.update_routes(now_ns);
         self.update_readmission(now_ns);
         self.own.is_available = match self.own.stage {

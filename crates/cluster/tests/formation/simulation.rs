@@ -420,6 +420,35 @@ fn others_serve_without_any_one_node_and_readmit_it() {
 }
 
 #[test]
+fn paused_leader_accepts_calls_until_it_returns_and_refuses_them_once_it_is_cut_off() {
+    let accepts_calls = |Simulation { world, .. }: &Simulation| {
+        let (formation, now_ns) = (&world.processes[0].formation, world.get_clock_ns(0));
+        formation.is_serving(now_ns) || formation.has_recent_planned_end(now_ns)
+    };
+    run_seeds(20, |seed| {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        // The returns are delayed by 0, 2, 4 and 8 s.
+        for (pause_ms, is_cut_off) in [(200, false), (200, false), (3000, false), (200, true)] {
+            let (start_ms, end_ms) = (simulation.now_ms, simulation.now_ms + pause_ms);
+            simulation.faults.push(Fault { kind: FaultKind::Pause { rank: 0 }, start_ms, end_ms });
+            if pause_ms == 200 {
+                let cause = EndCause::LeaderSilent { leader: 0 };
+                simulation.world.run_handler(1, |formation, now_ns| formation.handle_failure(cause, now_ns));
+            }
+            simulation.run_until(end_ms + STEP_MS);
+            while !simulation.world.is_group_serving() && !(is_cut_off && simulation.now_ms > end_ms + 2000) {
+                assert!(accepts_calls(&simulation), "seed {seed}: {} ms after the pause", simulation.now_ms - end_ms);
+                simulation.run_until(simulation.now_ms + STEP_MS);
+            }
+        }
+        let (kind, start_ms) = (FaultKind::Partition { side: NodeSet::from_node(0) }, simulation.now_ms);
+        simulation.faults.push(Fault { kind, start_ms, end_ms: u64::MAX });
+        simulation.run_until(start_ms + HALT_LIMIT_MS);
+        assert!(!accepts_calls(&simulation), "seed {seed}");
+    });
+}
+
+#[test]
 fn flapping_node_is_readmitted_ever_later() {
     let mut simulation = Simulation::start_tolerant_group(1);
     let mut delays_s = Vec::new();

@@ -319,7 +319,12 @@ impl SessionGuard<'_> {
             self.use_route(|route| route.send_to_leader(Message::Call(call)));
         } else {
             let refusal = Message::Reply { call_id: call.call_id, reply: Err(RequestError::Unavailable) };
-            self.use_route(|route| route.send_to_session(self.index, refusal));
+            self.use_route(|open| {
+                // The end of the session fails the call instead, so that the caller repeats it in the next epoch.
+                if !open.route.ended.is_cancelled() {
+                    open.send_to_session(self.index, refusal);
+                }
+            });
         }
     }
 }

@@ -155,7 +155,7 @@ impl EventWriter {
                     let is_due = self.last_write_time.elapsed() >= interval;
                     self.keep_alive_timer.as_mut().reset(if is_due { Instant::now() } else { self.last_write_time } + interval);
                     if is_due {
-                        let is_relayed = matches!(self.state.group.get_node_mode(), NodeMode::Relaying | NodeMode::Departing);
+                        let is_relayed = matches!(self.state.group.get_node_mode(), NodeMode::Forwarding | NodeMode::Relaying | NodeMode::Departing);
                         let has_group = is_relayed || self.state.group.is_serving();
                         break StreamPiece::Comment(if has_group { "keep-alive" } else { "waiting for the group" }.into());
                     }

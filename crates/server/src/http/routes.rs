@@ -85,9 +85,9 @@ impl ServerState {
     /// Returns the nodes that a deletion has not reached. They erase their copies before they serve again.
     pub fn list_absent_nodes(&self) -> Vec<String> {
         let status = self.group.get_status();
-        // A call that was in flight at this node's handover has ended through a member.
-        let own_name = (status.epoch.is_none() && self.group.get_node_mode() == NodeMode::Departing)
-            .then_some(&*status.reporting_node);
+        // In these modes, the call has passed through a member.
+        let is_relayed = matches!(self.group.get_node_mode(), NodeMode::Forwarding | NodeMode::Departing);
+        let own_name = (status.epoch.is_none() && is_relayed).then_some(&*status.reporting_node);
         status.get_excluded_name().into_iter().chain(own_name).map(str::to_owned).collect()
     }
 
@@ -238,8 +238,11 @@ impl ServerState {
             return Err(RequestError::Draining);
         }
         // The guard has admitted the call before this mode began, and the request service waits for a route.
-        let is_in_transition = matches!(self.group.get_node_mode(), NodeMode::ChangingEpoch | NodeMode::Departing);
-        if (is_in_transition || self.group.is_serving()) && !self.access.keys.is_stale() {
+        let is_in_transition = || {
+            matches!(self.group.get_node_mode(), NodeMode::ChangingEpoch | NodeMode::Forwarding | NodeMode::Departing)
+        };
+        // An epoch can end or start between two of these reads.
+        if (self.group.is_serving() || is_in_transition() || self.group.is_serving()) && !self.access.keys.is_stale() {
             Ok(())
         } else {
             Err(RequestError::Unavailable)
@@ -321,11 +324,13 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
 /// Names what is missing only to a caller who may read `/v1/cluster`.
 async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
     let is_authenticated = caller.is_some();
-    state.check_readiness(false).map_err(ApiError::from).map_err(|error| {
-        match caller.and_then(|_| state.group.get_status().problem) {
-            Some(message) => ApiError { message, ..error },
-            None => error,
-        }
+    // A proxy should prefer the members to a node that forwards.
+    let is_forwarding = state.group.get_node_mode() == NodeMode::Forwarding;
+    let readiness =
+        state.check_readiness(false).and(if is_forwarding { Err(RequestError::Unavailable) } else { Ok(()) });
+    readiness.map_err(ApiError::from).map_err(|error| match caller.and_then(|_| state.group.get_status().problem) {
+        Some(message) => ApiError { message, ..error },
+        None => error,
     })?;
     // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
     if let Some(node_name) = state.group.find_full_node() {
