@@ -185,9 +185,10 @@ class Site:
 
 
 class Load:
-    def __init__(self, site: Site, prompt_token_count: int) -> None:
+    def __init__(self, site: Site, prompt_token_count: int, urls: list[str]) -> None:
         self.api_key = site.run_command("keys", "create", "load", "--config=ws1", "--name=ws1").strip()
         self.site = site
+        self.urls = urls
         self.refusal_count = 0
         self.prompt_token_count = prompt_token_count
         self.stopped = threading.Event()
@@ -197,7 +198,7 @@ class Load:
         self.errors: list[str] = []
 
     def run_stream(self, stream_index: int) -> None:
-        url = f"http://{get_address(CLIENT_INDEXES[stream_index % len(CLIENT_INDEXES)])}:{self.site.api_port}/v1"
+        url = f"{self.urls[stream_index % len(self.urls)]}/v1"
         http_client = openai.DefaultHttpxClient(trust_env=False)
         client = openai.OpenAI(
             base_url=url, api_key=self.api_key, max_retries=0, timeout=TIMEOUT_S, http_client=http_client
@@ -272,8 +273,8 @@ def run_operations(site: Site, load: Load, arguments: argparse.Namespace) -> Ite
             yield f"{operation} caused a gap of {gap_s:.3f} s"
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "target/release/caldera")
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--model", default="generated:narrow-96,layers=4")
@@ -281,26 +282,43 @@ def main() -> int:
         "--settings", nargs="+", default=["threads = 1", 'wait = "park"', 'kv_memory = "128MiB"', 'kv_disk = "256MiB"']
     )
     parser.add_argument("--prompt-tokens", type=int, default=500)
+    return parser
+
+
+@contextlib.contextmanager
+def start_site(arguments: argparse.Namespace) -> Iterator[Site]:
+    arguments.output_directory.mkdir(parents=True)
+    site = Site(arguments.binary.resolve(), arguments.output_directory.resolve())
+    try:
+        site.start_group(arguments.model, arguments.settings)
+        yield site
+    finally:
+        for index in list(site.processes):
+            site.kill_node(index)
+
+
+def report_results(load: Load, model: str, violations: list[str]) -> int:
+    """Compares the replies with the reference, and returns the exit status."""
+    (load.site.directory / "records.jsonl").write_text("\n".join({json.dumps(record) for record in load.records}))
+    load.site.run_command("reference", f"--model={model}", "--records=records.jsonl")
+    print(f"{load.refusal_count} new calls got 503 during a failover")
+    print(f"{len(load.records)} replies equal the reference", *violations, *load.errors, sep="\n")
+    return int(bool(violations or load.errors))
+
+
+def main() -> int:
+    parser = create_parser(__doc__)
     parser.add_argument("--operations", nargs="+", choices=OPERATIONS, default=OPERATIONS)
     parser.add_argument("--victims", nargs="+", choices=VICTIMS, default=VICTIMS, help="new_node is the last machine")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--no-speed-limits", action="store_true")
     arguments = parser.parse_args()
-    arguments.output_directory.mkdir(parents=True)
-    site = Site(arguments.binary.resolve(), arguments.output_directory.resolve())
-    try:
-        site.start_group(arguments.model, arguments.settings)
-        load = Load(site, arguments.prompt_tokens)
+    with start_site(arguments) as site:
+        urls = [f"http://{get_address(index)}:{site.api_port}" for index in CLIENT_INDEXES]
+        load = Load(site, arguments.prompt_tokens, urls)
         with load.run_streams():
             violations = list(run_operations(site, load, arguments))
-    finally:
-        for index in list(site.processes):
-            site.kill_node(index)
-    (site.directory / "records.jsonl").write_text("\n".join({json.dumps(record) for record in load.records}))
-    site.run_command("reference", f"--model={arguments.model}", "--records=records.jsonl")
-    print(f"{load.refusal_count} new calls got 503 during a failover")
-    print(f"{len(load.records)} replies equal the reference", *violations, *load.errors, sep="\n")
-    return int(bool(violations or load.errors))
+    return report_results(load, arguments.model, violations)
 
 
 if __name__ == "__main__":
