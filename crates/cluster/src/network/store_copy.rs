@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use caldera_requests::{CopySource, RequestService};
-use caldera_system::NodeId;
+use caldera_system::{NodeId, get_monotonic_ns};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::membership::Membership;
 use super::tls::ClientStream;
@@ -18,6 +18,7 @@ use crate::formation::ChannelId;
 const COPY_INTERVAL: Duration = Duration::from_secs(2);
 /// A longer copy is repeated before the node returns, since the group has saved more meanwhile.
 const SHORT_COPY_DURATION: Duration = Duration::from_millis(300);
+const SWITCH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PASS_COUNT: usize = 3;
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -46,6 +47,11 @@ impl Membership {
                 _ = timeout(COPY_INTERVAL, exclusions.changed()).await;
                 continue;
             };
+            // The return ends an epoch. Directly after a change of the configuration, no token would separate the two gaps.
+            if self.lock_state().formation.is_switching_configuration(get_monotonic_ns()) {
+                sleep(SWITCH_POLL_INTERVAL).await;
+                continue;
+            }
             // The leader is the last choice, because its store also answers the clients' reads.
             let mut result = Ok(());
             for source in (0..self.config.nodes.len()).rev().filter(|&node| epoch.members.contains(node)) {
