@@ -52,11 +52,22 @@ impl State {
             && scheduler.is_some_and(|scheduler| !scheduler.sessions.is_empty())
     }
 
+    /// Returns the silence that is a pause of the leader.
     fn get_silence_timeout(&self) -> Duration {
+        MIN_SILENCE_TIMEOUT.max(2 * self.leader_history.get_slowest_answer())
+    }
+
+    /// Returns how much longer a pause must last until a group without the leader is worth its formation.
+    fn get_handover_delay(&self) -> Duration {
         // The first formation includes handshakes and a calibration, so it does not predict a handover.
         let formation_ns = self.last_formation_ns.filter(|_| self.ended_epoch_count > 0).unwrap_or(0);
         let excess_duration = Duration::from_nanos(formation_ns).saturating_sub(FAST_FORMATION_DURATION);
-        MIN_SILENCE_TIMEOUT.max(2 * self.leader_history.get_slowest_answer().max(excess_duration))
+        (2 * excess_duration).saturating_sub(self.get_silence_timeout())
+    }
+
+    fn check_group_without_leader(&self, leader: NodeId) -> Result<(), Obstacle> {
+        let excluded_node = self.formation.get_excluded_node();
+        excluded_node.map_or(self.formation.check_group_without(leader), |node| Err(Obstacle::Unavailable(node)))
     }
 }
 
@@ -80,20 +91,23 @@ impl Membership {
             tokio::select! {
                 biased;
                 _ = &mut answer => continue,
-                () = self.wait_for_silence_timeout(witnesses) => {}
+                () = self.wait_for_silence(witnesses, State::get_silence_timeout) => {}
             }
-            let verdict = {
-                let formation = &self.lock_state().formation;
-                formation
-                    .get_excluded_node()
-                    .map_or(formation.check_group_without(leader), |node| Err(Obstacle::Unavailable(node)))
+            let check_group = || self.lock_state().check_group_without_leader(leader);
+            let wait_for_handover = async {
+                if !self.lock_state().get_handover_delay().is_zero() {
+                    self.wait_for_silence(witnesses, State::get_handover_delay).await;
+                }
+                check_group().ok()
             };
-            if verdict.is_ok() {
-                return self.end_epoch(epoch_id, EndCause::LeaderSilent { leader });
-            }
+            let answer_duration = tokio::select! {
+                biased;
+                duration = answer => duration,
+                Some(()) = wait_for_handover => return self.end_epoch(epoch_id, EndCause::LeaderSilent { leader }),
+            };
             // The steps can do without a paused follower only if the standby copies are all that a group without it needs.
-            if answer.await.is_some_and(|duration| duration >= MAX_ANSWER_DURATION)
-                && verdict == Err(Obstacle::NotPermitted)
+            if answer_duration.is_some_and(|duration| duration >= MAX_ANSWER_DURATION)
+                && matches!(check_group(), Ok(()) | Err(Obstacle::NotPermitted))
             {
                 pause_times.retain(|time| time.elapsed() < PAUSE_WINDOW);
                 pause_times.push_back(Instant::now());
@@ -106,9 +120,9 @@ impl Membership {
 
     /// Both halves of the timeout end with an answer of every witness. So it does not expire while this node, the
     /// network or a machine that all nodes share is the cause of the silence.
-    async fn wait_for_silence_timeout(&self, witnesses: NodeSet) {
+    async fn wait_for_silence(&self, witnesses: NodeSet, get_timeout: fn(&State) -> Duration) {
         for _ in 0..2 {
-            let deadline = Instant::now() + self.lock_state().get_silence_timeout() / 2;
+            let deadline = Instant::now() + get_timeout(&self.lock_state()) / 2;
             sleep_until(deadline).await;
             join_all(witnesses.iter().map(|node| self.ping_node(node))).await;
         }
