@@ -43,7 +43,7 @@ def check_gaps(site: Site, load: Load) -> Iterator[str]:
     started_at = time.monotonic()
     for step in run_steps(site):
         load.wait_for_tokens()
-        gap_s, started_at = load.get_longest_gap_s(started_at), time.monotonic()
+        started_at, gap_s = time.monotonic(), load.get_longest_gap_s(started_at)
         print(f"{step}: longest gap {gap_s:.3f} s, {len(load.errors)} errors so far", flush=True)
         if gap_s > MAX_GAP_S:
             yield f"{step} caused a gap of {gap_s:.3f} s"
