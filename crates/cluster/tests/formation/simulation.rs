@@ -436,7 +436,7 @@ fn paused_leader_accepts_calls_until_it_returns_and_refuses_them_once_it_is_cut_
                 simulation.world.run_handler(1, |formation, now_ns| formation.handle_failure(cause, now_ns));
             }
             simulation.run_until(end_ms + STEP_MS);
-            while !simulation.world.is_group_serving() && !(is_cut_off && simulation.now_ms > end_ms + 2000) {
+            while !simulation.world.is_group_serving() && (!is_cut_off || simulation.now_ms <= end_ms + 2000) {
                 assert!(accepts_calls(&simulation), "seed {seed}: {} ms after the pause", simulation.now_ms - end_ms);
                 simulation.run_until(simulation.now_ms + STEP_MS);
             }
