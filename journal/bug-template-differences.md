@@ -33,7 +33,8 @@ second. Jinja2 3.1.6 rendered the expected texts of its table.
 ## Detailed rules
 
 Caldera adapts messages to the template. It joins text parts with a line feed, treats an assistant's `content: null` as
-empty, and joins system messages if the template takes only one. It turns `developer` into `system` if the template
+empty, and joins the leading system messages if the template takes only one. A later one that the template would refuse,
+omit or move joins the adjacent user or tool message, after `[System message]`. It turns `developer` into `system` if the template
 does not render that role, and passes tool arguments as an object or as text, whichever the template needs. If the
 template prints no `name`, that of a user or system message precedes its text. Tool results are sorted into the order of
 their calls, and one whose position would still suggest another call starts with a line that names its own. If the

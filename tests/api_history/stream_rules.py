@@ -45,6 +45,8 @@ class StreamChecker:
                 self.check_error_event(event.data["error"], event.received_at)
             elif event.data.get("choices") == []:
                 self.has_usage = bool(event.data["usage"])
+            elif event.data.get("type") == "ping" or event.data.get("heartbeat"):
+                self.check_heartbeat(event)
             else:
                 self.check_output_event(event)
         self.check_end()
@@ -73,6 +75,16 @@ class StreamChecker:
             actions = {fault.action for fault in observations.list_faults(call.started_at, received_at)}
             is_maintenance = bool(actions) and actions <= {"drain", "handover"}
             self.check_rule(Rule.UNEXPECTED_ERROR, not is_maintenance, "maintenance ended the stream with", error)
+
+    def check_heartbeat(self, event: Event) -> None:
+        """A heartbeat precedes the end, delivers no token, and repeats the last sequence number."""
+        data = event.data
+        self.check_rule(Rule.EVENT_AFTER_END, not self.finished_ids, event)
+        self.check_rule(Rule.WRONG_TOKEN_INDEX, not {"token_index", "token_ids"} & data.keys(), data)
+        self.check_rule(Rule.WRONG_EVENT_ID, event.event_id is None, event)
+        if self.submission.api == "responses":
+            is_repeated = self.sequence_number in (None, data["sequence_number"])
+            self.check_rule(Rule.WRONG_SEQUENCE_NUMBER, is_repeated, "after", self.sequence_number, data)
 
     def check_output_event(self, event: Event) -> None:
         data, call = event.data, self.call

@@ -90,6 +90,7 @@ def walk_object(
     }
     if variants:
         type_name = minimal_object.get("type", "")
+        type_name = type_name if type_name in variants else "*"
         if type_name not in variants:
             yield Member(path, "unknown_type", wrap_value(minimal_object))
             return

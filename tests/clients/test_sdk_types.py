@@ -159,3 +159,17 @@ def test_omitted_thinking_survives_a_crash_and_returns_to_the_prompt(
     histories: list[Any] = [[*MESSAGES, reply.to_param(), *MESSAGES] for reply in (expected, omitted)]
     counts = [anthropic_client.messages.count_tokens(model="caldera", messages=history) for history in histories]
     assert counts[0].input_tokens == counts[1].input_tokens > 1000
+
+
+def test_heartbeat_inside_a_text_changes_no_snapshot_of_the_stream_helper(random_group: Group) -> None:
+    client = openai.OpenAI(base_url=f"{random_group.get_url(1)}/v1", api_key="none", _strict_response_validation=True)
+    request: Any = {"model": "caldera", "input": "Hello", "max_output_tokens": 3000, "temperature": 0}
+    with client.responses.stream(**request, extra_body={"ignore_eos": True, "logit_bias": {"100": 100}}) as stream:
+        next(event for event in stream if event.type == "response.output_text.delta")
+        with random_group.pause_rank(0):
+            heartbeat = next(event for event in stream if event.type == "response.in_progress")
+        events = list(stream)
+    [text] = [event.text for event in events if event.type == "response.output_text.done"]
+    assert events[0].sequence_number in (heartbeat.sequence_number, heartbeat.sequence_number + 1)
+    assert [event.snapshot for event in events if event.type == "response.output_text.delta"][-1] == text
+    assert heartbeat.response.output_text and text.startswith(heartbeat.response.output_text)

@@ -27,10 +27,28 @@ fn system_messages_are_joined_for_a_template_that_takes_only_one() {
     assert_eq!(render_prompt(&create_template("[{{ message.content }}]"), &messages, &[]).unwrap(), "[A][B][C][D]");
     assert_eq!(
         render_prompt(&create_template("{{ raise_exception('no') }}"), &messages, &[]).unwrap(),
-        "[A\n\nB\n\nD][C]"
+        "[A\n\nB][C\n\n[System message]\nD]"
     );
     assert_eq!(render_prompt(&create_template(""), &messages[..3], &[]).unwrap(), "[A\n\nB][C]");
-    assert!(render_prompt(&create_template(""), &messages, &[]).unwrap_err().contains("messages[3]"));
+    assert_eq!(render_prompt(&create_template(""), &messages, &[]).unwrap(), "[A\n\nB][C\n\n[System message]\nD]");
+}
+
+/// DeepSeek V3's template moves every system message to the start.
+#[test]
+fn later_system_message_keeps_its_position_and_the_earlier_prompt() {
+    let template = "{% for message in messages if message.role == 'system' %}{{ message.content }}{% endfor %}\
+        {% for message in messages if message.role != 'system' %}<{{ message.role }} {{ message.content }}>{% endfor %}";
+    let roles = "system user system assistant system system user assistant tool system assistant system";
+    let messages = Vec::from_iter(
+        roles.split(' ').enumerate().map(|(index, role)| json!({"role": role, "content": index.to_string()})),
+    );
+    let prompt = render_prompt(template, &messages, &[]).unwrap();
+    let expected =
+        "0<user 1\n\n#2><assistant 3><user #4\n\n#5\n\n6><assistant 7><tool 8\n\n#9><assistant 10><user #11>";
+    assert_eq!(prompt.replace("[System message]\n", "#"), expected);
+    for turn_length in [3, 7, 10] {
+        assert!(prompt.starts_with(&render_prompt(template, &messages[..turn_length], &[]).unwrap()));
+    }
 }
 
 #[test]

@@ -45,6 +45,7 @@ fn encode_request(model: &TextModel, request: &Value) -> Result<ChatPrompt, Text
     let get_array = |name: &str| request[name].as_array().map_or(&[][..], Vec::as_slice);
     let template_arguments = request["arguments"].as_object();
     model.encode_chat(&ChatInput {
+        inline_tool_count: 0,
         continues_final_message: request["continue"] == true,
         messages: get_array("messages"),
         tools: get_array("tools"),

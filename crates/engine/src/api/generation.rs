@@ -116,7 +116,9 @@ pub enum FinishReason {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// Retryable.
-    #[error("the queue is full: {queue_limit} requests are waiting")]
+    #[error(
+        "the queue is full: {queue_limit} requests are waiting, which `queue_limit` or the key's `--max-waiting` allows"
+    )]
     QueueFull { queue_limit: usize },
     #[error(
         "the prompt has {prompt_token_count} tokens, and the context length of {context_length} includes the output"

@@ -25,7 +25,8 @@ impl WaitingSet {
     ///
     /// A full queue still accepts an account that has less than an equal share of `queue_limit`, or nothing. So the queue
     /// grows with the logarithm of the number of accounts, and then by one request for each. An empty queue accepts any
-    /// `choice_count`, since a call above `queue_limit` would otherwise be refused at every retry.
+    /// `choice_count`, since a call above `queue_limit` would otherwise be refused at every retry. A key's
+    /// `max_waiting_count` above `queue_limit` extends the queue for that key's requests.
     pub(crate) fn check_room(
         &self,
         generation: &Generation,
@@ -41,6 +42,8 @@ impl WaitingSet {
                 return Err(Refusal::QueueFull { queue_limit });
             }
         }
+        let granted_count = generation.policy.max_waiting_count.map_or(0, |limit| limit as usize);
+        let queue_limit = if granted_count > queue_limit { queue_limit + granted_count } else { queue_limit };
         let share = queue_limit.checked_div(counts.counts_by_account.len()).unwrap_or(usize::MAX);
         if counts.accounts.len() + choice_count <= queue_limit || own_count + choice_count <= share.max(1) {
             Ok(())
@@ -91,6 +94,15 @@ mod tests {
         assert_eq!(find_max_count(), Some(5));
         waiting_set.insert_generation(&generation);
         assert_eq!(find_max_count(), Some(3));
+    }
+
+    #[test]
+    fn a_key_limit_above_the_queue_limit_extends_the_queue_only_for_that_key() {
+        let (waiting_set, interactive) = (WaitingSet::default(), SchedulingPolicy::default());
+        let nightly = SchedulingPolicy { class: ServiceClass::Batch, max_waiting_count: Some(190), ..interactive };
+        assert_eq!(fill_queue(&waiting_set, 0, SchedulingPolicy { max_waiting_count: Some(20), ..interactive }), 20);
+        assert_eq!(fill_queue(&waiting_set, 1, nightly), 190);
+        assert_eq!(fill_queue(&waiting_set, 2, interactive), 42);
     }
 
     #[test]

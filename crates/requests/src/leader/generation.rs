@@ -188,6 +188,11 @@ impl Leader {
             // The final write needs every disk, and the last token only one.
             self.log_tokens();
         }
+        let Entry { subscribers, tokens, .. } = self.get_entry(id);
+        if final_phase.is_some() && subscribers.is_empty() {
+            // The node of a reader logs every other end.
+            tracing::info!(request_id = %id, output_tokens = tokens.len(), "a request ended without a reader");
+        }
         match final_phase {
             Some(phase) => self.write_phase(id, phase),
             None if is_cancelled => self.write_phase(id, Phase::Failed(RequestError::Cancelled)),

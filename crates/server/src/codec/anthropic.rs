@@ -130,6 +130,10 @@ impl BlockProtocol for MessagesFormat {
         signature_event.into_iter().chain([last_event]).collect()
     }
 
+    fn render_heartbeat(_: &RequestView, _: &[Block]) -> Value {
+        json!({"type": "ping"})
+    }
+
     fn render_end(_: &[Block], summary: &OutputSummary) -> Vec<Value> {
         let (stop_reason, stop_sequence) = describe_stop(summary);
         let usage = render_usage(&summary.request, summary.cached_token_count, summary.output_token_count);

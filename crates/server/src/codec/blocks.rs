@@ -44,6 +44,7 @@ pub trait BlockProtocol: Send {
     const HAS_SEQUENCE_NUMBERS: bool;
     fn render_start(request: &RequestView) -> Vec<Value>;
     fn render_block_event(request: &RequestView, block: &Block, event: BlockEvent) -> Vec<Value>;
+    fn render_heartbeat(request: &RequestView, blocks: &[Block]) -> Value;
     fn render_end(blocks: &[Block], summary: &OutputSummary) -> Vec<Value>;
     fn render_error(error: &ApiError) -> Value;
     /// The result includes the members of the object `extra_members`.
@@ -174,6 +175,12 @@ impl<F: BlockProtocol> BlockCodec<F> {
             .collect()
     }
 
+    /// The event repeats the last sequence number, so that a resume after that number skips nothing.
+    fn encode_unsaved_event(&self, event: Value) -> SseEvent {
+        let last_number = self.event_count.checked_sub(1).max(self.resume_point.sequence_number);
+        Self::encode_event(event, last_number.map_or(-1, |number| number as i64))
+    }
+
     fn encode_event(mut event: Value, sequence_number: i64) -> SseEvent {
         if F::HAS_SEQUENCE_NUMBERS {
             event["sequence_number"] = sequence_number.into();
@@ -210,11 +217,12 @@ impl<F: BlockProtocol> Codec for BlockCodec<F> {
         self.encode_events(events, false)
     }
 
-    /// The event repeats the last sequence number, so that a resume after that number skips nothing.
+    fn encode_heartbeat(&self) -> Option<SseEvent> {
+        Some(self.encode_unsaved_event(F::render_heartbeat(&self.request, &self.blocks.0)))
+    }
+
     fn encode_error(&mut self, error: ApiError) -> SseEvent {
-        let replayed_number = self.event_count.checked_sub(1);
-        let last_number = replayed_number.max(self.resume_point.sequence_number).map_or(-1, |number| number as i64);
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
-        Self::encode_event(F::render_error(&error), last_number)
+        self.encode_unsaved_event(F::render_error(&error))
     }
 }

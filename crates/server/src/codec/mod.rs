@@ -68,6 +68,10 @@ pub trait Codec: Send {
     /// A token that yields no frame is delivered with a later one.
     fn encode_token(&mut self, token: &OutputToken) -> Vec<SseEvent>;
     fn encode_end(&mut self, summary: &OutputSummary) -> Vec<SseEvent>;
+    /// Returns an event that adds no output, if the API has one. Comments do not reset the idle timeouts of some clients.
+    fn encode_heartbeat(&self) -> Option<SseEvent> {
+        None
+    }
     /// The frame names the request and its last delivered index.
     fn encode_error(&mut self, error: ApiError) -> SseEvent;
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::blocks::{Block, BlockEvent, BlockKind, BlockProtocol, merge_objects};
 use super::encode_json;
 use crate::delivery::output::{OutputSummary, StopCause};
-use crate::delivery::presentation::RequestView;
+use crate::delivery::presentation::{CUSTOM_INPUT_PARAMETER, RequestView, ToolAlias};
 use crate::error::ApiError;
 use crate::submission::compaction::{encode_summary, list_texts};
 
@@ -30,6 +30,18 @@ fn render_new_response(request: &RequestView) -> Value {
         "usage": null,
     });
     merge_objects(response, presentation.response_settings.clone().into())
+}
+
+fn find_alias<'a>(request: &'a RequestView, block: &Block) -> Option<&'a ToolAlias> {
+    let BlockKind::ToolCall { name, .. } = &block.kind else { return None };
+    request.presentation.tool_aliases.get(name)
+}
+
+/// Returns the input of a call to a custom tool. Arguments that lack it are passed on whole, for the tool to reject.
+fn extract_custom_input(request: &RequestView, block: &Block) -> Option<String> {
+    find_alias(request, block).filter(|alias| alias.is_custom)?;
+    let arguments: Value = block.text.parse().unwrap_or_default();
+    Some(arguments[CUSTOM_INPUT_PARAMETER].as_str().unwrap_or(&block.text).to_owned())
 }
 
 fn derive_item_id(request: &RequestView, block: &Block) -> String {
@@ -57,7 +69,15 @@ fn render_item(request: &RequestView, block: &Block, status: &str) -> Value {
             json!({"type": "message", "id": id, "status": status, "role": "assistant", "content": content})
         }
         BlockKind::ToolCall { id: call_id, name } => {
-            json!({"type": "function_call", "id": id, "status": status, "call_id": call_id, "name": name, "arguments": block.text})
+            let (alias, input) = (find_alias(request, block), extract_custom_input(request, block));
+            let (item_type, text_member) =
+                if input.is_some() { ("custom_tool_call", "input") } else { ("function_call", "arguments") };
+            let (name, text) = (alias.map_or(name, |alias| &alias.name), input.as_ref().unwrap_or(&block.text));
+            let mut item = json!({"type": item_type, "id": id, "status": status, "call_id": call_id, "name": name, text_member: text});
+            if let Some(namespace) = alias.and_then(|alias| alias.namespace.as_deref()) {
+                item["namespace"] = namespace.into();
+            }
+            item
         }
     }
 }
@@ -72,16 +92,20 @@ impl BlockProtocol for ResponsesFormat {
     }
 
     fn render_block_event(request: &RequestView, block: &Block, event: BlockEvent) -> Vec<Value> {
+        let custom_input = extract_custom_input(request, block);
         let (prefix, text_member) = match block.kind {
             BlockKind::Reasoning => ("reasoning_text", "text"),
             BlockKind::Text => ("output_text", "text"),
+            BlockKind::ToolCall { .. } if custom_input.is_some() => ("custom_tool_call_input", "input"),
             BlockKind::ToolCall { .. } => ("function_call_arguments", "arguments"),
         };
         let create_item_event = |action: &str, status| json!({"type": format!("response.output_item.{action}"), "output_index": block.index, "item": render_item(request, block, status)});
         let create_event = |name: String, member: &str, value: Value| {
             let mut event = json!({"type": name, "item_id": derive_item_id(request, block), "output_index": block.index, member: value});
             match &block.kind {
-                BlockKind::ToolCall { name, .. } => event["name"] = name.as_str().into(),
+                BlockKind::ToolCall { name, .. } => {
+                    event["name"] = find_alias(request, block).map_or(name, |alias| &alias.name).as_str().into()
+                }
                 _ => event["content_index"] = 0.into(),
             }
             if block.kind == BlockKind::Text && member != "part" {
@@ -96,10 +120,18 @@ impl BlockProtocol for ResponsesFormat {
         let events = match event {
             BlockEvent::Start => vec![Some(create_item_event("added", "in_progress")), create_part_event("added")],
             BlockEvent::Delta(text) => {
-                vec![Some(create_event(format!("response.{prefix}.delta"), "delta", text.into()))]
+                vec![Some(create_event(
+                    format!("response.{prefix}.delta"),
+                    "delta",
+                    custom_input.as_deref().unwrap_or(text).into(),
+                ))]
             }
             BlockEvent::Stop | BlockEvent::Cut => vec![
-                Some(create_event(format!("response.{prefix}.done"), text_member, block.text.as_str().into())),
+                Some(create_event(
+                    format!("response.{prefix}.done"),
+                    text_member,
+                    custom_input.as_deref().unwrap_or(&block.text).into(),
+                )),
                 create_part_event("done"),
                 Some(create_item_event(
                     "done",
@@ -108,6 +140,13 @@ impl BlockProtocol for ResponsesFormat {
             ],
         };
         events.into_iter().flatten().collect()
+    }
+
+    /// Some SDKs replace their snapshot by this response, so it has the output so far.
+    fn render_heartbeat(request: &RequestView, blocks: &[Block]) -> Value {
+        let mut response = render_new_response(request);
+        response["output"] = render_items(request, blocks, "in_progress");
+        json!({"type": "response.in_progress", "response": response, "heartbeat": true})
     }
 
     fn render_end(blocks: &[Block], summary: &OutputSummary) -> Vec<Value> {
@@ -141,6 +180,20 @@ fn render_compacted_items(request: &RequestView, blocks: &[Block]) -> Option<Val
     (!text.trim().is_empty()).then(|| (0..).zip(messages).map(render_message).chain([item]).collect())
 }
 
+/// `status` is that of the response.
+fn render_items(request: &RequestView, blocks: &[Block], status: &str) -> Value {
+    let render_block = |block: &Block| {
+        let is_closed = block.index + 1 < blocks.len() || matches!(block.kind, BlockKind::ToolCall { .. });
+        let item_status = match status {
+            _ if is_closed => "completed",
+            "completed" | "in_progress" => status,
+            _ => "incomplete",
+        };
+        render_item(request, block, item_status)
+    };
+    blocks.iter().map(render_block).collect()
+}
+
 fn render_response(blocks: &[Block], summary: &OutputSummary) -> Value {
     let OutputSummary { request, output_token_count, .. } = summary;
     let mut response = render_new_response(request);
@@ -161,19 +214,10 @@ fn render_response(blocks: &[Block], summary: &OutputSummary) -> Value {
             ("failed", None)
         }
     };
-    let render_block = |block: &Block| {
-        let is_closed = block.index + 1 < blocks.len() || matches!(block.kind, BlockKind::ToolCall { .. });
-        let item_status = match status {
-            _ if is_closed => "completed",
-            "completed" | "in_progress" => status,
-            _ => "incomplete",
-        };
-        render_item(request, block, item_status)
-    };
     response["status"] = status.into();
     response["incomplete_details"] = incomplete_reason.map(|reason| json!({"reason": reason})).into();
     response["output"] =
-        compacted_items.filter(|_| status == "completed").unwrap_or_else(|| blocks.iter().map(render_block).collect());
+        compacted_items.filter(|_| status == "completed").unwrap_or_else(|| render_items(request, blocks, status));
     response["usage"] = json!({
         "input_tokens": request.prompt_token_count,
         "input_tokens_details": {"cached_tokens": summary.cached_token_count, "cache_write_tokens": 0},

@@ -1,5 +1,6 @@
 //! What the server saves with a request, so that every node renders its output in the same way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use caldera_requests::{RequestId, RequestInfo};
@@ -43,6 +44,22 @@ pub struct Presentation {
     /// As in `CompletionRequest`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub omits_reasoning: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tool_aliases: ToolAliases,
+}
+
+/// The only parameter of the function that stands for a custom tool.
+pub const CUSTOM_INPUT_PARAMETER: &str = "input";
+
+/// By the name of the function that the model calls.
+pub type ToolAliases = BTreeMap<String, ToolAlias>;
+
+/// A tool of the Responses API that is in a namespace or takes free text.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ToolAlias {
+    pub name: String,
+    pub namespace: Option<String>,
+    pub is_custom: bool,
 }
 
 /// Each choice of a call with several is a saved request of its own.

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::fmt::Write;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::HeaderMap;
@@ -19,7 +20,7 @@ use futures_util::stream::{self, BoxStream, SelectAll};
 use futures_util::{FutureExt, StreamExt};
 use serde_json::json;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep};
 
 use crate::NodeMode;
 use crate::codec::{Codec, ResumePoint, SseEvent, create_codec, encode_trailer};
@@ -64,17 +65,53 @@ enum StreamPiece {
     Failed { frame: SseEvent, is_retryable: bool, choice_index: u32 },
 }
 
+/// Ticks at a fixed rate, so that a token costs no timer operation.
+struct HeartbeatTimer {
+    interval: Interval,
+    has_frames_since_tick: bool,
+}
+
+impl HeartbeatTimer {
+    fn new(period: Duration) -> Self {
+        let mut interval = interval_at(Instant::now() + period, period);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { interval, has_frames_since_tick: false }
+    }
+
+    /// Waits for the end of a period without frames. Cancel-safe.
+    async fn wait_for_silence(&mut self) {
+        loop {
+            self.interval.tick().await;
+            if !std::mem::take(&mut self.has_frames_since_tick) {
+                return;
+            }
+        }
+    }
+}
+
 /// Skips the tokens that yield no frame.
 async fn encode_next_piece(
     source: &mut OutputSource,
     codec: &mut dyn Codec,
+    timer: &mut HeartbeatTimer,
     choice_ids: &[RequestId],
 ) -> Option<StreamPiece> {
     loop {
-        return Some(match source.receive_event().await? {
+        let event = tokio::select! {
+            biased;
+            event = source.receive_event() => event?,
+            () = timer.wait_for_silence() => match codec.encode_heartbeat() {
+                Some(frame) => return Some(StreamPiece::Frames { frames: vec![frame], token_index: None }),
+                None => continue,
+            },
+        };
+        return Some(match event {
             OutputEvent::Token(token) => match codec.encode_token(&token) {
                 frames if frames.is_empty() => continue,
-                frames => StreamPiece::Frames { frames, token_index: Some(token.index) },
+                frames => {
+                    timer.has_frames_since_tick = true;
+                    StreamPiece::Frames { frames, token_index: Some(token.index) }
+                }
             },
             OutputEvent::Queued(QueuePosition { position, estimated_wait_ms }) => StreamPiece::Comment(format!(
                 "queued {}",
@@ -102,12 +139,17 @@ fn encode_choice(
     source: OutputSource,
     resume_point: ResumePoint,
     choice_ids: Arc<[RequestId]>,
+    timer: HeartbeatTimer,
 ) -> BoxStream<'static, StreamPiece> {
     let mut codec = create_codec(Arc::clone(&source.request), resume_point);
     let start = Some(codec.encode_start()).filter(|frames| !frames.is_empty());
-    let rest = stream::unfold((source, codec, choice_ids), async |(mut source, mut codec, choice_ids)| {
-        Some((encode_next_piece(&mut source, &mut *codec, &choice_ids).await?, (source, codec, choice_ids)))
-    });
+    let rest =
+        stream::unfold((source, codec, timer, choice_ids), async |(mut source, mut codec, mut timer, choice_ids)| {
+            Some((
+                encode_next_piece(&mut source, &mut *codec, &mut timer, &choice_ids).await?,
+                (source, codec, timer, choice_ids),
+            ))
+        });
     stream::iter(start.map(|frames| StreamPiece::Frames { frames, token_index: None })).chain(rest).boxed()
 }
 
@@ -208,14 +250,16 @@ pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, 
     let choice_ids: Arc<[_]> = sources.iter().map(|source| source.request.id).collect();
     let (is_chat, mut previous_start) = (sources[0].request.presentation.endpoint == Endpoint::ChatCompletions, None);
     let encode_source = |source| {
-        let pieces = encode_choice(source, options.resume_point, Arc::clone(&choice_ids));
+        let timer = HeartbeatTimer::new(state.keep_alive_interval);
+        let pieces = encode_choice(source, options.resume_point, Arc::clone(&choice_ids), timer);
         if is_chat && choice_ids.len() > 1 { delay_choice_start(pieces, &mut previous_start) } else { pieces }
     };
+    let (choice_count, choices) = (sources.len(), sources.into_iter().map(encode_source).collect());
     let writer = EventWriter {
         keep_alive_timer: Box::pin(sleep(state.keep_alive_interval)),
         state,
-        choice_count: sources.len(),
-        choices: sources.into_iter().map(encode_source).collect(),
+        choice_count,
+        choices,
         error_frames: BTreeMap::new(),
         summaries: Vec::new(),
         has_event_ids: options.has_event_ids,

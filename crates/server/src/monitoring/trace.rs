@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::HeaderMap;
-use caldera_requests::{RequestId, StreamEvent};
+use caldera_requests::{RequestError, RequestId, StreamEvent};
 use serde::Serialize;
 
 use crate::access::get_identifier;
@@ -171,7 +171,11 @@ impl Drop for CallTrace {
             decode_ms,
             outage_ms,
             "{}",
-            if self.is_new { "a request ended" } else { "a resume or a retry ended" }
+            match (self.is_new, self.outcome == RequestError::Unavailable.get_code()) {
+                (true, false) => "a request ended",
+                (true, true) => "a call ended, and its request may continue",
+                (false, _) => "a resume or a retry ended",
+            }
         );
     }
 }

@@ -1,22 +1,33 @@
 //! Anthropic's Messages API.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use caldera_grammar::{OutputRules, ToolChoice};
 use caldera_requests::hash_label_value;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::content::{append_text_after_call, convert_content, convert_part, count_answered_messages};
+use super::content::{
+    append_text_after_call, convert_content, convert_part, count_answered_messages, create_text_part, list_parts,
+};
 use super::fields::{Fields, normalize_name};
 use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
 use super::openai::parse_output_format;
 use super::sampling::parse_token_limit;
 use super::thinking::{create_chat_with_variables, disable_reasoning_by_default, parse_output_effort};
 use super::tool_results::prepend_outcome;
-use super::{Chat, CompletionRequest, Prompt};
+use super::{Chat, CompletionRequest, OmittedTools, Prompt};
 use crate::codec::decode_signature;
 use crate::error::ApiError;
+
+const ATTRIBUTION_PREFIX: &str = "x-anthropic-billing-header:";
+
+struct Tool {
+    /// In the form of chat completions.
+    function: Value,
+    /// The name of a tool with `defer_loading`.
+    deferred_name: Option<String>,
+}
 
 #[derive(Default)]
 struct Conversation {
@@ -25,6 +36,9 @@ struct Conversation {
     effort: Option<String>,
     /// The tools that a message calls or refers to. They are in the prompt despite `defer_loading`.
     loaded_tool_names: HashSet<String>,
+    /// By name, the definitions of deferred tools that no message has. A `tool_reference` moves one into its tool result,
+    /// since a change of the template's list would invalidate the cached conversation.
+    deferred_definitions: HashMap<String, String>,
 }
 
 pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
@@ -32,17 +46,26 @@ pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> 
     for (_, value) in request.labels.iter_mut().filter(|(name, _)| normalize_name(name) == "user_id") {
         *value = hash_label_value(value);
     }
-    let Conversation { messages, effort, mut loaded_tool_names } = parse_conversation(body)?;
+    let tools = parse_tools(body, &mut request.omitted_tools)?;
+    let Conversation { messages, effort, mut loaded_tool_names, deferred_definitions } =
+        parse_conversation(body, &tools, &request.omitted_tools)?;
     parse_tool_choice(body, &mut request.rules)?;
     if let ToolChoice::Named(name) = &request.rules.tool_choice {
         loaded_tool_names.insert(name.clone());
     }
+    let has_listed_tool = tools.iter().any(|tool| tool.deferred_name.is_none());
+    let (inline_tools, listed_tools): (Vec<_>, Vec<_>) = (tools.into_iter())
+        .filter(|tool| tool.deferred_name.as_ref().is_none_or(|name| loaded_tool_names.contains(name)))
+        .partition(|tool| {
+            has_listed_tool && tool.deferred_name.as_ref().is_some_and(|name| !deferred_definitions.contains_key(name))
+        });
     let mut chat = Chat {
         continues_final_message: messages
             .last()
             .is_some_and(|last| last["role"] == "assistant" && last["tool_calls"].is_null()),
         messages,
-        tools: parse_tools(body, &loaded_tool_names)?,
+        inline_tool_count: inline_tools.len(),
+        tools: listed_tools.into_iter().chain(inline_tools).map(|tool| tool.function).collect(),
         ..create_chat_with_variables(body, effort)?
     };
     // Clients that ask for no thinking take the first block for the text.
@@ -82,36 +105,58 @@ fn parse_tool_choice(body: &Fields, rules: &mut OutputRules) -> Result<(), ApiEr
     Ok(())
 }
 
-fn parse_tools(body: &Fields, loaded_names: &HashSet<String>) -> Result<Vec<Value>, ApiError> {
+fn parse_tools(body: &Fields, omitted_tools: &mut OmittedTools) -> Result<Vec<Tool>, ApiError> {
     let mut tools = Vec::new();
     for (index, tool) in body.get_objects("tools", "an array of tools")?.into_iter().enumerate() {
-        let is_deferred =
-            tool["defer_loading"] == true && tool["name"].as_str().is_some_and(|name| !loaded_names.contains(name));
-        let tool = convert_tool(index, tool)?;
-        tools.extend((!is_deferred).then_some(tool));
+        let (path, is_deferred) = (format!("tools[{index}]"), tool["defer_loading"] == true);
+        match tool["type"].as_str() {
+            None | Some("custom" | "function") => {
+                let deferred_name = tool["name"].as_str().filter(|_| is_deferred).map(String::from);
+                tools.push(Tool { deferred_name, function: convert_tool(&path, tool)? });
+            }
+            Some(_) => omitted_tools.insert_tool(&tool, &path)?,
+        }
+    }
+    if omitted_tools.has_tool_search() {
+        // Nothing else would load them.
+        tools.iter_mut().for_each(|tool| tool.deferred_name = None);
     }
     Ok(tools)
 }
 
-fn convert_tool(index: usize, mut tool: Value) -> Result<Value, ApiError> {
+fn convert_tool(path: &str, mut tool: Value) -> Result<Value, ApiError> {
     if !tool["input_schema"].is_object() {
-        return Err(ApiError::invalid_parameter(
-            &format!("tools[{index}].input_schema"),
-            "a JSON schema; no built-in tool exists here",
-        ));
+        return Err(ApiError::invalid_parameter(&format!("{path}.input_schema"), "a JSON schema"));
     }
-    check_allowed_callers(index, &tool)?;
+    check_allowed_callers(path, &tool)?;
     append_to_description(&mut tool, "input_examples", "Examples of input");
     let names =
         [("name", "name"), ("description", "description"), ("parameters", "input_schema"), ("strict", "strict")];
     Ok(create_tool(names.map(|(name, source)| (name, tool[source].take()))))
 }
 
-fn parse_conversation(body: &Fields) -> Result<Conversation, ApiError> {
-    let mut conversation = Conversation::default();
+/// Returns the parts of `system`, without Claude Code's attribution line, which differs in each conversation.
+fn parse_system_prompt(body: &Fields) -> Result<Vec<Value>, ApiError> {
     let system = body.get_structured::<Value>("system", "a string or an array of text blocks")?;
-    if let Some(content) = system.filter(|system| *system != "" && *system != json!([])) {
-        conversation.messages.push(json!({"role": "system", "content": convert_content(content, "system", false)?}));
+    let mut parts = list_parts(convert_content(system.filter(|system| system != "").into(), "system", false)?);
+    if let Some(line) = parts.first().and_then(|part| part["text"].as_str()?.strip_prefix(ATTRIBUTION_PREFIX)) {
+        let rest = line.split_once('\n').map(|(_, rest)| create_text_part(rest));
+        parts.splice(..1, rest);
+    }
+    Ok(parts)
+}
+
+fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTools) -> Result<Conversation, ApiError> {
+    let mut conversation = Conversation::default();
+    // A template explains the format of calls only if its list has a tool.
+    if tools.iter().any(|tool| tool.deferred_name.is_none()) {
+        let describe_tool = |tool: &Tool| Some((tool.deferred_name.clone()?, tool.function["function"].to_string()));
+        conversation.deferred_definitions = tools.iter().filter_map(describe_tool).collect();
+    }
+    let mut system_parts = parse_system_prompt(body)?;
+    system_parts.extend(omitted_tools.create_note().map(create_text_part));
+    if !system_parts.is_empty() {
+        conversation.messages.push(json!({"role": "system", "content": system_parts}));
     }
     let values: Vec<&RawValue> = body.get_structured("messages", "an array of messages")?.unwrap_or_default();
     let mut sources = Vec::new();
@@ -145,7 +190,7 @@ fn convert_message(
     source: &Fields,
     role: &str,
     is_answered: bool,
-    Conversation { messages, loaded_tool_names, .. }: &mut Conversation,
+    Conversation { messages, loaded_tool_names, deferred_definitions, .. }: &mut Conversation,
 ) -> Result<(), ApiError> {
     let mut message = json!({"role": role, "name": source.get_string("name")?});
     let blocks: Vec<&RawValue> = match source.get_string("content") {
@@ -180,8 +225,12 @@ fn convert_message(
             Some("tool_result") => {
                 let content = get_value("content")?;
                 let references = content.as_array().into_iter().flatten().filter_map(|part| part["tool_name"].as_str());
-                loaded_tool_names.extend(references.map(String::from));
-                let content = convert_content(content, &block.get_path("content"), is_answered)?;
+                let mut definitions = Vec::new();
+                for name in references.filter(|&name| loaded_tool_names.insert(name.into())) {
+                    definitions.extend(deferred_definitions.remove(name).map(create_text_part));
+                }
+                let mut content = convert_content(content, &block.get_path("content"), is_answered)?;
+                content.as_array_mut().into_iter().for_each(|parts| parts.append(&mut definitions));
                 let content = prepend_outcome(content, &get_value("is_error")?, &get_value("status")?, &path)?;
                 messages.push(json!({"role": "tool", "tool_call_id": get_value("tool_use_id")?, "content": content}));
             }

@@ -68,12 +68,12 @@ pub fn append_to_description(tool: &mut Value, name: &str, label: &str) {
     }
 }
 
-/// Refuses tool `index` if only a provider's code execution may call it.
-pub fn check_allowed_callers(index: usize, tool: &Value) -> Result<(), ApiError> {
+/// Refuses the tool at `path` if only a provider's code execution may call it.
+pub fn check_allowed_callers(path: &str, tool: &Value) -> Result<(), ApiError> {
     let allows_model = |callers: &Value| callers.as_array().is_some_and(|callers| callers.contains(&"direct".into()));
     match tool.get("allowed_callers").is_none_or(allows_model) {
         true => Ok(()),
-        false => Err(ApiError::unsupported_parameter(&format!("tools[{index}].allowed_callers"), "include `direct`")),
+        false => Err(ApiError::unsupported_parameter(&format!("{path}.allowed_callers"), "include `direct`")),
     }
 }
 

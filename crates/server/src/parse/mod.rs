@@ -3,13 +3,16 @@
 //! Conversations become OpenAI's chat messages, which the text crate validates.
 
 mod anthropic;
+mod cache;
 mod content;
 mod delivery;
 mod fields;
 mod labels;
 mod messages;
+mod omitted_tools;
 mod openai;
 mod responses;
+mod responses_tools;
 mod sampling;
 #[cfg(test)]
 mod tests;
@@ -28,6 +31,7 @@ use serde_json::{Map, Value};
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
+pub use self::omitted_tools::{OMITTED_TOOLS_HEADER, OmittedTools};
 pub use self::responses::{ResponsesParameters, check_included_data};
 use crate::error::ApiError;
 
@@ -83,6 +87,8 @@ pub enum Prompt {
 pub struct Chat {
     pub messages: Vec<Value>,
     pub tools: Vec<Value>,
+    /// As in `ChatInput`.
+    pub inline_tool_count: usize,
     /// `tool_choice` is `none`. The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
     pub has_optional_tools: bool,
     pub template_variables: Map<String, Value>,
@@ -117,6 +123,7 @@ pub struct CompletionRequest {
     pub labels: BTreeMap<String, String>,
     /// A hash of the parameters that divide an owner's prefix cache, if the request has any.
     pub cache_partition: Option<[u8; 32]>,
+    pub omitted_tools: OmittedTools,
     pub responses_parameters: Option<ResponsesParameters>,
 }
 
@@ -155,7 +162,8 @@ pub fn parse_request(
             .map_or(Ok(false), |options| options.get_flag("include_usage"))?,
         omits_reasoning: thinking::parse_display(endpoint, &body)?,
         labels: labels::parse_labels(&body)?,
-        cache_partition: hash_cache_partition(endpoint, &body)?,
+        cache_partition: cache::hash_cache_partition(endpoint, &body)?,
+        omitted_tools: OmittedTools::default(),
         responses_parameters: None,
     };
     match endpoint {
@@ -180,20 +188,6 @@ pub fn parse_request(
 fn selects_batch_class(body: &Fields) -> Result<bool, ApiError> {
     let priority = body.get_integer("priority", i64::MIN.into()..=i64::MAX.into())?;
     Ok(matches!(body.get_keyword("service_tier")?.as_deref(), Some("flex" | "batch")) || priority > Some(0))
-}
-
-/// `safety_identifier` is OpenAI's successor of `user`. An empty string equals an omitted parameter.
-fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
-    let anthropic_metadata = if endpoint == Endpoint::Messages { body.get_object("metadata")? } else { None };
-    let sources = ["cache_salt", "user", "safety_identifier"].map(|name| (body, name));
-    let mut values = Vec::new();
-    for (fields, name) in sources.into_iter().chain(anthropic_metadata.as_ref().map(|metadata| (metadata, "user_id"))) {
-        // Some clients send a number or an object as `user`.
-        let value = fields.get_structured::<Value>(name, "a string without unpaired surrogates")?;
-        values.extend(value.filter(|value| value != "").map(|value| (name, value)));
-    }
-    let encoded = serde_json::to_vec(&values).expect("the values are valid JSON");
-    Ok((!values.is_empty()).then(|| blake3::derive_key("caldera cache partition", &encoded)))
 }
 
 /// Reads only what determines the prompt, from the body of a completion or a chat completion.

@@ -6,12 +6,14 @@ use serde_json::{Map, Value, json};
 
 use super::content::{append_text_after_call, convert_content, count_answered_messages, create_text_part, list_parts};
 use super::fields::Fields;
-use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
+use super::messages::{create_tool_call, repair_history};
 use super::openai::{parse_output_format, parse_tool_rules};
+use super::responses_tools::{ToolSet, qualify_name};
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
 use super::tool_results::prepend_outcome;
 use super::{Chat, CompletionRequest, Prompt};
+use crate::delivery::presentation::{CUSTOM_INPUT_PARAMETER, ToolAliases};
 use crate::error::ApiError;
 use crate::submission::compaction::{decode_summary, list_texts};
 
@@ -20,6 +22,9 @@ use crate::submission::compaction::{decode_summary, list_texts};
 pub struct ResponsesParameters {
     pub previous_id: Option<RequestId>,
     instructions: Option<String>,
+    /// Lines that end the system message. Like `instructions`, they are not stored with the conversation.
+    notes: Vec<String>,
+    pub tool_aliases: ToolAliases,
     /// The members that the response object repeats.
     pub settings: Map<String, Value>,
 }
@@ -37,6 +42,7 @@ impl ResponsesParameters {
         for mut message in messages.drain(..leading_count) {
             parts.extend(list_parts(message["content"].take()));
         }
+        parts.extend(self.notes.iter().map(|note| create_text_part(note.as_str())));
         if !parts.is_empty() {
             messages.insert(0, json!({"role": "system", "content": parts}));
         }
@@ -44,13 +50,13 @@ impl ResponsesParameters {
 }
 
 pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
-    let tools = body.get_objects("tools", "an array of tools")?;
-    let chat = Chat {
-        messages: parse_input(body)?,
-        tools: tools.iter().enumerate().map(|(index, tool)| convert_tool(index, tool)).collect::<Result<_, _>>()?,
-        ..create_chat_with_variables(body, None)?
-    };
-    parse_tool_rules(body, !tools.is_empty(), &mut request.rules)?;
+    let mut tools = ToolSet::default();
+    for (index, tool) in body.get_objects("tools", "an array of tools")?.into_iter().enumerate() {
+        tools.add_tool(tool, &format!("tools[{index}]"))?;
+    }
+    let messages = parse_input(body, &mut tools)?;
+    parse_tool_rules(body, !tools.functions.is_empty(), &mut request.rules)?;
+    let chat = Chat { messages, tools: tools.functions, ..create_chat_with_variables(body, None)? };
     request.prompts = vec![Prompt::Chat(chat)];
     request.max_token_count = parse_token_limit(body, "max_output_tokens", 1)?;
     let included: Vec<String> = body.get_structured("include", "an array of strings")?.unwrap_or_default();
@@ -66,9 +72,23 @@ pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) ->
             .transpose()
             .map_err(create_id_error)?,
         instructions: body.get_string("instructions")?,
-        settings: list_settings(body, request, &tools)?,
+        notes: describe_verbosity(body)?.map(String::from).into_iter().chain(tools.omitted.create_note()).collect(),
+        settings: list_settings(body, request, tools.repeated_tools)?,
+        tool_aliases: tools.aliases,
     });
+    request.omitted_tools = tools.omitted;
     Ok(())
+}
+
+/// Returns the instruction for `text.verbosity`, for which chat templates have no variable.
+fn describe_verbosity(body: &Fields) -> Result<Option<&'static str>, ApiError> {
+    let Some(text) = body.get_object("text")? else { return Ok(None) };
+    match text.get_keyword("verbosity")?.as_deref() {
+        Some("low") => Ok(Some("Keep your replies concise.")),
+        None | Some("medium") => Ok(None),
+        Some("high") => Ok(Some("Make your replies detailed.")),
+        Some(_) => Err(text.create_error("verbosity", "`low`, `medium` or `high`")),
+    }
 }
 
 /// Takes an element of `include`. The others concern built-in tools, images and encrypted reasoning, which no reply has.
@@ -93,16 +113,19 @@ pub fn parse_compaction_request(body: &Fields, request: &mut CompletionRequest) 
 }
 
 /// Returns each member that the schema of a response requires, with its default if the request omits it.
-fn list_settings(body: &Fields, request: &CompletionRequest, tools: &[Value]) -> Result<Map<String, Value>, ApiError> {
+fn list_settings(
+    body: &Fields,
+    request: &CompletionRequest,
+    tools: Vec<Value>,
+) -> Result<Map<String, Value>, ApiError> {
     let get_value = |name| Ok::<_, ApiError>(body.get_structured::<Value>(name, "valid JSON")?.unwrap_or_default());
-    let repeat_tool = |tool: &Value| json!({"type": "function", "name": tool["name"], "description": tool["description"], "parameters": tool["parameters"], "strict": tool["strict"]});
     // The shortest decimal form of the binary32 value is the number that the client sent.
     let widen = |number: f32| number.to_string().parse::<f64>().ok();
     let (sampling, reasoning, text) = (&request.sampling, get_value("reasoning")?, get_value("text")?);
     let Value::Object(settings) = json!({
         "instructions": get_value("instructions")?,
         "previous_response_id": get_value("previous_response_id")?,
-        "tools": tools.iter().map(repeat_tool).collect::<Value>(),
+        "tools": tools,
         "tool_choice": match &request.rules.tool_choice {
             ToolChoice::Auto => json!("auto"),
             ToolChoice::None => json!("none"),
@@ -133,30 +156,18 @@ fn list_settings(body: &Fields, request: &CompletionRequest, tools: &[Value]) ->
     Ok(settings)
 }
 
-fn convert_tool(index: usize, tool: &Value) -> Result<Value, ApiError> {
-    if tool["type"] != "function" {
-        return Err(ApiError::unsupported_parameter(
-            &format!("tools[{index}].type"),
-            "only `function` tools exist here",
-        ));
-    }
-    check_allowed_callers(index, tool)?;
-    let mut tool = tool.clone();
-    append_to_description(&mut tool, "output_schema", "Schema of the output");
-    Ok(create_tool(["name", "description", "parameters", "strict"].map(|name| (name, tool[name].take()))))
-}
-
 /// Returns the role of the message that `item` becomes or joins.
 fn get_item_role(item: &Value) -> &str {
     match item["type"].as_str() {
-        Some("function_call_output") => "tool",
-        Some("function_call" | "reasoning") => "assistant",
+        Some("function_call_output" | "custom_tool_call_output") => "tool",
+        Some("agent_message") => "user",
+        Some("function_call" | "custom_tool_call" | "reasoning") => "assistant",
         _ => item["role"].as_str().unwrap_or_default(),
     }
 }
 
 /// The reasoning, the text and the calls of one reply are separate items, and become one message.
-fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
+fn parse_input(body: &Fields, tools: &mut ToolSet) -> Result<Vec<Value>, ApiError> {
     let items = match body.get_string("input") {
         Ok(text) => Vec::from_iter(text.map(|text| json!({"role": "user", "content": text}))),
         Err(_) => body.get_objects("input", "a string or an array of items")?,
@@ -165,7 +176,8 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
     let mut messages: Vec<Value> = Vec::new();
     let mut is_call = false;
     for (index, mut item) in items.into_iter().enumerate() {
-        let follows_call = std::mem::replace(&mut is_call, item["type"] == "function_call");
+        let follows_call = is_call;
+        is_call = item["type"] == "function_call" || item["type"] == "custom_tool_call";
         let take_content = |item: &mut Value, name: &str| {
             convert_content(item[name].take(), &format!("input[{index}].{name}"), index < answered_count)
         };
@@ -195,18 +207,34 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 let text = Vec::from_iter(list_texts(&item)).join(if has_content { "" } else { "\n" });
                 messages.extend((!text.is_empty()).then(|| json!({"role": "assistant", "reasoning_content": text})));
             }
-            ("function_call", open_reply) => {
-                let call = create_tool_call(item["call_id"].take(), item["name"].take(), item["arguments"].take());
+            ("agent_message", _) => {
+                let header = format!("[Message from {} to {}]", item["author"], item["recipient"]);
+                // The sending model wrote this text as an argument, which only OpenAI encrypts.
+                let parts = item["content"].as_array_mut().into_iter().flatten();
+                for part in parts.filter(|part| part["type"] == "encrypted_content") {
+                    *part = create_text_part(part["encrypted_content"].take());
+                }
+                let parts = [vec![create_text_part(header)], list_parts(take_content(&mut item, "content")?)].concat();
+                messages.push(json!({"role": "user", "content": parts}));
+            }
+            ("additional_tools", _) => tools.add_item(&mut item, &format!("input[{index}]"))?,
+            ("function_call" | "custom_tool_call", open_reply) => {
+                let arguments = match item["type"] == "function_call" {
+                    true => item["arguments"].take(),
+                    false => json!({CUSTOM_INPUT_PARAMETER: item["input"]}).to_string().into(),
+                };
+                let name = qualify_name(&item["namespace"], &item["name"]);
+                let call = create_tool_call(item["call_id"].take(), name, arguments);
                 match open_reply.map(|reply| &mut reply["tool_calls"]) {
                     Some(Value::Array(calls)) => calls.push(call),
                     Some(calls) => *calls = json!([call]),
                     None => messages.push(json!({"role": "assistant", "tool_calls": [call]})),
                 }
             }
-            ("function_call_output", _) => {
+            ("function_call_output" | "custom_tool_call_output", _) => {
                 let content = take_content(&mut item, "output")?;
                 let content = prepend_outcome(content, &item["is_error"], &item["status"], &format!("input[{index}]"))?;
-                let (call_id, name) = (item["call_id"].take(), item["name"].take());
+                let (call_id, name) = (item["call_id"].take(), qualify_name(&item["namespace"], &item["name"]));
                 messages.push(json!({"role": "tool", "tool_call_id": call_id, "name": name, "content": content}));
             }
             ("compaction", _) => {
@@ -217,8 +245,8 @@ fn parse_input(body: &Fields) -> Result<Vec<Value>, ApiError> {
                 messages.push(item["encrypted_content"].as_str().and_then(decode_summary).ok_or_else(create_error)?);
             }
             _ => {
-                let hint =
-                    "send `message`, `reasoning`, `function_call`, `function_call_output` and `compaction` items";
+                let hint = "send `message`, `reasoning`, `compaction`, `agent_message` and `additional_tools` items, and \
+                            the calls and outputs of function and custom tools";
                 return Err(ApiError::unsupported_parameter(&format!("input[{index}].type"), hint));
             }
         }

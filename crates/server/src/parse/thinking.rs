@@ -75,7 +75,14 @@ fn apply_thinking_parameters(
         Ok(is_enabled) => switches.push(("think", is_enabled)),
         Err(_) => efforts.push(("think", body.get_keyword("think")?)),
     }
+    let mut keeps_reasoning = None;
     if let Some(reasoning) = body.get_object("reasoning")? {
+        keeps_reasoning = match reasoning.get_keyword("context")?.as_deref() {
+            None | Some("auto") => None,
+            Some("all_turns") => Some(true),
+            Some("current_turn") => Some(false),
+            Some(_) => return Err(reasoning.create_error("context", "`auto`, `all_turns` or `current_turn`")),
+        };
         if reasoning.get_flag("exclude")? {
             return Err(ApiError::unsupported_parameter("reasoning.exclude", "omit it or send false"));
         }
@@ -93,9 +100,11 @@ fn apply_thinking_parameters(
     // Z.ai's parameter has the name of GLM's template variable.
     let thinking = body.get_object("thinking").unwrap_or_default();
     let clears_thinking = thinking.map_or(Ok(None), |thinking| thinking.get("clear_thinking", "true or false"))?;
+    let clears_thinking = clears_thinking.or(keeps_reasoning.map(|is_kept| !is_kept));
 
     let other_values = (effort.map(|(_, effort)| ("reasoning_effort", Value::from(effort))).into_iter())
-        .chain(clears_thinking.map(|is_cleared| ("clear_thinking", Value::Bool(is_cleared))));
+        .chain(clears_thinking.map(|is_cleared| ("clear_thinking", Value::Bool(is_cleared))))
+        .chain(keeps_reasoning.map(|is_kept| ("preserve_thinking", Value::Bool(is_kept))));
     let switch_values =
         switch.into_iter().flat_map(|(_, is_enabled)| SWITCH_VARIABLES.map(|name| (name, is_enabled.into())));
     for (name, value) in switch_values.chain(other_values) {

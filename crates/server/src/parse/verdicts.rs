@@ -68,7 +68,8 @@ impl Shape {
         let (mut shape, has_variants) = (self, !self.variants.is_empty());
         if has_variants {
             let type_name = object.get_keyword("type")?.unwrap_or_default();
-            let variant = self.list_ancestors().find_map(|shape| shape.variants.get(&type_name));
+            let find_variant = |name: &str| self.list_ancestors().find_map(|shape| shape.variants.get(name));
+            let variant = find_variant(&type_name).or_else(|| find_variant("*"));
             let create_error = || ApiError::unsupported_parameter(&object.get_path("type"), "omit the object");
             shape = &SHAPES[variant.ok_or_else(create_error)?];
         }
@@ -124,12 +125,15 @@ fn is_empty_value(value: &RawValue) -> bool {
     matches!(value.get().as_bytes(), [b'"' | b'[' | b'{', inner @ .., _] if inner.trim_ascii().is_empty())
 }
 
+pub fn is_identifier(name: &str) -> bool {
+    (1..=MAX_NAME_BYTE_COUNT).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+}
+
 /// No message quotes the request, so only `param` has `name`.
 fn create_unknown_member_error(path: &str, name: &str) -> ApiError {
-    let is_identifier =
-        name.len() <= MAX_NAME_BYTE_COUNT && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
     let message = format!("`{path}` has an unknown member, which would have no effect; omit the member in `param`");
-    let parameter = if is_identifier { format!("{path}.{name}") } else { path.into() };
+    let parameter = if is_identifier(name) { format!("{path}.{name}") } else { path.into() };
     ApiError::invalid_body("unsupported_parameter", message).with_parameter(&parameter)
 }
 

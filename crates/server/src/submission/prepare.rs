@@ -191,6 +191,11 @@ pub fn prepare_call(
         Endpoint::Compaction => (None, Some(parsed.prepare_compaction(history))),
         _ => (parsed.prepend_history(history), None),
     };
+    let (response_settings, tool_aliases) = parsed
+        .responses_parameters
+        .take()
+        .map(|parameters| (parameters.settings, parameters.tool_aliases))
+        .unwrap_or_default();
     let presentation = Presentation {
         endpoint,
         created_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
@@ -203,7 +208,8 @@ pub fn prepare_call(
         retained_messages: None,
         max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
         omits_reasoning: parsed.omits_reasoning,
-        response_settings: parsed.responses_parameters.take().map(|parameters| parameters.settings).unwrap_or_default(),
+        response_settings,
+        tool_aliases,
     };
     let class = if parsed.is_batch || limits.is_batch { ServiceClass::Batch } else { ServiceClass::Interactive };
     let choice_count = parsed.prompts.len() * parsed.choices_per_prompt as usize;
@@ -349,6 +355,7 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
             let input = ChatInput {
                 messages: &chat.messages,
                 tools: &chat.tools,
+                inline_tool_count: chat.inline_tool_count,
                 template_arguments: Some(&chat.template_variables),
                 adds_special_tokens: chat.adds_special_tokens,
                 continues_final_message: chat.continues_final_message,

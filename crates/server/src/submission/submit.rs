@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
 use futures_util::future::try_join_all;
@@ -23,7 +23,7 @@ use crate::http::body::read_body;
 use crate::http::headers::prefers_async_response;
 use crate::http::routes::{ServerState, SharedState};
 use crate::monitoring::trace::CallStart;
-use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
+use crate::parse::{CompletionRequest, Delivery, Endpoint, OMITTED_TOOLS_HEADER, parse_request};
 use crate::submission::choices::{join_choices, submit_choices};
 use crate::submission::compaction::{create_summary_message, extract_summary};
 use crate::submission::next_turn::prefill_after_reply;
@@ -34,6 +34,20 @@ pub async fn create_request(
     Extension(caller): Extension<Caller>,
     endpoint: Endpoint,
     request: Request,
+) -> Result<Response, ApiError> {
+    let mut omitted_tools = None;
+    let mut response = submit_and_respond(state, caller, endpoint, request, &mut omitted_tools).await?;
+    response.headers_mut().extend(omitted_tools.map(|value| (HeaderName::from_static(OMITTED_TOOLS_HEADER), value)));
+    Ok(response)
+}
+
+/// Sets `omitted_tools` to the value of `OMITTED_TOOLS_HEADER`.
+async fn submit_and_respond(
+    state: Arc<ServerState>,
+    caller: Caller,
+    endpoint: Endpoint,
+    request: Request,
+    omitted_tools: &mut Option<HeaderValue>,
 ) -> Result<Response, ApiError> {
     let (start, headers) = (CallStart::new(request.headers()), request.headers().clone());
     let body = read_body(request, &state.body_budget).await?;
@@ -54,6 +68,7 @@ pub async fn create_request(
             Ok((parsed, delivery, idempotency, body))
         })
         .await?;
+    *omitted_tools = parsed.as_ref().ok().and_then(|parsed| parsed.omitted_tools.create_header_value());
     let Delivery { is_streamed, is_background, choice_count } = delivery;
     let is_accepted = !is_streamed && prefers_async_response(&headers);
     // The Responses API answers a background request at once, with a response in progress.

@@ -370,8 +370,27 @@ impl EventStream {
         Self { id: response.headers()["x-request-id"].to_str().unwrap().into(), response, buffer: Vec::new() }
     }
 
-    /// Returns one comment or event, or `None` at the end of the response.
+    /// Returns one comment or event that is no heartbeat, or `None` at the end of the response.
     async fn read_block(&mut self) -> Option<String> {
+        loop {
+            let block = self.read_any_block().await?;
+            if parse_heartbeat(&block).is_none() {
+                return Some(block);
+            }
+        }
+    }
+
+    /// Skips comments, and fails at another event.
+    pub async fn wait_for_heartbeat(&mut self) -> Value {
+        loop {
+            let block = self.read_any_block().await.unwrap();
+            if !block.starts_with(':') {
+                return parse_heartbeat(&block).expect("a heartbeat");
+            }
+        }
+    }
+
+    async fn read_any_block(&mut self) -> Option<String> {
         loop {
             if let Some(end) = self.buffer.windows(2).position(|pair| pair == b"\n\n") {
                 let block = String::from_utf8(self.buffer.drain(..end + 2).take(end).collect()).unwrap();
@@ -414,6 +433,11 @@ impl EventStream {
     pub async fn read_to_end(mut self) -> Vec<Value> {
         self.read_events(usize::MAX).await
     }
+}
+
+fn parse_heartbeat(block: &str) -> Option<Value> {
+    let event: Value = block.split_once("\ndata: ")?.1.parse().ok()?;
+    (event["type"] == "ping" || event["heartbeat"] == true).then_some(event)
 }
 
 /// Returns the member at `pointer` in the choice of each token event, and asserts that the indexes count from 0.

@@ -1,5 +1,6 @@
 //! The Responses and Messages APIs.
 
+mod agents;
 mod decoding;
 mod errors;
 mod input;

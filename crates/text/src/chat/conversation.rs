@@ -97,7 +97,8 @@ impl<'a> Conversation<'a> {
             }
             variables.push((name, converter.convert_value(value)));
         }
-        let mut tools: Vec<_> = input.tools.iter().map(|tool| converter.convert_value(tool)).collect();
+        let listed_tools = &input.tools[..input.tools.len().saturating_sub(input.inline_tool_count)];
+        let mut tools: Vec<_> = listed_tools.iter().map(|tool| converter.convert_value(tool)).collect();
         let sets_thinking = variables.iter().any(|&(name, _)| name == "enable_thinking");
         let mut messages = parse_messages(input.messages, template, &converter, sets_thinking)?;
         if !tools.is_empty() && template.needs_tool_description {

@@ -16,6 +16,8 @@ use crate::escape::{TEMPLATE_SWITCHES, break_embedded_switches};
 use crate::output::{CallMarkers, DEEPSEEK_MARKERS, REASONING_END, REASONING_START, ToolCallFormat};
 
 const PART_SEPARATOR: &str = "\n";
+/// Precedes the text of a system message inside a message of another role.
+const SYSTEM_LABEL: &str = "[System message]";
 
 /// How a template expects an assistant message with tool calls.
 #[derive(Clone, Copy, Default)]
@@ -30,13 +32,13 @@ pub(super) struct CallConvention {
     pub needs_single_call: bool,
 }
 
-/// Which system messages are joined into one at the start, because the template cannot render them separately.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum SystemMerge {
-    #[default]
-    None,
-    Leading,
-    All,
+/// What a template cannot do with system messages.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SystemConvention {
+    /// The leading ones must be joined into one.
+    pub needs_single_message: bool,
+    /// The template refuses or omits a later one, or moves it to the start, which would invalidate the cached conversation.
+    pub lacks_later_messages: bool,
 }
 
 /// A validated message whose text is escaped.
@@ -144,21 +146,39 @@ pub(super) fn parse_messages<'a>(
         messages = split_parallel_calls(messages);
     }
     pair_results(&mut messages, !template.call_convention.needs_names_in_ids);
-    Ok(merge_system_messages(messages, template.system_merge))
+    Ok(merge_system_messages(messages, template.system_convention))
 }
 
-fn merge_system_messages(messages: Vec<Message>, merge: SystemMerge) -> Vec<Message> {
-    let leading_count = messages.iter().take_while(|message| message.role == "system").count();
-    let (merged, others): (Vec<_>, Vec<_>) = messages.into_iter().partition(|message| match merge {
-        SystemMerge::None => false,
-        SystemMerge::Leading => message.index < leading_count,
-        SystemMerge::All => message.role == "system",
-    });
-    let joined = merged.into_iter().reduce(|mut first, next| {
-        first.content.extend(["\n\n", &next.content]);
-        first
-    });
-    joined.into_iter().chain(others).collect()
+fn merge_system_messages(mut messages: Vec<Message>, convention: SystemConvention) -> Vec<Message> {
+    let later_messages = messages.split_off(messages.iter().take_while(|message| message.role == "system").count());
+    if convention.needs_single_message {
+        let joined = messages.into_iter().reduce(|mut first, next| {
+            first.content.extend(["\n\n", &next.content]);
+            first
+        });
+        messages = Vec::from_iter(joined);
+    }
+    // A later system message joins the input before it, or else the input after it. As a turn of its own, it would break the
+    // alternation that some templates require, and make others omit the reasoning of the calls before it.
+    let mut is_last_converted = false;
+    for mut message in later_messages {
+        let is_converted = convention.lacks_later_messages && message.role == "system";
+        if is_converted {
+            (message.role, message.content) = ("user", format!("{SYSTEM_LABEL}\n{}", message.content));
+        }
+        let is_input = |message: &Message| matches!(message.role, "user" | "tool");
+        match messages.last_mut().filter(|last| is_input(last) && is_input(&message)) {
+            Some(last) if is_converted => last.content.extend(["\n\n", &message.content]),
+            Some(last) if std::mem::take(&mut is_last_converted) => {
+                *last = Message { content: format!("{}\n\n{}", last.content, message.content), ..message };
+            }
+            _ => {
+                messages.push(message);
+                is_last_converted = is_converted;
+            }
+        }
+    }
+    messages
 }
 
 /// Describes `tools` in the first system message, for DeepSeek's templates, which leave that to the caller.

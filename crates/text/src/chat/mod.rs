@@ -22,7 +22,7 @@ use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_S
 use clock::RequestTime;
 pub use clock::TemplateClock;
 use conversation::{Conversation, cut_at_continuation, is_limit_error};
-use messages::{CallConvention, SystemMerge, validate_tools};
+use messages::{CallConvention, SystemConvention, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
 
@@ -31,6 +31,8 @@ const TEMPLATE_NAME: &str = "chat";
 pub struct ChatInput<'a> {
     pub messages: &'a [Value],
     pub tools: &'a [Value],
+    /// The messages define this many of the last `tools`, so the template does not get them.
+    pub inline_tool_count: usize,
     /// Further template variables, such as `enable_thinking`.
     pub template_arguments: Option<&'a Map<String, Value>>,
     /// Whether the prompt must start with the model's prefix, such as BOS. `None` selects the model's default.
@@ -56,7 +58,7 @@ pub(crate) struct ChatTemplate {
     /// Variables such as `bos_token`.
     token_spellings: BTreeMap<String, String>,
     call_convention: CallConvention,
-    system_merge: SystemMerge,
+    system_convention: SystemConvention,
     renders_developer_role: bool,
     /// Whether the template prints the `name` of a user message.
     renders_names: bool,
@@ -102,7 +104,7 @@ impl ChatTemplate {
             source_tags: list_tags(&source).map(|(_, tag)| tag.to_owned()).collect(),
             token_spellings: token_spellings.clone(),
             call_convention: CallConvention::default(),
-            system_merge: SystemMerge::None,
+            system_convention: SystemConvention::default(),
             // The samples below must reach the template unchanged.
             renders_developer_role: true,
             renders_names: true,
@@ -124,7 +126,7 @@ impl ChatTemplate {
         let named_message = json!({"role": "user", "name": "sample_name", "content": "Question"});
         template.renders_names =
             template.render_sample(&[named_message], escaper).is_some_and(|text| text.contains("sample_name"));
-        template.system_merge = template.detect_system_merge(escaper);
+        template.system_convention = template.detect_system_convention(escaper);
         Ok(template)
     }
 
@@ -136,12 +138,17 @@ impl ChatTemplate {
             .ok()
     }
 
-    /// Returns whether the template renders a message of each of `roles`, or `None` if it fails.
-    fn render_roles(&self, roles: &[&str], escaper: &Escaper) -> Option<bool> {
+    /// Returns the offset at which the template renders a message of each of `roles`, or `None` if it fails.
+    fn locate_roles(&self, roles: &[&str], escaper: &Escaper) -> Option<Vec<Option<usize>>> {
         let messages: Vec<_> =
             (0..).zip(roles).map(|(index, role)| json!({"role": role, "content": format!("sample_{index}")})).collect();
         let text = self.render_sample(&messages, escaper)?;
-        Some((0..roles.len()).all(|index| text.contains(&format!("sample_{index}"))))
+        Some((0..roles.len()).map(|index| text.find(&format!("sample_{index}"))).collect())
+    }
+
+    /// Returns whether the template renders a message of each of `roles`, or `None` if it fails.
+    fn render_roles(&self, roles: &[&str], escaper: &Escaper) -> Option<bool> {
+        Some(self.locate_roles(roles, escaper)?.iter().all(Option::is_some))
     }
 
     /// The template must name the role, since many print any role, and must render it wherever it renders `system`.
@@ -155,16 +162,15 @@ impl ChatTemplate {
         self.has_string_literal("developer") && developer_results[..needed_count].iter().all(|&is_rendered| is_rendered)
     }
 
-    /// A later system message that the template skips without an error is not moved, but refused in `render`.
-    fn detect_system_merge(&self, escaper: &Escaper) -> SystemMerge {
-        let render_roles = |roles: &[&str]| self.render_roles(roles, escaper);
-        if render_roles(&["system", "user"]) != Some(true) {
-            return SystemMerge::None;
+    fn detect_system_convention(&self, escaper: &Escaper) -> SystemConvention {
+        if self.render_roles(&["system", "user"], escaper) != Some(true) {
+            return SystemConvention::default();
         }
-        match (render_roles(&["system", "system", "user"]), render_roles(&["user", "assistant", "system", "user"])) {
-            (_, None) => SystemMerge::All,
-            (Some(true), _) => SystemMerge::None,
-            _ => SystemMerge::Leading,
+        let later_offsets = self.locate_roles(&["user", "assistant", "system", "user"], escaper);
+        SystemConvention {
+            needs_single_message: later_offsets.is_none()
+                || self.render_roles(&["system", "system", "user"], escaper) != Some(true),
+            lacks_later_messages: later_offsets.is_none_or(|offsets| offsets[2] <= offsets[0].max(offsets[1])),
         }
     }
 
