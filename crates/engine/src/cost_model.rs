@@ -8,6 +8,11 @@ const FEATURE_COUNT: usize = 6;
 const FIT_DECAY: f64 = 0.999;
 const FIT_SWEEP_COUNT: usize = 8;
 const CORRECTION_SMOOTHING: f64 = 0.2;
+/// The share of a step's error that `CostModel::slowdown` follows, and the share by which it returns toward 1.
+const SLOWDOWN_SMOOTHING: f64 = 0.1;
+const SLOWDOWN_DECAY: f64 = 0.002;
+/// The errors of a fit with fewer steps are mostly its own, so the slowdown stays 1.
+const MIN_SLOWDOWN_STEP_COUNT: u64 = 200;
 /// A step that takes longer than this multiple of its prediction, such as one with a paused rank, is an outlier.
 const OUTLIER_RATIO: f64 = 2.0;
 /// Consecutive outliers beyond this count are no longer ignored: the fit starts again from them.
@@ -58,6 +63,10 @@ pub struct CostModel {
     normal_vector: [f64; FEATURE_COUNT],
     /// For steps without and with prefill.
     corrections: [f64; 2],
+    /// The factor by which the machines are now slower than in the fit. Samples are divided by it, since the fit would
+    /// attribute a change of their speed to the loads of the latest steps. See journal/cost-model.md.
+    slowdown: f64,
+    fitted_step_count: u64,
     outlier_count: u32,
     /// `None` for a dense model.
     routing: Option<RoutingModel>,
@@ -100,6 +109,8 @@ impl CostModel {
             normal_matrix: Default::default(),
             normal_vector: Default::default(),
             corrections: [1.0; 2],
+            slowdown: 1.0,
+            fitted_step_count: 0,
             // The initial coefficients are a guess, so the first step is never ignored.
             outlier_count: MAX_OUTLIER_COUNT,
             routing: config.experts.as_ref().map(|experts| RoutingModel::new(experts, 0.0)),
@@ -121,7 +132,8 @@ impl CostModel {
     }
 
     pub fn predict_ns(&self, load: &StepLoad) -> f64 {
-        self.corrections[usize::from(load.has_prefill)] * compute_dot(&self.coefficients, &self.compute_features(load))
+        let fitted_ns = compute_dot(&self.coefficients, &self.compute_features(load));
+        self.slowdown * self.corrections[usize::from(load.has_prefill)] * fitted_ns
     }
 
     pub fn is_outlier(&self, load: &StepLoad, measured_ns: f64) -> bool {
@@ -133,13 +145,13 @@ impl CostModel {
         self.outlier_count = if is_outlier { self.outlier_count + 1 } else { 0 };
         if self.outlier_count > MAX_OUTLIER_COUNT {
             (self.normal_matrix, self.normal_vector, self.outlier_count) = Default::default();
-            self.corrections = [1.0; 2];
+            (self.corrections, self.slowdown, self.fitted_step_count) = ([1.0; 2], 1.0, 0);
         } else if is_outlier {
             let correction = &mut self.corrections[usize::from(load.has_prefill)];
             *correction *= 1.0 + CORRECTION_SMOOTHING;
             return;
         }
-        let measured_ns = measured_ns.max(1.0);
+        let measured_ns = measured_ns.max(1.0) / self.slowdown;
         let features = self.compute_features(load).map(|feature| feature / measured_ns);
         for (row, feature) in features.iter().enumerate() {
             self.normal_vector[row] = FIT_DECAY * self.normal_vector[row] + feature;
@@ -154,8 +166,16 @@ impl CostModel {
                 self.coefficients[index] = (self.coefficients[index] + change).max(self.lower_bounds[index]);
             }
         }
+        let mut error_ratio = 1.0 / compute_dot(&self.coefficients, &features);
+        self.fitted_step_count += 1;
+        if self.fitted_step_count >= MIN_SLOWDOWN_STEP_COUNT {
+            let change = libm::pow(error_ratio.clamp(1.0 / OUTLIER_RATIO, OUTLIER_RATIO), SLOWDOWN_SMOOTHING)
+                / libm::pow(self.slowdown, SLOWDOWN_DECAY);
+            self.slowdown *= change;
+            error_ratio /= change;
+        }
         let correction = &mut self.corrections[usize::from(load.has_prefill)];
-        *correction += CORRECTION_SMOOTHING * (1.0 / compute_dot(&self.coefficients, &features) - *correction);
+        *correction += CORRECTION_SMOOTHING * (error_ratio - *correction);
     }
 }
 

@@ -9,7 +9,7 @@ const MIN_PROBABILITY: f64 = 0.08;
 /// Drafts may lengthen a step to this time, or by this factor, whichever is more. It bounds the gap between tokens.
 const STEP_LIMIT: (f64, f64) = (180e6, 1.8);
 /// The same while a prompt waits, whose prefill may add half of the step to a gap.
-const STEP_LIMIT_BESIDE_PREFILL: (f64, f64) = (160e6, 1.4);
+const STEP_LIMIT_BESIDE_PREFILL: (f64, f64) = (150e6, 1.25);
 
 /// Returns the drafts on which both chains agree, followed by the rest of the one that is more likely to continue.
 pub fn merge_drafts(left: &[Draft], right: &[Draft]) -> Vec<Draft> {
@@ -158,6 +158,6 @@ mod tests {
     fn certain_drafts_stop_at_the_gap_limit() {
         assert_eq!(count_selected(&[(1.0, 0, 1.0); 16], 40.0, 2.0).iter().sum::<usize>(), (180 - 72) / 2 - 1);
         let counts = count_selected_beside_prompt(&[(1.0, 0, 1.0); 16], 40.0, 2.0, true);
-        assert_eq!(counts.iter().sum::<usize>(), (160 - 72) / 2 - 1);
+        assert_eq!(counts.iter().sum::<usize>(), (150 - 72) / 2 - 1);
     }
 }

@@ -6,6 +6,7 @@ use super::workload::Workload;
 use crate::cost_model::StepLoad;
 use crate::draft::DraftPrices;
 
+#[derive(Clone)]
 pub struct BatchEntry {
     pub sequence_index: usize,
     /// Known tokens, without the drafts.
@@ -14,7 +15,7 @@ pub struct BatchEntry {
     pub drafts: Vec<u32>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batch {
     /// Decode entries, then prefill entries.
     pub entries: Vec<BatchEntry>,

@@ -21,6 +21,8 @@ const PROBE_ROW_COUNTS: [usize; 2] = [16, 128];
 const MAX_SHARED_READ_RATIO: f64 = 0.9;
 /// The oldest prompt gets this share of the time and of the rows, so that it never starves.
 const OLDEST_PROMPT_SHARE: f64 = 0.2;
+/// Short prompts that would need longer than this beside drafts get the drafts' time too. See journal/served-step.md.
+const MAX_PROMPT_DELAY_NS: f64 = 600e6;
 
 /// The parts of a batch's measured duration.
 #[derive(Clone, Copy)]
@@ -30,6 +32,34 @@ pub struct BatchTimes {
     pub draft_ns: f64,
     /// Of the prefill tasks in its waits.
     pub background_ns: f64,
+}
+
+/// What the short prompts of one step may take.
+#[derive(Clone, Copy)]
+struct PromptLimits {
+    /// The duration of the step without them.
+    decode_ns: f64,
+    prefill_ns: f64,
+    /// The most time that their share and the burst credit allow, whatever the gap.
+    credit_ns: f64,
+    min_row_count: usize,
+    max_row_count: usize,
+    /// See `TimeShare::has_deferred_prompts`.
+    is_deferred: bool,
+}
+
+impl PromptLimits {
+    /// Returns the limits of an equally long step without drafts, whose decode takes `decode_ns`.
+    fn replace_drafts(self, decode_ns: f64) -> Self {
+        Self { decode_ns, prefill_ns: (self.prefill_ns + self.decode_ns - decode_ns).min(self.credit_ns), ..self }
+    }
+
+    /// Returns whether prompts that need `prompt_ns` would exceed `MAX_PROMPT_DELAY_NS`, and have credit for most of
+    /// the drafts' time.
+    fn should_replace_drafts(self, prompt_ns: f64, decode_ns: f64) -> bool {
+        let is_late = prompt_ns * (self.decode_ns + self.prefill_ns) > MAX_PROMPT_DELAY_NS * self.prefill_ns;
+        is_late && self.replace_drafts(decode_ns).prefill_ns - self.prefill_ns > 0.5 * (self.decode_ns - decode_ns)
+    }
 }
 
 pub struct BatchPlanner<'a> {
@@ -63,43 +93,65 @@ impl<'a> BatchPlanner<'a> {
         let kv_read_count = count_kv_reads(&batch.list_attention_work(workload));
         batch.load = batch.load.add_kv_read(kv_read_count);
         add_forced_tokens(workload, self.costs, time_share, &mut batch);
+        batch.decode_load = batch.load;
+        let undrafted_batch = (!prefill_indexes.is_empty()).then(|| batch.clone());
         if workload.options.is_speculation_enabled {
             draft_planner.add_drafts(workload, self.costs, &mut batch);
         }
         batch.decode_load = batch.load;
-        self.add_short_prompts(workload, time_share, &mut batch, prefill_indexes);
+        if let Some(undrafted_batch) = undrafted_batch {
+            let mut limits = self.compute_prompt_limits(workload, time_share, &batch, &prefill_indexes);
+            let decode_ns = self.predict_decode_ns(&undrafted_batch);
+            let prompt_ns = self.predict_prompt_ns(workload, &batch, &prefill_indexes);
+            if limits.should_replace_drafts(prompt_ns, decode_ns) {
+                limits = limits.replace_drafts(decode_ns);
+                batch = Batch { draft_prices: batch.draft_prices, ..undrafted_batch };
+            }
+            self.add_short_prompts(workload, &limits, &mut batch, prefill_indexes);
+        }
         batch
     }
 
-    fn add_short_prompts(
+    /// Returns the part of a step with prompts that the rows of `batch` take.
+    fn predict_decode_ns(&self, batch: &Batch) -> f64 {
+        self.costs.predict_ns(&StepLoad { has_prefill: true, ..batch.load })
+    }
+
+    /// Returns the time that all pending rows of the prompts at `indexes` would add to `batch`.
+    fn predict_prompt_ns(&self, workload: &Workload, batch: &Batch, indexes: &[usize]) -> f64 {
+        let prompts = indexes.iter().map(|&index| &workload.sequences[index]);
+        let load = prompts
+            .fold(batch.load, |load, prompt| load.add_prefill(prompt.computed_count, prompt.get_pending_count()));
+        self.costs.predict_ns(&load) - self.predict_decode_ns(batch)
+    }
+
+    fn compute_prompt_limits(
         &self,
         workload: &Workload,
         time_share: &TimeShare,
-        batch: &mut Batch,
-        mut indexes: Vec<usize>,
-    ) {
-        let oldest_index = indexes.iter().copied().min_by_key(|&index| workload.sequences[index].get_start_order());
-        let Some(oldest_index) = oldest_index else { return };
-        let decode_ns = self.costs.predict_ns(&StepLoad { has_prefill: true, ..batch.load });
+        batch: &Batch,
+        indexes: &[usize],
+    ) -> PromptLimits {
+        let decode_ns = self.predict_decode_ns(batch);
         let [small_row_ns, large_row_ns] = PROBE_ROW_COUNTS.map(|row_count| {
             (self.costs.predict_ns(&batch.load.add_prefill(0, row_count)) - decode_ns) / row_count as f64
         });
         let has_shared_reads = large_row_ns <= MAX_SHARED_READ_RATIO * small_row_ns;
         let has_resuming_prompt = indexes.iter().any(|&index| workload.sequences[index].is_resuming);
         let protected_decode = batch.describe_decode(workload, decode_ns).filter(|_| !has_resuming_prompt);
-        let (prefill_ns, min_row_count, max_row_count) = match protected_decode {
-            Some(decode) => (
-                time_share.get_short_prompt_time_ns(
-                    &decode,
-                    workload.get_granted_prefill_ns(&decode),
-                    has_shared_reads,
-                ),
-                MIN_SLOW_STEP_PREFILL_ROW_COUNT * workload.options.get_floor_ratio(&decode).min(1.0),
-                FIRST_PREFILL_ROW_COUNT.max(2 * self.max_prefill_row_count),
-            ),
+        let (prefill_ns, credit_ns, min_row_count, max_row_count) = match protected_decode {
+            Some(decode) => {
+                let granted_ns = workload.get_granted_prefill_ns(&decode);
+                (
+                    time_share.get_short_prompt_time_ns(&decode, granted_ns, has_shared_reads),
+                    granted_ns + time_share.get_burst_credit_ns(),
+                    MIN_SLOW_STEP_PREFILL_ROW_COUNT * workload.options.get_floor_ratio(&decode).min(1.0),
+                    FIRST_PREFILL_ROW_COUNT.max(2 * self.max_prefill_row_count),
+                )
+            }
             None => {
-                let step_ns = IDLE_STEP_NS.max(IDLE_STEP_FACTOR * decode_ns);
-                (step_ns - decode_ns, MIN_SLOW_STEP_PREFILL_ROW_COUNT, usize::MAX)
+                let prefill_ns = IDLE_STEP_NS.max(IDLE_STEP_FACTOR * decode_ns) - decode_ns;
+                (prefill_ns, prefill_ns, MIN_SLOW_STEP_PREFILL_ROW_COUNT, usize::MAX)
             }
         };
         let pause_ns = protected_decode.map_or(f64::INFINITY, |decode| time_share.get_remaining_pause_ns(&decode));
@@ -108,8 +160,27 @@ impl<'a> BatchPlanner<'a> {
             find_greatest_count(usize::from(!follows_chunk), (min_row_count as usize).max(1), |count| {
                 self.costs.predict_ns(&batch.load.add_prefill(0, count)) <= decode_ns + pause_ns
             });
-        batch.has_deferred_prompts = follows_chunk && (pause_ns < prefill_ns || min_row_count == 0);
-        let prefill_ns = prefill_ns.min(pause_ns);
+        PromptLimits {
+            decode_ns,
+            prefill_ns: prefill_ns.min(pause_ns),
+            credit_ns,
+            min_row_count,
+            max_row_count,
+            is_deferred: follows_chunk && (pause_ns < prefill_ns || min_row_count == 0),
+        }
+    }
+
+    fn add_short_prompts(
+        &self,
+        workload: &Workload,
+        limits: &PromptLimits,
+        batch: &mut Batch,
+        mut indexes: Vec<usize>,
+    ) {
+        let oldest_index = indexes.iter().copied().min_by_key(|&index| workload.sequences[index].get_start_order());
+        let Some(oldest_index) = oldest_index else { return };
+        let PromptLimits { decode_ns, prefill_ns, min_row_count, max_row_count, .. } = *limits;
+        batch.has_deferred_prompts = limits.is_deferred;
         let decode_row_count = batch.load.row_count;
         // Half of a step bounds the buffers that a rank usually needs beside those of a chunk. Prompts still get the
         // quarter that the slots of one class leave.

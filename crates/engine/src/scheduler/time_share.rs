@@ -25,7 +25,7 @@ pub const IDLE_STEP_NS: f64 = 400e6;
 /// On a slow group, such a step may take this multiple of its time without rows.
 pub const IDLE_STEP_FACTOR: f64 = 4.0;
 /// Short prompts may take this much beyond their share, so that a follow-up turn starts within a few steps.
-const MAX_BURST_NS: f64 = 1500e6;
+const MAX_BURST_NS: f64 = 3000e6;
 /// A burst adds at most this fraction of the decode time to a step.
 const MAX_BURST_RATIO: f64 = 0.6;
 /// Rows that share reads may take this fraction of the longest pause. The rest absorbs prediction error.
@@ -115,6 +115,10 @@ impl TimeShare {
     /// Returns whether the next step may be a chunk's, although requests have slots.
     pub fn can_pause_batch(&self) -> bool {
         !self.is_after_chunk_step() && !self.has_deferred_prompts
+    }
+
+    pub fn get_burst_credit_ns(&self) -> f64 {
+        self.burst_ns
     }
 
     pub fn get_chunk_credit_ns(&self) -> f64 {

@@ -8,6 +8,7 @@ mod exclusion;
 mod fairness;
 mod node;
 mod pages;
+mod peak;
 mod shared_chunks;
 mod simulation;
 mod timing;
