@@ -5,6 +5,8 @@
 
 mod context;
 mod fetch;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod grid;
 mod maintenance;
 mod model_slices;

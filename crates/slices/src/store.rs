@@ -22,7 +22,7 @@ use crate::protocol::{encode_message, read_message};
 const FILE_BYTE_COUNT: u64 = 32 << 20;
 const RUN_BYTE_COUNT: u64 = 1 << 20;
 const FILE_EXTENSION: &str = "slices";
-const COMPLETE_FLAG: u8 = 0xc5;
+pub const COMPLETE_FLAG: u8 = 0xc5;
 /// Twice what the request store needs to accept requests.
 const RESERVED_BYTE_COUNT: u64 = 512 << 20;
 

@@ -5,8 +5,9 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::shares::open_grid;
+use crate::fuzzing::check_slice_files;
 use crate::grid::{Run, SliceSet, create_set};
-use crate::store::SliceStore;
+use crate::store::{COMPLETE_FLAG, SliceStore};
 
 #[test]
 fn disk_without_room_is_refused_before_the_transfer() {
@@ -23,8 +24,34 @@ fn disk_without_room_is_refused_before_the_transfer() {
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
+/// Yields the encodings of sets within and beyond the grid, with and without run containers, some of them edited.
+fn generate_encoded_set() -> impl Strategy<Value = Vec<u8>> {
+    let runs = prop::collection::vec((prop_oneof![9 => 0..20u32, 1 => any::<u32>()], 0..30u32), 0..4);
+    let edits = prop::collection::vec((0..64usize, any::<u8>()), 0..2);
+    (runs, any::<bool>(), edits).prop_map(|(runs, is_optimized, edits)| {
+        let mut slices: SliceSet = runs.iter().flat_map(|&(start, count)| start..start.saturating_add(count)).collect();
+        _ = is_optimized && slices.optimize();
+        let mut bytes = Vec::new();
+        slices.serialize_into(&mut bytes).unwrap();
+        let byte_count = bytes.len();
+        edits.iter().for_each(|&(offset, value)| bytes[offset % byte_count] = value);
+        bytes
+    })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 100, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn store_with_arbitrary_files_opens_and_keeps_the_slices_that_it_receives(
+        files in prop::collection::vec((
+            prop_oneof![Just(COMPLETE_FLAG), any::<u8>()],
+            prop::option::weighted(0.9, generate_encoded_set()),
+            (any::<u8>(), 0..100_000usize).prop_map(|(value, byte_count)| vec![value; byte_count]),
+        ), 1..4),
+    ) {
+        check_slice_files(tempfile::tempdir().unwrap().path(), &files);
+    }
 
     #[test]
     fn damaged_file_yields_only_its_original_records(
