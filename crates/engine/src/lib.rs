@@ -35,7 +35,7 @@ mod shard;
 mod state;
 
 pub use api::*;
-pub use block_manager::{LOOKAHEAD_PAGE_COUNT, predict_kv_repair_ns};
+pub use block_manager::LOOKAHEAD_PAGE_COUNT;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use control::EpochControl;
@@ -60,7 +60,7 @@ pub use reference::{
     Divergence, DivergenceMeasurement, RecordedGeneration, Reference, ReferenceMemory, StreamingProgress,
     StreamingReference,
 };
-pub use scheduler::{
+pub use scheduler::{predict_kv_repair_ns, 
     DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
     predict_free_prefill_ns,
 };

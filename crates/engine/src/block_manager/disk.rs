@@ -209,6 +209,10 @@ impl BlockManager {
         tables.flat_map(|table| &table.pages[table.get_sealed_count()..]).copied().collect()
     }
 
+    pub(super) fn has_loads(&self) -> bool {
+        !self.disks.loads.is_empty()
+    }
+
     /// Commits the pages that every node has loaded, and returns whether the sequence's load is still in progress.
     pub(super) fn advance_load(&mut self, id: GenerationId, token_ids: &[u32]) -> bool {
         let Some(&Load { first_page_index, loaded_count, end_index, excluded_nodes, .. }) = self.disks.loads.get(&id)

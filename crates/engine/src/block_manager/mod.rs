@@ -33,7 +33,7 @@ pub use self::eviction::{EvictionQueue, PageUse};
 use self::page_pool::PagePool;
 pub use self::recovery::merge_reports;
 use self::replication::Replication;
-pub use self::replication::{predict_kv_repair_ns, predict_transfer_ns};
+pub use self::replication::{get_background_transfer_ns, predict_transfer_ns};
 pub use self::retention::RetentionIndex;
 pub use self::tails::merge_tails;
 use crate::api::Generation;

@@ -136,6 +136,10 @@ impl PagePool {
         self.find_entry(page).expect("the page is cached")
     }
 
+    pub fn is_sealed(&self, page: PageId) -> bool {
+        self.find_entry(page).is_some_and(CacheEntry::is_sealed)
+    }
+
     pub fn get_missing_nodes(&self, page: PageId) -> NodeSet {
         self.pages.get(page as usize).map_or(NodeSet::EMPTY, |page| page.missing_nodes)
     }

@@ -13,7 +13,7 @@ use crate::context::RankContext;
 use crate::error::EpochError;
 use crate::kv_disk::{KvDisk, ReadJob, TAG_BYTE_COUNT};
 use crate::monitor::{DiskStatistics, RankMonitor};
-use crate::protocol::{
+use crate::protocol::{PageTransfer, 
     DiskInventory, DiskOperation, DiskReport, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
     PageLocator, PageOperation, ReadId, RecoveredPage, RequestTag, StepPlan,
 };
@@ -153,6 +153,15 @@ impl DiskTier {
         }
     }
 
+    /// Queues the pages that this node has received in `transfers` for saving.
+    pub fn record_transfers<'a>(&mut self, table: &PageTable, transfers: impl Iterator<Item = &'a PageTransfer>) {
+        if self.disk.is_some() {
+            let received = transfers.filter(|transfer| transfer.missing_nodes.contains(self.node));
+            let identities = received.filter_map(|transfer| table.get_identity(transfer.page));
+            self.unsaved_hashes.extend(identities.map(|identity| identity.hash));
+        }
+    }
+
     /// Must follow the plan's operations and transfers.
     pub fn execute_plan(
         &mut self,
@@ -161,11 +170,6 @@ impl DiskTier {
         memory: &mut KvMemory,
         plan: &StepPlan,
     ) -> Result<(), EpochError> {
-        if self.disk.is_some() {
-            let received = plan.transfers.iter().filter(|transfer| transfer.missing_nodes.contains(self.node));
-            let identities = received.filter_map(|transfer| memory.get_table().get_identity(transfer.page));
-            self.unsaved_hashes.extend(identities.map(|identity| identity.hash));
-        }
         self.exchange.clear_messages();
         if !self.loads.0.is_empty() {
             self.take_finished_reads(context, memory, plan);

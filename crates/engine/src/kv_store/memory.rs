@@ -146,6 +146,11 @@ impl KvMemory {
         self.prefaulter.extend_headroom(self.states.get_kv_cache(), pool, page as usize + 1, true);
     }
 
+    /// Returns false if `deadline_ns` has passed before the memory below `end_page` is committed.
+    pub fn commit_pages(&mut self, pool: &ThreadPool, end_page: PageId, deadline_ns: u64) -> bool {
+        self.prefaulter.commit_pages(self.states.get_kv_cache(), pool, end_page as usize, deadline_ns)
+    }
+
     /// Readies the pages that the segments of `plan` write, and returns the states for their forward pass.
     pub fn begin_segments(&mut self, pool: &ThreadPool, plan: &StepPlan) -> &mut LayerStates {
         if let Some(&last_page) = plan.segments.iter().flat_map(|segment| &segment.pages).max() {

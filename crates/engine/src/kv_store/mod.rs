@@ -22,7 +22,7 @@ use crate::context::{EpochGroup, RankContext};
 use crate::error::{EpochError, LoadError};
 use crate::kv_disk::KvDisk;
 use crate::monitor::RankMonitor;
-use crate::protocol::{DiskReport, EpochStart, KvInventory, PageId, PageTransfer, StepPlan};
+use crate::protocol::{DiskReport, EpochStart, KvInventory, PageId, PageTransfer, StepPlan, TransferOutcome};
 
 pub struct KvStore {
     memory: KvMemory,
@@ -130,10 +130,14 @@ impl KvStore {
         context: &RankContext,
         communicator: &mut Communicator,
         plan: &StepPlan,
-    ) -> Result<(), EpochError> {
+    ) -> Result<TransferOutcome, EpochError> {
+        let optional_transfers = &plan.optional_transfers.transfers;
         self.validate_transfers(&context.group, &plan.transfers)?;
-        self.copier.transfer_pages(context, communicator, &mut self.memory, plan)?;
-        self.disk.execute_plan(context, communicator, &mut self.memory, plan)
+        self.validate_transfers(&context.group, optional_transfers)?;
+        let outcome = self.copier.transfer_pages(context, communicator, &mut self.memory, plan)?;
+        let transfers = plan.transfers.iter().chain(&optional_transfers[..outcome.optional_count]);
+        self.disk.record_transfers(self.memory.get_table(), transfers);
+        self.disk.execute_plan(context, communicator, &mut self.memory, plan).map(|()| outcome)
     }
 
     /// Replaces `move_pages` on an excluded follower.

@@ -37,12 +37,27 @@ impl KvPrefaulter {
         std::mem::replace(&mut self.was_decoding, is_decoding) && is_chunk || is_decoding
     }
 
+    /// Commits `page_count` pages and half a headroom. Returns false if it has stopped at `deadline_ns`, after some progress.
+    pub fn commit_pages(&mut self, cache: &KvCache, pool: &ThreadPool, page_count: usize, deadline_ns: u64) -> bool {
+        loop {
+            self.extend_headroom(cache, pool, page_count, true);
+            let is_complete = self.has_headroom(cache, page_count, true);
+            if is_complete || caldera_system::get_monotonic_ns() >= deadline_ns {
+                return is_complete;
+            }
+        }
+    }
+
+    fn has_headroom(&self, cache: &KvCache, used_page_count: usize, is_decoding: bool) -> bool {
+        let min_headroom = if is_decoding { self.headroom_page_count / 2 } else { self.headroom_page_count };
+        self.committed_page_count >= (used_page_count + min_headroom).min(cache.get_page_count())
+    }
+
     /// Keeps pages beyond `used_page_count` committed, and commits at most one headroom per call. While requests decode,
     /// it starts only when half of the headroom is used, and each thread commits one arena per call.
     pub fn extend_headroom(&mut self, cache: &KvCache, pool: &ThreadPool, used_page_count: usize, is_decoding: bool) {
         if self.next_arena == 0 {
-            let min_headroom = if is_decoding { self.headroom_page_count / 2 } else { self.headroom_page_count };
-            if self.committed_page_count >= (used_page_count + min_headroom).min(cache.get_page_count()) {
+            if self.has_headroom(cache, used_page_count, is_decoding) {
                 return;
             }
             // A restarted node lacks all used pages. Committing them at once would take seconds, and count as a hang.
@@ -85,5 +100,7 @@ mod tests {
             },
         );
         assert_eq!(page_counts, [1024, 1536, 2012, 2012, 2524]);
+        assert!(!prefaulter.commit_pages(&cache, &pool, 3900, 0) && prefaulter.committed_page_count == 3036);
+        assert!(prefaulter.commit_pages(&cache, &pool, 3900, u64::MAX) && prefaulter.committed_page_count >= 4000);
     }
 }

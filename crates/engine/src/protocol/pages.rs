@@ -64,6 +64,32 @@ pub struct PageTransfer {
     pub missing_nodes: NodeSet,
 }
 
+/// Transfers of sealed pages on which nothing else in the plan depends. The leader ends them when their time is over.
+#[derive(Default, Serialize, Deserialize)]
+pub struct OptionalTransfers {
+    pub transfers: Vec<PageTransfer>,
+    /// If `Some`, there are no `transfers`, and each rank commits its memory below this page in their time.
+    pub commit_end_page: Option<PageId>,
+    /// The limit for all transfers of the step together.
+    pub max_duration_ns: u64,
+}
+
+impl OptionalTransfers {
+    pub fn is_empty(&self) -> bool {
+        self.transfers.is_empty() && self.commit_end_page.is_none()
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct TransferOutcome {
+    /// The number of leading `OptionalTransfers` that were executed.
+    pub optional_count: usize,
+    /// A rank has not reached `OptionalTransfers::commit_end_page`.
+    pub has_uncommitted_pages: bool,
+    /// Of all transfers of the step.
+    pub duration_ns: u64,
+}
+
 /// The leading token slots of an unsealed page, which are valid before the step that names them.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct PageTail {

@@ -9,8 +9,8 @@ use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, GenerationId, PageId, PageOperation, PageTail,
-    PageTransfer,
+    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, GenerationId, OptionalTransfers, PageId, PageOperation, PageTail,
+    PageTransfer, TransferOutcome,
 };
 
 /// The most rows in one step.
@@ -46,6 +46,7 @@ pub struct StepPlan {
     pub released_draft_ids: Vec<GenerationId>,
     pub page_operations: Vec<PageOperation>,
     pub transfers: Vec<PageTransfer>,
+    pub optional_transfers: OptionalTransfers,
     pub disk: DiskPlan,
     pub segments: Vec<PlannedSegment>,
     /// `Some` if the segments are a prefill chunk, which samples nothing and gets only the inputs of these stages.
@@ -132,6 +133,7 @@ pub struct NodeLoad {
 /// What the leader learns from a step.
 #[derive(Default)]
 pub struct StepOutcome {
+    pub transfers: TransferOutcome,
     pub disk_reports: Vec<(NodeId, DiskReport)>,
     pub segments: Vec<SegmentOutcome>,
     /// By node, and all zero for one that is no participant. Empty for a step without segments.

@@ -118,7 +118,8 @@ impl LeaderLoop {
             if let Some(outcome) = outcome {
                 if plan.chunk_stages.is_none() && !plan.segments.is_empty() {
                     // A step that has waited for a pause must not delay the detection of the next one.
-                    layer_ns = (2 * layer_ns.max(MIN_PING_DELAY_NS)).min((end_ns - start_ns) / layer_count as u64);
+                    let forward_ns = end_ns - start_ns - outcome.transfers.duration_ns;
+                    layer_ns = (2 * layer_ns.max(MIN_PING_DELAY_NS)).min(forward_ns / layer_count as u64);
                 }
                 scheduler.complete_step(outcome, start_ns, end_ns);
             } else {
@@ -126,7 +127,8 @@ impl LeaderLoop {
                 scheduler.abandon_step(silent_node, end_ns);
                 communicator.set_excluded_rank(Some(silent_node))?;
                 let disk = DiskPlan { operations: plan.disk.operations, ..DiskPlan::default() };
-                let operations = StepPlan { disk, transfers: Vec::new(), segments: Vec::new(), task_ns: None, ..plan };
+                let (transfers, optional_transfers, segments) = Default::default();
+                let operations = StepPlan { disk, transfers, optional_transfers, segments, task_ns: None, ..plan };
                 executor.broadcast_message(communicator, &LeaderMessage::Abandoned(Box::new(operations)))?;
             }
         }

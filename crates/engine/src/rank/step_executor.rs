@@ -192,7 +192,7 @@ impl StepExecutor {
                 return self.check_integrity().map(|()| StepOutcome::default());
             }
         }
-        self.kv_store.move_pages(&self.context, communicator, plan)?;
+        let transfers = self.kv_store.move_pages(&self.context, communicator, plan)?;
         self.check_integrity()?;
         let outcome = if plan.segments.is_empty() {
             self.gather_disk_reports(communicator, plan)?
@@ -205,7 +205,7 @@ impl StepExecutor {
         statistics.times = self.timer.times;
         statistics.used_page_count = self.kv_store.get_used_page_count();
         self.context.monitor.set_in_step(false);
-        Ok(outcome)
+        Ok(StepOutcome { transfers, ..outcome })
     }
 
     /// Tells the leader that this excluded rank has applied the plan `step_id`.

@@ -15,6 +15,7 @@ mod options;
 mod participants;
 mod prefill;
 mod prefill_queue;
+mod repair;
 mod sequence;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,8 @@ use self::prefill::PrefillPlanner;
 pub use self::prefill::predict_free_prefill_ns;
 pub use self::sequence::MAX_SHORT_PROMPT_TOKEN_COUNT;
 use self::sequence::Sequence;
+use self::repair::RepairBudget;
+pub use self::repair::predict_kv_repair_ns;
 pub use self::time_share::DecodeLoad;
 use self::time_share::TimeShare;
 use self::tokens::apply_outcome;
@@ -99,6 +102,7 @@ pub struct Scheduler<'a> {
     draft_planner: DraftPlanner,
     prefill_planner: PrefillPlanner<'a>,
     time_share: TimeShare,
+    repair_budget: RepairBudget,
     participants: Participants,
     wait_estimator: WaitEstimator,
     /// The work of the step in progress, and whether its duration is a valid sample for the cost model.
@@ -134,6 +138,7 @@ impl<'a> Scheduler<'a> {
                 chunk_costs,
             ),
             time_share: TimeShare::default(),
+            repair_budget: RepairBudget::new(group.layer_count),
             participants: Participants::new(&group.placement, options.stall_limits),
             wait_estimator: WaitEstimator::default(),
             step: None,
@@ -279,6 +284,9 @@ impl<'a> Scheduler<'a> {
         let (work, plan) = self.plan_work(now_ns);
         let Self { workload, prefill_planner, time_share, .. } = self;
         self.wait_estimator.report_queue_positions(workload, prefill_planner, time_share, now_ns);
+        let repair_ns = self.repair_budget.get_max_duration_ns(workload, &work, plan.task_ns, now_ns);
+        let optional_transfers = workload.blocks.plan_optional_transfers(repair_ns);
+        let has_transfers = !transfers.is_empty() || !optional_transfers.is_empty();
         let page_operations = workload.blocks.take_operations();
         let disk = workload.blocks.take_disk_plan(&page_operations);
         let released_draft_ids = self.draft_planner.take_released_ids();
@@ -286,25 +294,27 @@ impl<'a> Scheduler<'a> {
             && released_draft_ids.is_empty()
             && page_operations.is_empty()
             && !disk.is_active
-            && transfers.is_empty()
+            && !has_transfers
             && plan.segments.is_empty()
         {
             return None;
         }
         workload.statistics.copied_page_total += transfers.len() as u64;
-        self.step = (!plan.segments.is_empty()).then_some((work, transfers.is_empty() && !disk.has_load));
+        self.step = (!plan.segments.is_empty()).then_some((work, !has_transfers && !disk.has_load));
         let step_id = self.participants.allocate_step_id();
-        Some(StepPlan { step_id, released_draft_ids, page_operations, transfers, disk, ..plan })
+        Some(StepPlan { step_id, released_draft_ids, page_operations, transfers, optional_transfers, disk, ..plan })
     }
 
     /// Applies the `outcome` of the plan, which ran from `start_ns` to `end_ns`.
     pub fn complete_step(&mut self, outcome: StepOutcome, start_ns: u64, end_ns: u64) {
         let Self { workload, prefill_planner, time_share, .. } = self;
         workload.blocks.set_time(end_ns);
-        workload.blocks.commit_transfers();
+        workload.blocks.commit_transfers(outcome.transfers);
+        workload.statistics.copied_page_total += outcome.transfers.optional_count as u64;
         workload.blocks.apply_disk_reports(&outcome.disk_reports);
         let Some((work, is_timed)) = self.step.take() else { return };
         let elapsed_ns = end_ns - start_ns;
+        self.repair_budget.record_step(&work, elapsed_ns - outcome.transfers.duration_ns);
         let duration_ns = is_timed.then_some(elapsed_ns as f64);
         self.participants.record_loads(&outcome.loads, elapsed_ns, matches!(work, StepWork::Chunk(_)));
         match work {

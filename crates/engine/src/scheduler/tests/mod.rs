@@ -9,6 +9,7 @@ mod fairness;
 mod node;
 mod pages;
 mod peak;
+mod repair;
 mod shared_chunks;
 mod simulation;
 mod timing;

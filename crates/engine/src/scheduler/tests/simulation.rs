@@ -19,7 +19,7 @@ use crate::block_manager::{GroupMemory, LOOKAHEAD_PAGE_COUNT, merge_reports, mer
 use crate::monitor::SchedulerStatistics;
 use crate::protocol::{
     CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, GenerationId, NodeLoad, PlannedSegment, RequestTag, SegmentOutcome,
-    StepOutcome, StepPlan,
+    StepOutcome, StepPlan, TransferOutcome,
 };
 use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
 use crate::state::StateLayout;
@@ -116,6 +116,9 @@ pub struct Simulation {
     pub row_ns: u64,
     /// A chunk takes this much longer, for the experts that a decode step does not read.
     pub fixed_chunk_ns: u64,
+    /// The time for copying a page. With `None`, transfers take no time, and every fourth step has an optional one.
+    pub page_transfer_ns: Option<u64>,
+    pub has_uncommitted_pages: bool,
     /// This node adds `fixed_step_ns` to each step that it takes part in.
     pub stalling_node: Option<NodeId>,
     /// This node reports no status while it is excluded.
@@ -197,6 +200,8 @@ impl Simulation {
             fixed_step_ns,
             row_ns,
             fixed_chunk_ns: 0,
+            page_transfer_ns: None,
+            has_uncommitted_pages: false,
             stalling_node: None,
             silent_node: None,
             records: BTreeMap::new(),
@@ -308,7 +313,7 @@ impl Simulation {
     fn complete_plan(&mut self, plan: &StepPlan) {
         let start_ns = self.now_ns;
         let outcome = self.execute_plan(plan);
-        self.scheduler.workload.blocks.commit_transfers();
+        self.scheduler.workload.blocks.commit_transfers(outcome.transfers);
         if self.is_checked() {
             self.assert_tables_match();
         }
@@ -397,10 +402,21 @@ impl Simulation {
         plan.page_operations.iter().for_each(|&operation| table.apply_operation(operation, memory, self.now_ns));
     }
 
+    fn measure_transfers(&self, plan: &StepPlan) -> TransferOutcome {
+        let (transfers, optional) = (&plan.transfers, &plan.optional_transfers);
+        let untimed_count = usize::from(plan.step_id.is_multiple_of(4));
+        let count_pages = |page_ns| (optional.max_duration_ns.div_ceil(page_ns) as usize).saturating_sub(transfers.len());
+        let optional_count = self.page_transfer_ns.map_or(untimed_count, count_pages).min(optional.transfers.len());
+        let duration_ns = (transfers.len() + optional_count) as u64 * self.page_transfer_ns.unwrap_or(0);
+        TransferOutcome { optional_count, has_uncommitted_pages: self.has_uncommitted_pages, duration_ns }
+    }
+
     fn execute_plan(&mut self, plan: &StepPlan) -> StepOutcome {
         self.members.iter().for_each(|node| self.apply_operations(node, plan));
         let participants = plan.assignment.get_participants(RANK_COUNT);
-        for transfer in &plan.transfers {
+        let transfers = self.measure_transfers(plan);
+        self.now_ns += transfers.duration_ns;
+        for transfer in plan.transfers.iter().chain(&plan.optional_transfers.transfers[..transfers.optional_count]) {
             for holders in list_kv_holders().map(|holders| holders & participants) {
                 let source = (holders - transfer.missing_nodes).first().unwrap();
                 let content = self.nodes[source].memory.0[transfer.page as usize];
@@ -451,6 +467,7 @@ impl Simulation {
         StepOutcome {
             segments: plan.segments.iter().map(compute_outcome).collect(),
             disk_reports,
+            transfers,
             ..Default::default()
         }
     }
