@@ -152,9 +152,10 @@ impl ModelSlices {
             return self.read_stored_slices(slices, &mut Run::default(), consume_run).map(drop);
         };
         let batches = scan.subscribe(slices & create_set(0..self.grid.slice_count), is_urgent);
+        let mut run = Run::default();
         loop {
             match batches.recv_timeout(KEEP_ALIVE_INTERVAL) {
-                Ok(batch) => batch.map_err(|message| anyhow!(message))?.iter().try_for_each(&mut *consume_run)?,
+                Ok(batch) => batch.map_err(|message| anyhow!(message))?.read_runs(&self.grid, &mut run, consume_run)?,
                 Err(RecvTimeoutError::Timeout) => consume_run(&Run::default())?,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }

@@ -18,7 +18,40 @@ const MAX_THREAD_COUNT: usize = 8;
 /// In jobs. The scan waits for a subscriber whose queue is full.
 const QUEUE_LENGTH: usize = 4;
 
-pub type Batch = Result<Vec<Run>, String>;
+/// The records that one job has cut for all its subscribers, since a slice has at least two.
+#[derive(Default)]
+struct JobRecords {
+    /// Ascending, each with its offset in `bytes`.
+    runs: Vec<(Range<u32>, usize)>,
+    bytes: Vec<u8>,
+}
+
+/// One subscriber's part of a job.
+pub struct JobPart {
+    slices: SliceSet,
+    records: Arc<JobRecords>,
+}
+
+impl JobPart {
+    /// Passes its slices to `consume_run`, with `run` as the buffer.
+    pub fn read_runs(
+        &self,
+        grid: &SliceGrid,
+        run: &mut Run,
+        consume_run: &mut dyn FnMut(&Run) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let JobRecords { runs, bytes } = &*self.records;
+        list_runs(&self.slices).try_for_each(|slices| {
+            let (cut_slices, offset) = &runs[runs.partition_point(|(other, _)| other.end <= slices.start)];
+            let start = offset + grid.count_run_bytes(cut_slices.start..slices.start) as usize;
+            bytes[start..][..grid.count_run_bytes(slices.clone()) as usize].clone_into(&mut run.records);
+            run.slices = slices;
+            consume_run(run)
+        })
+    }
+}
+
+pub type Batch = Result<JobPart, String>;
 
 struct Subscriber {
     remaining: SliceSet,
@@ -65,7 +98,8 @@ impl SourceScan {
     }
 
     fn run_jobs(&self) {
-        let mut buffers = ReadBuffers::default();
+        // Buffers of this size would be mapped and unmapped for each job, so those without a reader are reused.
+        let (mut buffers, mut job_buffers) = (ReadBuffers::default(), Vec::<Arc<JobRecords>>::new());
         while let Some((slices, recipients)) = self.take_job() {
             self.context.claim_idle_cores();
             let (first, last) = (self.grid.locate_slice(slices.start), self.grid.locate_slice(slices.end - 1));
@@ -73,20 +107,31 @@ impl SourceScan {
             let rows = tensor.convert_rows(0..tensor.column_count, &mut buffers);
             let byte_count = (tensor.row_count * tensor.get_stored_row_byte_count()) as u64;
             self.context.update_counters(|counters| counters.source_read_byte_count += byte_count);
-            for Subscriber { remaining, sender } in recipients {
-                let cut_runs =
-                    |rows: &&[u8]| list_runs(&remaining).map(|run| self.cut_run(run, rows, first.rows.start)).collect();
-                if sender.send(rows.as_ref().map(cut_runs).map_err(CheckpointError::to_string)).is_err() {
+            let free_index = job_buffers.iter().position(|records| Arc::strong_count(records) == 1);
+            let free_records = free_index.and_then(|index| Arc::into_inner(job_buffers.swap_remove(index)));
+            let all_slices = recipients.iter().fold(SliceSet::new(), |union, recipient| union | &recipient.remaining);
+            let cut_records = |rows| self.cut_records(&all_slices, rows, first.rows.start, free_records.unwrap_or_default());
+            let records = rows.map(cut_records).map(Arc::new);
+            for Subscriber { remaining: slices, sender } in recipients {
+                let part = records.as_ref().map(|records| JobPart { slices, records: Arc::clone(records) });
+                if sender.send(part.map_err(CheckpointError::to_string)).is_err() {
                     lock_mutex(&self.state).subscribers.retain(|other| !Arc::ptr_eq(&other.sender, &sender));
                 }
             }
+            job_buffers.extend(records);
         }
     }
 
-    fn cut_run(&self, slices: Range<u32>, rows: &[u8], first_row: usize) -> Run {
-        let mut records = Vec::with_capacity(self.grid.count_run_bytes(slices.clone()) as usize);
-        slices.clone().for_each(|slice| self.grid.append_record(slice, rows, first_row, &mut records));
-        Run { slices, records }
+    /// Overwrites and returns `records`.
+    fn cut_records(&self, slices: &SliceSet, rows: &[u8], first_row: usize, mut records: JobRecords) -> JobRecords {
+        records.runs.clear();
+        records.bytes.clear();
+        records.bytes.reserve_exact(self.grid.count_bytes(slices) as usize);
+        for run in list_runs(slices) {
+            records.runs.push((run.clone(), records.bytes.len()));
+            run.for_each(|slice| self.grid.append_record(slice, rows, first_row, &mut records.bytes));
+        }
+        records
     }
 
     /// Returns consecutive bands of one tensor, and each subscriber's slices of them. After `None` the thread must end.

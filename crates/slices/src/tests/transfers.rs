@@ -143,7 +143,16 @@ fn concurrent_transfers_read_the_model_about_once() {
     let earlier_byte_count = group.get_status(0).source_read_byte_count;
     let receivers = Vec::from_iter(sets.iter().map(|set| std::sync::Mutex::new(scan.subscribe(set.clone(), false))));
     let received_sets: Vec<crate::grid::SliceSet> = map_in_parallel(&receivers, |receiver| {
-        receiver.lock().unwrap().iter().flat_map(Result::unwrap).flat_map(|run| run.slices).collect()
+        let mut received_slices = crate::grid::SliceSet::new();
+        let mut record_run = |run: &crate::grid::Run| {
+            assert!(slices.grid.find_damaged_slices(run).is_empty());
+            received_slices.insert_range(run.slices.clone());
+            Ok(())
+        };
+        for part in receiver.lock().unwrap().iter() {
+            part.unwrap().read_runs(&slices.grid, &mut Default::default(), &mut record_run).unwrap();
+        }
+        received_slices
     });
     assert!(received_sets == sets);
     let byte_count = group.get_status(0).source_read_byte_count - earlier_byte_count;
