@@ -2,6 +2,8 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|files: Vec<(u8, Option<Vec<u8>>, Vec<u8>)>| {
-    caldera_slices::fuzzing::check_slice_files(tempfile::tempdir().unwrap().path(), &files);
+use caldera_slices::fuzzing::{FileParts, check_slice_files};
+
+libfuzzer_sys::fuzz_target!(|files: Vec<FileParts>| {
+    check_slice_files(tempfile::tempdir().unwrap().path(), &files);
 });

@@ -60,9 +60,9 @@ pub use reference::{
     Divergence, DivergenceMeasurement, RecordedGeneration, Reference, ReferenceMemory, StreamingProgress,
     StreamingReference,
 };
-pub use scheduler::{predict_kv_repair_ns, 
+pub use scheduler::{
     DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
-    predict_free_prefill_ns,
+    predict_free_prefill_ns, predict_kv_repair_ns,
 };
 
 /// Returns a hash of everything besides a request itself that its tokens depend on.

@@ -33,11 +33,12 @@ fn list_intact_slices(store: &SliceStore) -> SliceSet {
     intact_slices
 }
 
-/// Writes `files` to the empty `directory`. Each is its flag, the encoded set of its slices and its remaining bytes.
-/// The header gets a valid checksum, or is omitted if the set is `None`.
-///
-/// Panics unless the store opens, yields only original records, and keeps the slices that it receives afterwards.
-pub fn check_slice_files(directory: &Path, files: &[(u8, Option<Vec<u8>>, Vec<u8>)]) {
+/// The flag, the encoded set of slices and the remaining bytes. The header gets a valid checksum, unless the set is `None`.
+pub type FileParts = (u8, Option<Vec<u8>>, Vec<u8>);
+
+/// Writes `files` to the empty `directory`. Panics unless the store opens, yields only original records, and keeps the
+/// slices that it receives afterwards.
+pub fn check_slice_files(directory: &Path, files: &[FileParts]) {
     let (grid, records) = &*MODEL;
     for (index, (flag, encoded_set, remainder)) in files.iter().enumerate() {
         let header = encoded_set.as_ref().map_or_else(Vec::new, |bytes| encode_message(&(grid.id, bytes)));

@@ -110,7 +110,8 @@ impl SourceScan {
             let free_index = job_buffers.iter().position(|records| Arc::strong_count(records) == 1);
             let free_records = free_index.and_then(|index| Arc::into_inner(job_buffers.swap_remove(index)));
             let all_slices = recipients.iter().fold(SliceSet::new(), |union, recipient| union | &recipient.remaining);
-            let cut_records = |rows| self.cut_records(&all_slices, rows, first.rows.start, free_records.unwrap_or_default());
+            let cut_records =
+                |rows| self.cut_records(&all_slices, rows, first.rows.start, free_records.unwrap_or_default());
             let records = rows.map(cut_records).map(Arc::new);
             for Subscriber { remaining: slices, sender } in recipients {
                 let part = records.as_ref().map(|records| JobPart { slices, records: Arc::clone(records) });

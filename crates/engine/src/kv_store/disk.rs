@@ -13,9 +13,9 @@ use crate::context::RankContext;
 use crate::error::EpochError;
 use crate::kv_disk::{KvDisk, ReadJob, TAG_BYTE_COUNT};
 use crate::monitor::{DiskStatistics, RankMonitor};
-use crate::protocol::{PageTransfer, 
+use crate::protocol::{
     DiskInventory, DiskOperation, DiskReport, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
-    PageLocator, PageOperation, ReadId, RecoveredPage, RequestTag, StepPlan,
+    PageLocator, PageOperation, PageTransfer, ReadId, RecoveredPage, RequestTag, StepPlan,
 };
 use crate::state::StateLayout;
 

@@ -9,8 +9,8 @@ use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, GenerationId, OptionalTransfers, PageId, PageOperation, PageTail,
-    PageTransfer, TransferOutcome,
+    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, GenerationId, OptionalTransfers, PageId,
+    PageOperation, PageTail, PageTransfer, TransferOutcome,
 };
 
 /// The most rows in one step.

@@ -77,7 +77,10 @@ fn a_pause_does_not_lengthen_the_following_steps() {
     simulation.fixed_step_ns += 700_000_000;
     simulation.run_step();
     simulation.fixed_step_ns -= 700_000_000;
-    simulation.records.values_mut().for_each(|record| record.token_times_ns.retain(|&time_ns| time_ns == simulation.now_ns));
+    simulation
+        .records
+        .values_mut()
+        .for_each(|record| record.token_times_ns.retain(|&time_ns| time_ns == simulation.now_ns));
     finish_repair(simulation);
 }
 

@@ -405,7 +405,8 @@ impl Simulation {
     fn measure_transfers(&self, plan: &StepPlan) -> TransferOutcome {
         let (transfers, optional) = (&plan.transfers, &plan.optional_transfers);
         let untimed_count = usize::from(plan.step_id.is_multiple_of(4));
-        let count_pages = |page_ns| (optional.max_duration_ns.div_ceil(page_ns) as usize).saturating_sub(transfers.len());
+        let count_pages =
+            |page_ns| (optional.max_duration_ns.div_ceil(page_ns) as usize).saturating_sub(transfers.len());
         let optional_count = self.page_transfer_ns.map_or(untimed_count, count_pages).min(optional.transfers.len());
         let duration_ns = (transfers.len() + optional_count) as u64 * self.page_transfer_ns.unwrap_or(0);
         TransferOutcome { optional_count, has_uncommitted_pages: self.has_uncommitted_pages, duration_ns }
