@@ -47,7 +47,7 @@ pub const ANONYMOUS_OWNER: &str = ":anonymous";
 /// Labels each later choice of a call with the ID of choice 0, which is the ID of the call.
 pub const FIRST_CHOICE_LABEL: &str = "caldera.first_choice";
 
-/// A hash of a client's identity. Requests, idempotency keys and cached KV never cross owners.
+/// A hash of a client's identity. Requests and idempotency keys never cross owners, and cached KV only in a cache scope.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner(pub [u8; 32]);
 
@@ -88,6 +88,10 @@ pub struct RequestMetadata {
     pub has_forced_prompt_copy: bool,
     /// Rises when `key_name` gets a key while all its earlier ones are revoked. 0 in store format 3 or earlier.
     pub key_generation: u32,
+    /// `NewRequest::cache_partition` identifies a cache scope, which other owners may share.
+    pub has_shared_cache: bool,
+    /// Lengthens `RequestOptions::retention` for this request, up to any `NewRequest::max_retention_s`.
+    pub min_retention_s: u32,
 }
 
 impl RequestMetadata {
@@ -120,7 +124,8 @@ pub struct NewRequest {
     pub constraint_json: Option<String>,
     /// Shortens `RequestOptions::retention` for this request.
     pub max_retention_s: Option<u32>,
-    /// A hash of `cache_salt` and `user`. Requests share cached KV only if this and their owner are equal.
+    /// A hash of `cache_salt` and `user`. Requests share cached KV only if this is equal, and so is their owner unless
+    /// both have `RequestMetadata::has_shared_cache`.
     pub cache_partition: Option<[u8; 32]>,
     pub policy: SchedulingPolicy,
 }
@@ -137,8 +142,9 @@ impl NewRequest {
     }
 
     pub(crate) fn get_cache_scope(&self) -> [u8; 32] {
-        self.cache_partition.map_or(self.owner.0, |partition| {
-            blake3::derive_key("caldera cache scope", [self.owner.0, partition].as_flattened())
+        self.cache_partition.map_or(self.owner.0, |partition| match self.metadata.has_shared_cache {
+            true => blake3::derive_key("caldera shared cache scope", &partition),
+            false => blake3::derive_key("caldera cache scope", [self.owner.0, partition].as_flattened()),
         })
     }
 }

@@ -35,11 +35,12 @@ pub use crate::access::key_ring::KeyRing;
 pub use crate::access::keys::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord};
 pub use crate::access::node_origins::NodeOrigin;
 use crate::access::revocation::{enforce_revocations, start_key_file_poller};
+pub use crate::access::scopes::ScopeName;
 pub use crate::error::ApiError;
 pub use crate::http::tls::TlsFiles;
 use crate::http::{listener, routes};
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
-pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_request};
+pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_duration_s, parse_request};
 pub use crate::submission::prepare::{EncodedPrompt, encode_prompt};
 
 #[derive(Debug, thiserror::Error)]

@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{self, Write};
 use std::num::NonZeroU32;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::network::operator::OperatorClient;
-use caldera_server::{KeyError, KeyFile, KeyLimits, KeyList};
+use caldera_requests::parse_day;
+use caldera_server::{KeyError, KeyFile, KeyLimits, KeyList, ScopeName, parse_duration_s};
 use clap::{Args, Subcommand};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
+use super::key_listing::format_keys;
 use super::status::ClusterArguments;
 use crate::runtime::block_on;
-use crate::table::format_table;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,14 +50,52 @@ enum KeysCommand {
         /// Requests of the owner that may wait. Further ones get 429
         #[arg(long, value_name = "N")]
         max_waiting: Option<NonZeroU32>,
+        /// Share cached prompts with the other keys in this scope, as in `keys grant`. May be repeated
+        #[arg(long = "cache-scope", value_name = "SCOPE")]
+        cache_scopes: Vec<ScopeName>,
+        /// Let a cache hint keep a request and its cached prompt this long, such as 7d, even beyond request_retention_s
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        max_cache_retention: Option<u32>,
+        /// Refuse the key after this time, such as 90d, or from the start of this day in UTC
+        #[arg(long, value_name = "DURATION|YYYY-MM-DD", value_parser = parse_expiry)]
+        expires: Option<u64>,
         /// Allow only reading the status and the metrics
-        #[arg(long, conflicts_with_all = ["identity_header", "batch", "max_running", "max_waiting"])]
+        #[arg(long, conflicts_with_all = ["identity_header", "batch", "max_running", "max_waiting", "cache_scopes", "max_cache_retention"])]
         monitoring: bool,
     },
     /// List all keys, without their secrets
-    List,
+    List {
+        /// Print one JSON object for each line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Let one key, or all keys of an owner, share cached prompts with the other keys in a scope
+    Grant(ScopeArguments),
+    /// Undo `grant` for new requests
+    Withdraw(ScopeArguments),
     /// Revoke one key, or all keys of an owner, permanently. Exits with 1 if a running node may still accept such a key, or a stopped one may have another
     Revoke { id_or_owner: String },
+}
+
+#[derive(Args)]
+struct ScopeArguments {
+    id_or_owner: String,
+    /// LABEL=VALUE for the requests with that label, LABEL=* for one scope for each value, or a NAME for all other requests
+    scope: ScopeName,
+}
+
+fn parse_duration(text: &str) -> Result<u32> {
+    parse_duration_s(text).context("write a duration as a whole number with s, m, h or d")
+}
+
+/// Returns the time in seconds since 1970.
+fn parse_expiry(text: &str) -> Result<u64> {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    let expiry_s = (parse_duration_s(text).map(|duration_s| now_s + u64::from(duration_s)))
+        .or_else(|| parse_day(text).map(|day| u64::from(day) * 86_400))
+        .context("write a duration such as 90d, or a date as YYYY-MM-DD")?;
+    ensure!(expiry_s > now_s, "that time has passed");
+    Ok(expiry_s)
 }
 
 /// Where a key list is in effect.
@@ -93,17 +132,47 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
         "the node's data directory does not exist on this machine; run this on a node that has been started"
     );
     match arguments.command {
-        KeysCommand::Create { owner, identity_header, batch, max_running, max_waiting, monitoring } => {
+        KeysCommand::Create {
+            owner,
+            identity_header,
+            batch,
+            max_running,
+            max_waiting,
+            cache_scopes,
+            max_cache_retention,
+            expires,
+            monitoring,
+        } => {
             let [max_running_count, max_waiting_count] = [max_running, max_waiting].map(|count| count.map(u32::from));
-            let limits =
-                KeyLimits { is_batch: batch, max_running_count, max_waiting_count, is_monitoring_only: monitoring };
+            let limits = KeyLimits {
+                is_batch: batch,
+                max_running_count,
+                max_waiting_count,
+                is_monitoring_only: monitoring,
+                expires_unix_s: expires,
+                max_cache_retention_s: max_cache_retention.unwrap_or(0),
+            };
             let mut new_keys = KeyList::default();
             let key = new_keys.create_limited_key(&owner, identity_header.as_deref(), limits)?;
+            cache_scopes.iter().try_for_each(|scope| new_keys.set_cache_scope(&owner, scope, true).map(drop))?;
             block_on(add_key(&OperatorClient::new(config)?, &files, new_keys))?;
             writeln!(io::stdout(), "{key}")?;
             eprintln!("The key is valid on every node of the group. Every request now needs a key.");
         }
-        KeysCommand::List => write!(io::stdout(), "{}", format_keys(&read_merged_keys(&files)?)?)?,
+        KeysCommand::List { json } => write!(io::stdout(), "{}", format_keys(&read_merged_keys(&files)?, json)?)?,
+        KeysCommand::Grant(arguments) => {
+            let key_count = block_on(set_cache_scope(&OperatorClient::new(config)?, &files, &arguments, true))?;
+            eprintln!("Granted the scope to {key_count} key(s) that lacked it.");
+        }
+        KeysCommand::Withdraw(arguments) => {
+            let key_count = block_on(set_cache_scope(&OperatorClient::new(config)?, &files, &arguments, false))?;
+            // A mistyped scope must not look like a withdrawn one.
+            ensure!(
+                key_count > 0,
+                "no such key has this scope, which is case-sensitive; `caldera keys list` shows them"
+            );
+            eprintln!("Withdrew the scope from {key_count} key(s).");
+        }
         KeysCommand::Revoke { id_or_owner } => {
             let (revoked_count, scope) = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
             eprintln!("Revoked {revoked_count} key(s) {scope}.");
@@ -128,10 +197,7 @@ fn has_every_list(client: &OperatorClient, files: &[KeyFile]) -> bool {
 async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyList) -> Result<()> {
     const FAILURE: &str =
         "no key was created, because no group can confirm it; repeat this command on a node that serves";
-    let check_scope = |scope| {
-        ensure!(matches!(scope, Scope::Group { .. }) || has_every_list(client, files), "no node is running");
-        Ok(())
-    };
+    let check_scope = |scope| check_running_group(client, files, scope);
     // A list that lacks a change cannot tell a rotation from a new key after the revocation of the owner's last one.
     let mut confirmed_keys = None;
     let find_confirmed_list = |digest| {
@@ -160,20 +226,8 @@ async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyLi
 /// Returns the number of keys that were active, and where the revocation is in effect.
 async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<(usize, Scope)> {
     let mut revoked_counts = vec![0; files.len()];
-    let mut save_revocation = || {
-        let mut digests = Vec::new();
-        for (file, revoked_count) in files.iter().zip(&mut revoked_counts) {
-            let revoke_in_list = |keys: &mut KeyList| {
-                *revoked_count += keys.revoke_keys(id_or_owner)?;
-                Ok(keys.compute_digest())
-            };
-            match file.update(revoke_in_list) {
-                Err(KeyError::NotFound) => {}
-                result => digests.push(result?),
-            }
-        }
-        if digests.is_empty() { Err(KeyError::NotFound) } else { Ok(digests) }
-    };
+    let mut save_revocation =
+        || update_matching_lists(files, &mut revoked_counts, |keys| keys.revoke_keys(id_or_owner));
     save_revocation()?;
     // The node may receive further keys of the owner meanwhile.
     let result = wait_for_confirmation(client, |digest| Ok(save_revocation()?.contains(&digest))).await;
@@ -209,6 +263,55 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
         );
     }
     Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
+}
+
+/// Returns the number of keys that have changed. A grant that no group confirms is undone, since it could otherwise take
+/// effect after a later withdrawal on another node.
+async fn set_cache_scope(
+    client: &OperatorClient,
+    files: &[KeyFile],
+    ScopeArguments { id_or_owner, scope }: &ScopeArguments,
+    is_granted: bool,
+) -> Result<usize> {
+    let mut changed_counts = vec![0; files.len()];
+    let mut save_change = |is_granted| {
+        update_matching_lists(files, &mut changed_counts, |keys| keys.set_cache_scope(id_or_owner, scope, is_granted))
+    };
+    save_change(is_granted)?;
+    let result = wait_for_confirmation(client, |digest| Ok(save_change(is_granted)?.contains(&digest))).await;
+    let result = result.and_then(|scope| check_running_group(client, files, scope));
+    let changed_count = changed_counts.iter().copied().max().unwrap_or(0);
+    if result.is_err() && is_granted && changed_count > 0 {
+        update_matching_lists(files, &mut changed_counts, |keys| keys.set_cache_scope(id_or_owner, scope, false))?;
+    }
+    result.context("no group has confirmed the change; repeat this command on a node that serves")?;
+    Ok(changed_count)
+}
+
+/// Applies `change` to each list that has the key, adds its result to that list's entry in `changed_counts`, and returns
+/// the digests of those lists.
+fn update_matching_lists(
+    files: &[KeyFile],
+    changed_counts: &mut [usize],
+    change: impl Fn(&mut KeyList) -> Result<usize, KeyError>,
+) -> Result<Vec<u64>, KeyError> {
+    let mut digests = Vec::new();
+    for (file, changed_count) in files.iter().zip(changed_counts) {
+        let change_list = |keys: &mut KeyList| {
+            *changed_count += change(keys)?;
+            Ok(keys.compute_digest())
+        };
+        match file.update(change_list) {
+            Err(KeyError::NotFound) => {}
+            result => digests.push(result?),
+        }
+    }
+    if digests.is_empty() { Err(KeyError::NotFound) } else { Ok(digests) }
+}
+
+fn check_running_group(client: &OperatorClient, files: &[KeyFile], scope: Scope) -> Result<()> {
+    ensure!(matches!(scope, Scope::Group { .. }) || has_every_list(client, files), "no node is running");
+    Ok(())
 }
 
 /// Waits until all members of a group have saved a list whose digest `is_expected`, or returns at once if no node runs.
@@ -251,26 +354,4 @@ async fn wait_for_confirmation(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-fn format_keys(keys: &KeyList) -> Result<String> {
-    let mut records: Vec<_> = keys.list_records().collect();
-    records.sort_by_key(|(_, record)| (&record.name, record.created_unix_s));
-    let mut rows = Vec::new();
-    for (id, record) in records {
-        let state = if record.is_revoked { "revoked" } else { "active" };
-        let created = jiff::Timestamp::from_second(record.created_unix_s.try_into()?)?.to_string();
-        let header = record.identity_header.as_deref().unwrap_or("-");
-        let KeyLimits { is_batch, max_running_count, max_waiting_count, is_monitoring_only } = record.limits;
-        let class = match (is_monitoring_only, is_batch) {
-            (true, _) => "monitoring",
-            (false, true) => "batch",
-            (false, false) => "interactive",
-        };
-        let [running, waiting] =
-            [max_running_count, max_waiting_count].map(|count| count.map_or("-".into(), |count| count.to_string()));
-        rows.push([id, &record.name, state, &created, header, class, &running, &waiting].map(str::to_owned));
-    }
-    let titles = ["ID", "OWNER", "STATE", "CREATED", "IDENTITY HEADER", "CLASS", "MAX RUNNING", "MAX WAITING"];
-    Ok(format_table(titles, rows.into_iter()))
 }

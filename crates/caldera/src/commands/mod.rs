@@ -8,6 +8,7 @@ mod drain;
 mod failover;
 mod generate_model;
 mod init;
+mod key_listing;
 mod keys;
 mod kv_quality;
 mod logits;

@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod apply;
+mod cache_scopes;
 mod certificates;
 mod commands;
 mod divergence;

@@ -371,6 +371,7 @@ impl<D: Database> Store<D> {
             row.lookup_keys = list_state_keys(&row.summary.state);
             if row.summary.state.is_restorable() {
                 row.max_retention_s = previous.as_ref().and_then(|previous| previous.max_retention_s);
+                row.min_retention_s = previous.as_ref().map_or(0, |previous| previous.min_retention_s);
             }
         } else {
             // The earlier part is missing only after a salvage or a local expiry, and a merge follows both.

@@ -20,6 +20,7 @@ pub(crate) struct Row {
     pub(super) usage_account: Option<(UsageAccount, u32)>,
     pub(super) forced_token_count: u32,
     pub(super) max_retention_s: Option<u32>,
+    pub(super) min_retention_s: u32,
 }
 
 impl Row {
@@ -32,6 +33,7 @@ impl Row {
             usage_account: None,
             forced_token_count: 0,
             max_retention_s: None,
+            min_retention_s: 0,
         }
     }
 
@@ -39,6 +41,7 @@ impl Row {
         self.usage_account = Some((UsageAccount::from_request(request), request.count_usage_prompt_tokens()));
         self.forced_token_count = request.sampling.forced_token_ids.len() as u32;
         self.max_retention_s = request.max_retention_s;
+        self.min_retention_s = request.metadata.min_retention_s;
     }
 
     /// Returns `None` unless the row has content that can expire.
@@ -63,7 +66,11 @@ impl Row {
             Phase::Failed(RequestError::Deleted) => i64::MIN,
             _ => self.max_retention_s.map_or(i64::MAX, |retention_s| ended_at_ms + 1000 * i64::from(retention_s)),
         };
-        Some(ExpiryTimes { ended_at_ms, deadline_ms })
+        Some(ExpiryTimes {
+            ended_at_ms,
+            kept_until_ms: ended_at_ms + 1000 * i64::from(self.min_retention_s),
+            deadline_ms,
+        })
     }
 
     pub(super) fn get_usage(&self) -> Option<Usage> {
@@ -104,6 +111,8 @@ impl Row {
 #[cfg_attr(test, derive(Serialize))]
 pub(super) struct ExpiryTimes {
     pub(super) ended_at_ms: i64,
+    /// The group's retention ends no earlier.
+    kept_until_ms: i64,
     /// The end of the request's own retention.
     pub(super) deadline_ms: i64,
 }
@@ -112,11 +121,12 @@ impl ExpiryTimes {
     pub(super) fn compute_minimum(self, other: Self) -> Self {
         Self {
             ended_at_ms: self.ended_at_ms.min(other.ended_at_ms),
+            kept_until_ms: self.kept_until_ms.min(other.kept_until_ms),
             deadline_ms: self.deadline_ms.min(other.deadline_ms),
         }
     }
 
     pub(super) fn is_due(&self, clock_ms: i64, retention_ms: u64) -> bool {
-        self.ended_at_ms.saturating_add_unsigned(retention_ms).min(self.deadline_ms) <= clock_ms
+        self.ended_at_ms.saturating_add_unsigned(retention_ms).max(self.kept_until_ms).min(self.deadline_ms) <= clock_ms
     }
 }

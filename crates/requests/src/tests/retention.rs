@@ -41,6 +41,28 @@ fn own_retention_does_not_depend_on_a_change_of_the_setting() {
 }
 
 #[test]
+fn longer_own_retention_survives_restarts_and_an_outage_and_then_ends() {
+    for has_outage in [false, true] {
+        let mut group = Group::start(2);
+        let mut request = create_request(1, 2);
+        request.metadata.min_retention_s = 3 * RETENTION_S as u32;
+        let (id, _) = group.submit_request(0, request).unwrap();
+        group.submit_request(0, create_request(2, 2)).unwrap();
+        group.run_steps(10);
+        (0..2).for_each(|rank| group.restart_node(rank, None));
+        if !has_outage {
+            group.form_epoch();
+        }
+        assert_eq!(count_requests_after(&mut group, 2 * RETENTION_S), 1);
+        if has_outage {
+            group.form_epoch();
+        }
+        assert!(group.get_disk(1).bodies.contains_key(&id));
+        assert_eq!([RETENTION_S - 100, 200].map(|duration_s| count_requests_after(&mut group, duration_s)), [1, 0]);
+    }
+}
+
+#[test]
 fn expiry_in_a_group_that_may_lack_writes_gives_503_and_keeps_the_run_of_the_absent_node() {
     for (is_cancelled, restarted_count) in [(false, 0), (true, 0), (false, 1), (true, 2)] {
         let mut group = Group::start(3);

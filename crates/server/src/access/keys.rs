@@ -4,27 +4,22 @@
 //! bits, so a fast hash suffices.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use axum::http::HeaderName;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use caldera_cluster::network::API_KEY_FILE_NAME;
-use caldera_requests::{GenerationLimit, flag_legacy_directory};
-use caldera_system::is_unreadable_block;
+use caldera_requests::GenerationLimit;
 use serde::{Deserialize, Serialize};
 
-const UNREADABLE_FILE_PREFIX: &str = "api-keys.unreadable-";
-const CORRUPT_FILE_PREFIX: &str = "api-keys.corrupt-";
-const DISABLED_FILE_PREFIX: &str = "api-keys.disabled-";
-const READ_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(2);
-const LOCK_FILE_NAME: &str = "api-keys.lock";
+use super::key_file::CORRUPT_FILE_PREFIX;
+pub use super::key_file::KeyFile;
+use super::scopes::{MAX_SCOPE_BYTE_COUNT, ScopeGrants, ScopeName};
+
 const KEY_PREFIX: &str = "sk-caldera-";
 const KEY_ID_LENGTH: usize = 12;
-const CHECKSUM_LENGTH: usize = 16;
+pub(super) const CHECKSUM_LENGTH: usize = 16;
 const MAX_NAME_LENGTH: usize = 64;
 /// The hash and the name of the record of `KeyList::create_placeholder`. No key has either.
 const PLACEHOLDER_NAME: &str = "(damaged list)";
@@ -47,6 +42,10 @@ pub enum KeyError {
     GatewayMismatch { is_gateway: bool },
     #[error("no key has this name or ID; `caldera keys list` shows them")]
     NotFound,
+    #[error("a cache scope must be NAME, LABEL=VALUE or LABEL=*, with at most {MAX_SCOPE_BYTE_COUNT} bytes")]
+    InvalidScope,
+    #[error("the key has the cache scope `{0}` for all its requests; withdraw that first, or use LABEL=VALUE")]
+    SecondDefaultScope(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +63,8 @@ pub struct KeyRecord {
     /// generation. A merge takes the maximum.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u32,
+    #[serde(default, skip_serializing_if = "ScopeGrants::is_empty")]
+    pub cache_scopes: ScopeGrants,
 }
 
 fn is_zero(value: &u32) -> bool {
@@ -82,27 +83,55 @@ pub struct KeyLimits {
     pub max_waiting_count: Option<u32>,
     /// The key may only read the status and the metrics.
     pub is_monitoring_only: bool,
+    /// From this time on, the key starts no call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_unix_s: Option<u64>,
+    /// A request may ask to be kept this long, even beyond the group's retention, so that its prompt stays cached.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub max_cache_retention_s: u32,
+}
+
+impl KeyLimits {
+    pub fn has_expired(&self) -> bool {
+        self.expires_unix_s.is_some_and(|expires_unix_s| expires_unix_s <= get_unix_s())
+    }
+}
+
+fn get_unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
 impl KeyRecord {
     /// Files keep this value, so a new field must leave it unchanged while that field has its default.
     fn compute_checksum(&self, key_hash: &str) -> String {
-        let Self { name, identity_header, created_unix_s, is_revoked, limits, generation } = self;
-        let KeyLimits { is_batch, max_running_count, max_waiting_count, is_monitoring_only } = limits;
+        let Self { name, identity_header, created_unix_s, is_revoked, limits, generation, cache_scopes } = self;
+        let KeyLimits {
+            is_batch,
+            max_running_count,
+            max_waiting_count,
+            is_monitoring_only,
+            expires_unix_s,
+            max_cache_retention_s,
+        } = limits;
         let limits = (is_batch, max_running_count, max_waiting_count, is_monitoring_only);
         let mut fields = serde_json::json!([key_hash, name, identity_header, created_unix_s, is_revoked, limits]);
         if *generation > 0 {
             fields = serde_json::json!([fields, generation]);
         }
+        if expires_unix_s.is_some() || *max_cache_retention_s > 0 || !cache_scopes.is_empty() {
+            fields = serde_json::json!([fields, expires_unix_s, max_cache_retention_s, cache_scopes]);
+        }
         blake3::hash(fields.to_string().as_bytes()).to_hex()[..CHECKSUM_LENGTH].into()
     }
 
-    /// Commutative, and permits no more than either copy. Version 0.4.0 passed records on without their limits.
+    /// Commutative, and permits no more than either copy, apart from a later grant of a cache scope. Version 0.4.0 passed
+    /// records on without their limits.
     fn merge_copy(&mut self, other: &Self) {
         // One copy was damaged before it had a checksum, and would reach another owner's requests.
         let has_two_owners = (&self.name, &self.identity_header) != (&other.name, &other.identity_header);
         let [own_limits, other_limits] = [self.limits, other.limits];
         let get_minimum = |own: Option<u32>, other| own.into_iter().chain(other).min();
+        self.cache_scopes.merge_grants(&other.cache_scopes);
         *self = Self {
             name: (&self.name).min(&other.name).clone(),
             identity_header: (&self.identity_header).min(&other.identity_header).clone(),
@@ -113,18 +142,21 @@ impl KeyRecord {
                 max_running_count: get_minimum(own_limits.max_running_count, other_limits.max_running_count),
                 max_waiting_count: get_minimum(own_limits.max_waiting_count, other_limits.max_waiting_count),
                 is_monitoring_only: own_limits.is_monitoring_only || other_limits.is_monitoring_only,
+                expires_unix_s: own_limits.expires_unix_s.into_iter().chain(other_limits.expires_unix_s).min(),
+                max_cache_retention_s: own_limits.max_cache_retention_s.min(other_limits.max_cache_retention_s),
             },
             generation: self.generation.max(other.generation),
+            cache_scopes: std::mem::take(&mut self.cache_scopes),
         };
     }
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredKeyRecord {
+pub(super) struct StoredKeyRecord {
     #[serde(flatten)]
     record: KeyRecord,
     /// Absent in the files of versions before 0.6.0.
-    checksum: Option<String>,
+    pub checksum: Option<String>,
 }
 
 /// Records by the hexadecimal BLAKE3 hash of their key.
@@ -154,6 +186,7 @@ impl KeyList {
             is_revoked: true,
             limits: KeyLimits::default(),
             generation: 0,
+            cache_scopes: ScopeGrants::default(),
         };
         Self([(PLACEHOLDER_NAME.into(), record)].into())
     }
@@ -182,9 +215,17 @@ impl KeyList {
         let parse_header = |header: &str| header.trim().parse::<HeaderName>().map(|header| header.to_string());
         let identity_header = identity_header.map(parse_header).transpose().map_err(|_| KeyError::InvalidHeader)?;
         let key = format!("{KEY_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
-        let created_unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()).max(1);
+        let created_unix_s = get_unix_s().max(1);
         let generation = self.compute_new_key_generation(&name);
-        let record = KeyRecord { name, identity_header, created_unix_s, is_revoked: false, limits, generation };
+        let record = KeyRecord {
+            name,
+            identity_header,
+            created_unix_s,
+            is_revoked: false,
+            limits,
+            generation,
+            cache_scopes: ScopeGrants::default(),
+        };
         self.0.insert(hash_key(&key), record);
         Ok(key)
     }
@@ -209,11 +250,28 @@ impl KeyList {
 
     /// Revokes the key with this ID, or every key with this name, and returns how many of them were active.
     pub fn revoke_keys(&mut self, name_or_id: &str) -> Result<usize, KeyError> {
-        let name_or_id = name_or_id.trim().to_ascii_lowercase();
-        let matches =
-            self.0.iter_mut().filter(|(hash, record)| record.name == name_or_id || get_key_id(hash) == name_or_id);
-        let active_counts = matches.map(|(_, record)| usize::from(!std::mem::replace(&mut record.is_revoked, true)));
+        let records = self.select_records(name_or_id);
+        let active_counts = records.map(|record| usize::from(!std::mem::replace(&mut record.is_revoked, true)));
         active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
+    }
+
+    /// Grants or withdraws `scope` for the active key with this ID, or for each with this name. Returns how many changed.
+    pub fn set_cache_scope(
+        &mut self,
+        name_or_id: &str,
+        scope: &ScopeName,
+        is_granted: bool,
+    ) -> Result<usize, KeyError> {
+        let records = self.select_records(name_or_id).filter(|record| !record.is_revoked);
+        let changed_counts = records.map(|record| record.cache_scopes.set_scope(scope, is_granted).map(usize::from));
+        changed_counts.reduce(|sum, count| Ok(sum? + count?)).ok_or(KeyError::NotFound)?
+    }
+
+    fn select_records(&mut self, name_or_id: &str) -> impl Iterator<Item = &mut KeyRecord> {
+        let name_or_id = name_or_id.trim().to_ascii_lowercase();
+        let is_selected =
+            move |hash: &str, record: &KeyRecord| record.name == name_or_id || get_key_id(hash) == name_or_id;
+        self.0.iter_mut().filter_map(move |(hash, record)| is_selected(hash, record).then_some(record))
     }
 
     /// Undoes the creation of every key in this list. Other nodes may have the records, so they stay, but no longer count.
@@ -311,144 +369,4 @@ pub(super) fn hash_key(key: &str) -> String {
 
 fn get_key_id(hash: &str) -> &str {
     hash.get(..KEY_ID_LENGTH).unwrap_or(hash)
-}
-
-/// The key list of one data directory. The node and `caldera keys` may use it at the same time.
-#[derive(Clone, Debug)]
-pub struct KeyFile {
-    directory: PathBuf,
-}
-
-impl KeyFile {
-    pub fn new(data_directory: &Path) -> Self {
-        Self { directory: data_directory.into() }
-    }
-
-    pub fn get_path(&self) -> PathBuf {
-        self.directory.join(API_KEY_FILE_NAME)
-    }
-
-    /// A missing file is an empty list.
-    pub fn read(&self) -> Result<KeyList, KeyError> {
-        Self::read_path(self.get_path())
-    }
-
-    pub fn read_path(path: PathBuf) -> Result<KeyList, KeyError> {
-        match std::fs::read(&path) {
-            Ok(json) => serde_json::from_slice(&json).map_err(|error| KeyError::Corrupt { path, line: error.line() }),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(KeyList::default()),
-            Err(source) => Err(KeyError::Io { path, source }),
-        }
-    }
-
-    /// Like `read`, but returns `None` if a block is still unreadable after `READ_RETRY_DELAY`.
-    pub(super) fn read_with_retry(&self) -> Result<Option<KeyList>, KeyError> {
-        for delay in [std::time::Duration::ZERO, READ_RETRY_DELAY] {
-            std::thread::sleep(delay);
-            match self.read() {
-                Err(KeyError::Io { source, .. }) if is_unreadable_block(&source) => {}
-                result => return result.map(Some),
-            }
-        }
-        tracing::warn!(path = %self.get_path().display(), "cannot read the API keys");
-        Ok(None)
-    }
-
-    /// Returns the files that `merge_keys` has renamed because it could not read them.
-    pub fn list_unreadable_paths(&self) -> Vec<PathBuf> {
-        let entries = std::fs::read_dir(&self.directory).into_iter().flatten().map_while(Result::ok);
-        let entries = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(UNREADABLE_FILE_PREFIX));
-        entries.map(|entry| entry.path()).collect()
-    }
-
-    /// Calls `flag_legacy_directory` if the list is from before version 0.6.0. Must precede `update`, which adds checksums.
-    pub fn flag_legacy_list(&self) -> Result<(), KeyError> {
-        let json = std::fs::read(self.get_path()).unwrap_or_default();
-        let records: BTreeMap<String, StoredKeyRecord> = serde_json::from_slice(&json).unwrap_or_default();
-        if records.values().all(|record| record.checksum.is_some()) {
-            return Ok(());
-        }
-        flag_legacy_directory(&self.directory).map_err(|source| KeyError::Io { path: self.directory.clone(), source })
-    }
-
-    /// Renames the list and each unreadable one, so that no node reads them again.
-    pub fn disable_files(&self) -> Result<(), KeyError> {
-        let mut paths = self.list_unreadable_paths().into_iter().chain([self.get_path()]).filter(|path| path.exists());
-        paths.try_for_each(|path| self.rename_file(path, DISABLED_FILE_PREFIX))
-    }
-
-    fn rename_file(&self, path: PathBuf, prefix: &str) -> Result<(), KeyError> {
-        let result = std::fs::rename(&path, self.directory.join(format!("{prefix}{:016x}", rand::random::<u64>())));
-        result.and_then(|()| File::open(&self.directory)?.sync_all()).map_err(|source| KeyError::Io { path, source })
-    }
-
-    /// Applies `change` under a file lock, and replaces the file atomically and durably if the list changed.
-    pub fn update<T>(&self, change: impl FnOnce(&mut KeyList) -> Result<T, KeyError>) -> Result<T, KeyError> {
-        self.update_list(|| self.read(), change)
-    }
-
-    fn update_list<T>(
-        &self,
-        read_list: impl FnOnce() -> Result<KeyList, KeyError>,
-        change: impl FnOnce(&mut KeyList) -> Result<T, KeyError>,
-    ) -> Result<T, KeyError> {
-        let create_error = |source| KeyError::Io { path: self.get_path(), source };
-        let _lock = self.lock().map_err(create_error)?;
-        let mut list = read_list()?;
-        let (result, json) = (change(&mut list)?, list.to_json());
-        // Comparing the bytes also adds the checksums to the file of an earlier version.
-        if !list.is_empty() && !std::fs::read(self.get_path()).is_ok_and(|saved_json| saved_json == json) {
-            self.write_file(API_KEY_FILE_NAME, &json).map_err(create_error)?;
-        }
-        Ok(result)
-    }
-
-    /// Adds `keys` to the file. A damaged file is replaced, but never by an empty list, with which a node on loopback
-    /// would require no key after its next start. An unreadable file is renamed first, since the error may be temporary
-    /// and the file may have the only copy of a change. A corrupt one is copied first, so that an operator can repair it.
-    pub fn merge_keys(&self, keys: &KeyList) -> Result<(), KeyError> {
-        let read_list = || match self.read_with_retry() {
-            Err(KeyError::Corrupt { path, .. }) => {
-                self.copy_corrupt_file().map(|()| KeyList::default()).map_err(|source| KeyError::Io { path, source })
-            }
-            Ok(None) => self.rename_file(self.get_path(), UNREADABLE_FILE_PREFIX).map(|()| KeyList::default()),
-            result => result.map(Option::unwrap_or_default),
-        };
-        self.update_list(read_list, |list| {
-            list.merge(keys);
-            Ok(())
-        })
-    }
-
-    /// After a rename instead, a crash would leave no list, and a node on loopback would require no key.
-    fn copy_corrupt_file(&self) -> io::Result<()> {
-        let json = std::fs::read(self.get_path())?;
-        self.write_file(&format!("{CORRUPT_FILE_PREFIX}{}", &blake3::hash(&json).to_hex()[..CHECKSUM_LENGTH]), &json)
-    }
-
-    fn lock(&self) -> io::Result<File> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
-        let file = self.create_temporary_file()?;
-        // The first process to get here provides the lock file.
-        let _ = file.persist_noclobber(self.directory.join(LOCK_FILE_NAME));
-        let file = File::open(self.directory.join(LOCK_FILE_NAME))?;
-        file.lock()?;
-        Ok(file)
-    }
-
-    fn write_file(&self, name: &str, json: &[u8]) -> io::Result<()> {
-        let mut file = self.create_temporary_file()?;
-        file.write_all(json)?;
-        file.as_file().sync_all()?;
-        file.persist(self.directory.join(name))?;
-        File::open(&self.directory)?.sync_all()
-    }
-
-    /// The file has mode 0600 and the owner of the directory, so that the node can read what root wrote.
-    fn create_temporary_file(&self) -> io::Result<tempfile::NamedTempFile> {
-        let file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        let owner_id = std::os::unix::fs::MetadataExt::uid(&self.directory.metadata()?);
-        std::os::unix::fs::fchown(file.as_file(), Some(owner_id), None)?;
-        Ok(file)
-    }
 }

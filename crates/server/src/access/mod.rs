@@ -1,13 +1,16 @@
 //! Decides whether a request may be served, and who owns it.
 
 pub mod guard;
+mod key_file;
 pub mod key_ring;
 #[cfg(test)]
 mod key_tests;
 pub mod keys;
 pub mod node_origins;
 pub mod revocation;
+pub mod scopes;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -144,10 +147,12 @@ impl AccessPolicy {
         let find_key = |hash: String| {
             Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
         };
-        extract_key(headers).and_then(|key| find_key(hash_key(&key))).map(|key| Caller(Some(key))).ok_or_else(|| {
-            let message = "send `Authorization: Bearer KEY` with an active key from `caldera keys create`";
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-        })
+        let message = match extract_key(headers).and_then(|key| find_key(hash_key(&key))) {
+            Some(key) if key.record.limits.has_expired() => "the API key has expired; ask for a new one",
+            Some(key) => return Ok(Caller(Some(key))),
+            None => "send `Authorization: Bearer KEY` with an active key from `caldera keys create`",
+        };
+        Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message))
     }
 }
 
@@ -183,6 +188,11 @@ impl Caller {
 
     pub fn get_limits(&self) -> KeyLimits {
         self.0.as_ref().map(|key| key.record.limits).unwrap_or_default()
+    }
+
+    /// Returns the cache scope of a request with `labels`, if the key has one for it.
+    pub fn select_cache_scope(&self, labels: &BTreeMap<String, String>) -> Option<String> {
+        self.0.as_ref()?.record.cache_scopes.select_scope(labels)
     }
 
     /// Returns the key's name, and for a gateway also the user, as an owner. No key name contains a slash.

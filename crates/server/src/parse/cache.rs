@@ -1,16 +1,88 @@
 //! The parameters that concern the prefix cache.
 
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::Endpoint;
-use super::fields::Fields;
+use super::fields::{Fields, normalize_name};
 use crate::error::ApiError;
 
 /// A longer value is not parsed as JSON.
 const MAX_USER_ID_BYTE_COUNT: usize = 4096;
 
+#[derive(PartialEq)]
+pub struct CacheParameters {
+    /// A hash of the parameters that divide an owner's prefix cache, if the request has any.
+    owner_partition: Option<[u8; 32]>,
+    /// A hash of `cache_salt`, which alone divides a cache scope. The other parameters identify the users who share it.
+    salt_hash: blake3::Hash,
+    /// The longest time for which a hint asks to keep the prompt cached, or 0.
+    pub retention_s: u32,
+}
+
+impl CacheParameters {
+    /// `json` is the text of `body`.
+    pub fn parse_body(endpoint: Endpoint, body: &Fields, json: &[u8]) -> Result<Self, ApiError> {
+        let salt = body.get_structured::<Value>("cache_salt", "a string without unpaired surrogates")?;
+        Ok(Self {
+            owner_partition: hash_cache_partition(endpoint, body)?,
+            salt_hash: blake3::hash(Value::from(salt.filter(|salt| salt != "")).to_string().as_bytes()),
+            retention_s: parse_retention(body, json)?,
+        })
+    }
+
+    /// Returns `NewRequest::cache_partition` of a request in the cache scope `scope`, or in its owner's cache.
+    pub fn compute_partition(&self, scope: Option<&str>) -> Option<[u8; 32]> {
+        let hash_scope = |scope: &str| *blake3::keyed_hash(self.salt_hash.as_bytes(), scope.as_bytes()).as_bytes();
+        scope.map(hash_scope).or(self.owner_partition)
+    }
+}
+
+/// Takes a whole number with the unit `s`, `m`, `h` or `d`.
+pub fn parse_duration_s(text: &str) -> Option<u32> {
+    let text = normalize_name(text);
+    let parse_count = |(unit, unit_s)| text.strip_suffix(unit)?.trim_end().parse::<u32>().ok()?.checked_mul(unit_s);
+    [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(parse_count)
+}
+
+fn parse_retention_member(object: &Fields, name: &str) -> Result<u32, ApiError> {
+    match object.get_keyword(name)?.as_deref() {
+        None | Some("" | "in_memory" | "in-memory") => Ok(0),
+        Some(text) => {
+            parse_duration_s(text).ok_or_else(|| object.create_error(name, "a duration such as `5m`, `24h` or `7d`"))
+        }
+    }
+}
+
+fn parse_retention(body: &Fields, json: &[u8]) -> Result<u32, ApiError> {
+    // Most bodies have no such member, and need not be parsed again.
+    let has_ttl =
+        [&br#""ttl""#[..], br#""TTL""#, br#""Ttl""#].iter().any(|name| memchr::memmem::find(json, name).is_some());
+    let ttl_s = if has_ttl { find_longest_ttl(body, &["system", "messages", "input", "tools"])? } else { 0 };
+    Ok(ttl_s.max(parse_retention_member(body, "prompt_cache_retention")?))
+}
+
+/// Searches the hints of `object`, and of the objects in its arrays `array_names` and in their `content`.
+fn find_longest_ttl(object: &Fields, array_names: &[&str]) -> Result<u32, ApiError> {
+    let mut longest_s = 0;
+    for name in ["cache_control", "prompt_cache_options"] {
+        if let Ok(Some(hint)) = object.get_object(name) {
+            longest_s = longest_s.max(parse_retention_member(&hint, "ttl")?);
+        }
+    }
+    for name in array_names {
+        let elements: Vec<&RawValue> = object.get_structured(name, "").unwrap_or_default().unwrap_or_default();
+        for (index, element) in elements.into_iter().enumerate() {
+            if let Ok(element) = Fields::parse_object(element, object.get_path(&format!("{name}[{index}]"))) {
+                longest_s = longest_s.max(find_longest_ttl(&element, &["content"])?);
+            }
+        }
+    }
+    Ok(longest_s)
+}
+
 /// `safety_identifier` is OpenAI's successor of `user`. An empty string equals an omitted parameter.
-pub fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
+fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
     let anthropic_metadata = if endpoint == Endpoint::Messages { body.get_object("metadata")? } else { None };
     let sources = ["cache_salt", "user", "safety_identifier"].map(|name| (body, name));
     let mut values = Vec::new();
@@ -36,4 +108,35 @@ fn remove_session_id(user_id: &str) -> Option<Value> {
     members.get("device_id")?.as_str().filter(|id| !id.is_empty())?;
     members.retain(|name, _| !["session_id", "parent_session_id"].contains(&name.as_str()));
     Some(members.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn longest_hint_at_any_position_sets_the_retention() {
+        let hinted_block = json!({"type": "text", "cache_control": {"type": "ephemeral", "ttl": "1h"}});
+        let nested_block = json!({"type": "tool_result", "content": [hinted_block]});
+        for (body, expected) in [
+            (json!({"prompt_cache_retention": "in_memory", "cache_control": {"type": "ephemeral"}}), Ok(0)),
+            (json!({"prompt_cache_retention": " 24H", "system": [hinted_block]}), Ok(86_400)),
+            (json!({"prompt_cache_options": {"ttl": "30m"}}), Ok(1800)),
+            (json!({"cache_control": {"ttl": "5m"}, "messages": [{"content": [nested_block]}]}), Ok(3600)),
+            (json!({"tools": [hinted_block], "input": "ttl"}), Ok(3600)),
+            (json!({"tools": [{"parameters": {"cache_control": {"ttl": "x"}}}]}), Ok(0)),
+            (json!({"prompt_cache_retention": "forever"}), Err("prompt_cache_retention")),
+            (json!({"system": [{"cache_control": {"ttl": "99999d"}}]}), Err("system[0].cache_control.ttl")),
+        ] {
+            let json = body.to_string().into_bytes();
+            let result = parse_retention(&Fields::parse_body(&json).unwrap(), &json);
+            assert_eq!(
+                result.map_err(|error| error.parameter.unwrap().to_string()),
+                expected.map_err(String::from),
+                "{body}"
+            );
+        }
+    }
 }

@@ -28,6 +28,7 @@ use caldera_text::SamplingDefaults;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+pub use self::cache::{CacheParameters, parse_duration_s};
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
@@ -121,8 +122,7 @@ pub struct CompletionRequest {
     /// Thinking blocks have their text only in their signature.
     pub omits_reasoning: bool,
     pub labels: BTreeMap<String, String>,
-    /// A hash of the parameters that divide an owner's prefix cache, if the request has any.
-    pub cache_partition: Option<[u8; 32]>,
+    pub cache: CacheParameters,
     pub omitted_tools: OmittedTools,
     pub responses_parameters: Option<ResponsesParameters>,
 }
@@ -162,7 +162,7 @@ pub fn parse_request(
             .map_or(Ok(false), |options| options.get_flag("include_usage"))?,
         omits_reasoning: thinking::parse_display(endpoint, &body)?,
         labels: labels::parse_labels(&body)?,
-        cache_partition: cache::hash_cache_partition(endpoint, &body)?,
+        cache: CacheParameters::parse_body(endpoint, &body, &json)?,
         omitted_tools: OmittedTools::default(),
         responses_parameters: None,
     };

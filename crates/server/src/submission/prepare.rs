@@ -23,7 +23,7 @@ use crate::submission::overflow::refuse_certain_overflow;
 use crate::submission::tokenize::join_token_texts;
 use crate::{KeyLimits, Services};
 
-/// How long a request with `store: false` can be resumed after it stops running.
+/// How long a request with `store: false` can be resumed after it stops running, unless a cache hint asks for longer.
 const UNSTORED_RETENTION_S: u32 = 900;
 
 pub struct Submission {
@@ -33,6 +33,7 @@ pub struct Submission {
     pub key_generation: u32,
     pub idempotency: Option<Idempotency>,
     pub limits: KeyLimits,
+    pub cache_scope: Option<String>,
     pub max_output_token_count: u32,
     /// Bounds the user messages that a compaction retains.
     pub retained_token_limit: usize,
@@ -174,6 +175,7 @@ pub fn prepare_call(
         key_generation,
         idempotency,
         limits,
+        cache_scope,
         max_output_token_count,
         retained_token_limit,
         model_name,
@@ -239,7 +241,7 @@ pub fn prepare_call(
             stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
             output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
             is_background: parsed.is_background,
-            cache_partition: parsed.cache_partition,
+            cache_partition: parsed.cache.compute_partition(cache_scope.as_deref()),
             presentation: Vec::new(),
             metadata: RequestMetadata {
                 key_name: key_name.clone(),
@@ -247,10 +249,12 @@ pub fn prepare_call(
                 created_unix_s: presentation.created_unix_s,
                 labels: parsed.labels.clone(),
                 choice_count: if choice_count > 1 { choice_count as u32 } else { 0 },
+                has_shared_cache: cache_scope.is_some(),
+                min_retention_s: parsed.cache.retention_s.min(limits.max_cache_retention_s),
                 ..RequestMetadata::default()
             },
             constraint_json,
-            max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S),
+            max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S.max(parsed.cache.retention_s)),
         };
         let mut choice = PreparedChoice { request, presentation: presentation.clone() };
         choice.presentation.retained_messages = retainable_messages

@@ -90,6 +90,7 @@ async fn submit_and_respond(
             key_generation: caller.get_key_generation(),
             idempotency: idempotency.clone(),
             limits: caller.get_limits(),
+            cache_scope: caller.select_cache_scope(&parsed.labels),
             max_output_token_count: state.max_output_token_count,
             retained_token_limit: if endpoint == Endpoint::Compaction {
                 state.get_usable_context_length()? / 2

@@ -90,6 +90,10 @@ struct StoredRequestMetadata {
     has_forced_prompt_copy: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     key_generation: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_shared_cache: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    min_retention_s: u32,
 }
 
 #[derive(Serialize, Deserialize)]

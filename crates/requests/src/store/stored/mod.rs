@@ -306,6 +306,8 @@ struct StoredRow<'a> {
     forced_token_count: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     max_retention_s: Option<u32>,
+    #[serde(rename = "m", default, skip_serializing_if = "is_default")]
+    min_retention_s: u32,
     /// The key and the frame of a `FrameKind::Deletion` or a `FrameKind::Expiry`.
     #[serde(rename = "d", with = "serde_bytes", default, skip_serializing_if = "is_default")]
     erasure_frame: Option<Vec<u8>>,
@@ -367,6 +369,7 @@ pub fn encode_row(
         usage_account,
         forced_token_count,
         max_retention_s,
+        min_retention_s,
     }: &Row,
 ) -> Vec<u8> {
     if state.phase == Phase::Deleted && !state.is_provisional {
@@ -383,6 +386,7 @@ pub fn encode_row(
         prompt_token_count: prompt_token_count.unwrap_or(0),
         forced_token_count: *forced_token_count,
         max_retention_s: *max_retention_s,
+        min_retention_s: *min_retention_s,
         erasure_frame: encode_erasure_frame(*id, state),
     });
     debug_assert!(payload.len() <= MAX_ROW_BYTE_COUNT, "a scan cannot find a row of {} bytes", payload.len());
@@ -412,6 +416,7 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
                 prompt_token_count,
                 forced_token_count,
                 max_retention_s,
+                min_retention_s,
                 erasure_frame: _,
             } = decode_named(frame.payload, || format!("the state of {id}"))?;
             let summary = Summary { id, state, token_count };
@@ -423,6 +428,7 @@ pub fn decode_row(frame: Frame) -> StoreResult<Row> {
                 usage_account: account.zip(Some(prompt_token_count)),
                 forced_token_count,
                 max_retention_s,
+                min_retention_s,
             })
         }
         _ => Err(StoreError::Corrupt(format!("the row of {id} holds a value of another table"))),

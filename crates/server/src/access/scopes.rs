@@ -1,0 +1,120 @@
+//! Cache scopes, in which the administrator lets several owners share cached prompts. See journal/cache-scopes.md.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use super::keys::KeyError;
+
+pub(super) const MAX_SCOPE_BYTE_COUNT: usize = 256;
+
+/// `NAME` for all requests of a key, `LABEL=VALUE` for those with that label, or `LABEL=*` for one scope for each value.
+#[derive(Clone, Debug)]
+pub struct ScopeName(String);
+
+impl FromStr for ScopeName {
+    type Err = KeyError;
+
+    fn from_str(text: &str) -> Result<Self, KeyError> {
+        let parts = Vec::from_iter(text.splitn(2, '=').map(str::trim));
+        let is_valid = text.len() <= MAX_SCOPE_BYTE_COUNT
+            && parts.iter().all(|part| !part.is_empty() && !part.contains(char::is_control));
+        is_valid.then(|| Self(parts.join("="))).ok_or(KeyError::InvalidScope)
+    }
+}
+
+/// By scope, the number of grants and withdrawals, which is odd while the key has the scope. A merge takes the maximum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScopeGrants(BTreeMap<String, u32>);
+
+impl ScopeGrants {
+    /// Returns whether no scope was ever granted.
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn list_scopes(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(|(_, change_count)| *change_count % 2 == 1).map(|(scope, _)| scope.as_str())
+    }
+
+    fn has_scope(&self, scope: &str) -> bool {
+        self.0.get(scope).is_some_and(|change_count| change_count % 2 == 1)
+    }
+
+    fn find_default_scope(&self) -> Option<&str> {
+        self.list_scopes().find(|scope| !scope.contains('='))
+    }
+
+    /// Returns whether that was a change.
+    pub(super) fn set_scope(&mut self, ScopeName(scope): &ScopeName, is_granted: bool) -> Result<bool, KeyError> {
+        if self.has_scope(scope) == is_granted {
+            return Ok(false);
+        }
+        if let Some(other) = self.find_default_scope().filter(|_| is_granted && !scope.contains('=')) {
+            return Err(KeyError::SecondDefaultScope(other.into()));
+        }
+        *self.0.entry(scope.clone()).or_default() += 1;
+        Ok(true)
+    }
+
+    pub(super) fn merge_grants(&mut self, other: &Self) {
+        for (scope, &other_count) in &other.0 {
+            let change_count = self.0.entry(scope.clone()).or_default();
+            *change_count = other_count.max(*change_count);
+        }
+    }
+
+    /// Returns the scope of a request with `labels`: that of its first granted label by name, or else the default one.
+    pub fn select_scope(&self, labels: &BTreeMap<String, String>) -> Option<String> {
+        // The label `a=b` with the value `c` must not select the scope of `a` with the value `b=c`.
+        let mut labels = labels.iter().filter(|(name, _)| !name.contains('='));
+        let label_scope = labels.find_map(|(name, value)| {
+            let scope = format!("{name}={value}");
+            (self.has_scope(&scope) || self.has_scope(&format!("{name}=*"))).then_some(scope)
+        });
+        label_scope.or_else(|| self.find_default_scope().map(String::from))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_grants(scopes: &[&str]) -> ScopeGrants {
+        let mut grants = ScopeGrants::default();
+        scopes.iter().for_each(|scope| assert!(grants.set_scope(&scope.parse().unwrap(), true).unwrap()));
+        grants
+    }
+
+    #[test]
+    fn label_selects_only_a_granted_scope() {
+        let grants = create_grants(&[" matter = P=1 ", "client=*", "team"]);
+        for (name, value, expected) in [
+            ("matter", "P=1", "matter=P=1"),
+            ("matter", "p=1", "team"),
+            ("matter", "*", "team"),
+            ("matter=P", "1", "team"),
+            ("client", "A", "client=A"),
+        ] {
+            assert_eq!(grants.select_scope(&[(name.into(), value.into())].into()).unwrap(), expected);
+        }
+        assert_eq!(create_grants(&["matter=*"]).select_scope(&BTreeMap::new()), None);
+        assert!(grants.clone().set_scope(&"other".parse().unwrap(), true).is_err());
+        assert!(["", "=a", "a= ", "a\nb", &"a".repeat(257)].iter().all(|text| text.parse::<ScopeName>().is_err()));
+    }
+
+    #[test]
+    fn old_copy_undoes_no_withdrawal_and_no_later_grant() {
+        let (mut grants, mut old_copies) = (ScopeGrants::default(), Vec::new());
+        for is_granted in [true, false, true, false] {
+            old_copies.push(grants.clone());
+            grants.set_scope(&"team".parse().unwrap(), is_granted).unwrap();
+            for mut old_copy in old_copies.clone() {
+                grants.merge_grants(&old_copy);
+                old_copy.merge_grants(&grants);
+                assert_eq!((&old_copy, grants.has_scope("team")), (&grants, is_granted));
+            }
+        }
+    }
+}
