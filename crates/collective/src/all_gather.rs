@@ -68,7 +68,7 @@ impl<'a> GatherPayloads<'a> {
 }
 
 impl Payloads for GatherPayloads<'_> {
-    fn get_task_count(&self) -> usize {
+    fn get_task_count(&self, _: usize) -> usize {
         self.range_count * self.part_task_count * self.plan.final_sums.len()
     }
 

@@ -25,7 +25,13 @@ fn set_slow_links(communicator: &mut Communicator) {
 
 fn create_shape(row_count: usize, row_bounds: &[usize]) -> SumShape {
     let row_bounds = row_bounds.iter().copied().collect();
-    SumShape { row_count, row_length: PANEL_COUNT * BLOCK_VALUE_COUNT, row_bounds, has_checksum: true }
+    SumShape {
+        row_count,
+        row_length: PANEL_COUNT * BLOCK_VALUE_COUNT,
+        row_bounds,
+        has_checksum: true,
+        is_row_major: false,
+    }
 }
 
 fn compute_total(values: &[i64]) -> i64 {
@@ -39,14 +45,20 @@ fn write_stripe(writer: &mut StripeWriter, values: &[i64], stripe_index: usize, 
     writer.write_stripe(stripe_index, StripeBlocks::Wide(blocks), PANEL_COUNT, checksum);
 }
 
+/// Returns the sums of the values of `seed`, with zeros in the rows of other members.
+fn compute_result(shape: &SumShape, seed: u64, communicator: &Communicator) -> Vec<i64> {
+    let (rank, rank_count) = (communicator.get_rank(), communicator.get_rank_count());
+    let mut sums = compute_sum(seed, rank_count, shape.row_count * shape.row_length);
+    if let Some(&[start, end]) = shape.row_bounds.get(rank..rank + 2) {
+        sums[..start * shape.row_length].fill(0);
+        sums[end * shape.row_length..].fill(0);
+    }
+    sums
+}
+
 /// Completes the reduction of the values of `seed`, asserts its sums, and returns its checksum difference.
 fn finish_reduction(links: (&mut Communicator, &ThreadPool), shape: &SumShape, seed: u64, wait: Wait) -> i64 {
-    let (rank, rank_count, pool) = (links.0.get_rank(), links.0.get_rank_count(), links.1);
-    let mut expected = compute_sum(seed, rank_count, shape.row_count * shape.row_length);
-    if let Some(&[start, end]) = shape.row_bounds.get(rank..rank + 2) {
-        expected[..start * shape.row_length].fill(0);
-        expected[end * shape.row_length..].fill(0);
-    }
+    let (expected, pool) = (compute_result(shape, seed, links.0), links.1);
     let result = Mutex::new(vec![0_i64; expected.len()]);
     let add_tile = |tile: &Tile, sums: &[i64]| {
         let blocks = tile.panels.clone().flat_map(|panel| tile.rows.clone().map(move |row| row * PANEL_COUNT + panel));
@@ -80,6 +92,13 @@ fn run_reduction(
     finish_reduction((communicator, pool), shape, seed, wait)
 }
 
+fn generate_bounds(rng: &mut impl RngExt, row_count: usize, rank_count: usize) -> Vec<usize> {
+    let mut bounds: Vec<_> = (1..rank_count).map(|_| rng.random_range(0..=row_count)).collect();
+    bounds.extend([0, row_count]);
+    bounds.sort_unstable();
+    bounds
+}
+
 fn list_topologies() -> impl Iterator<Item = (u64, Topology)> {
     let named =
         TopologyKind::ALL.into_iter().flat_map(|kind| [1, 2, 7, 8].map(|count| kind.build_topology(count).unwrap()));
@@ -93,9 +112,7 @@ fn reduce_scatter_and_all_gather_follow_uneven_bounds() {
         run_group(&topology, |communicator, pool| {
             let mut rng = create_rng(seed);
             for (row_count, wait) in [(1, Wait::None), (30, Wait::BLOCKING), (90, Wait::None), (90, Wait::BLOCKING)] {
-                let mut bounds: Vec<_> = (1..rank_count).map(|_| rng.random_range(0..=row_count)).collect();
-                bounds.extend([0, row_count]);
-                bounds.sort_unstable();
+                let bounds = generate_bounds(&mut rng, row_count, rank_count);
                 let mut difference =
                     [run_reduction((communicator, pool), &create_shape(row_count, &bounds), seed, wait)];
                 communicator.all_reduce(pool, &mut difference).unwrap();
@@ -119,6 +136,32 @@ fn every_schedule_reduces_ranges_and_their_checksum() {
                 for wait in [Wait::None, Wait::BLOCKING] {
                     assert_eq!(run_reduction((communicator, pool), &shape, seed, wait), rank_count as i64);
                 }
+            }
+        });
+    }
+}
+
+#[test]
+fn row_major_reductions_leave_their_rows_and_zero_the_others() {
+    for (seed, topology) in list_topologies() {
+        let rank_count = topology.get_rank_count();
+        run_group(&topology, |communicator, pool| {
+            let mut rng = create_rng(seed);
+            for (row_count, wait) in [(1, Wait::None), (7, Wait::BLOCKING), (90, Wait::None), (90, Wait::BLOCKING)] {
+                let bounds = generate_bounds(&mut rng, row_count, rank_count);
+                for (bounds, copy_count) in [(&bounds[..], 1), (&[], rank_count)] {
+                    let shape = SumShape { is_row_major: true, ..create_shape(row_count, bounds) };
+                    let mut sums = generate_values(seed, communicator.get_rank(), row_count * shape.row_length);
+                    let checksum = compute_total(&sums).wrapping_add(1);
+                    let checksum = complete_operation((communicator, pool), |communicator| {
+                        communicator.poll_row_major_reduction(pool, 1, (&shape, &mut sums, checksum), wait)
+                    });
+                    assert!(sums == compute_result(&shape, seed, communicator), "{topology:?} {shape:?}");
+                    let mut difference = [checksum.wrapping_sub(compute_total(&sums))];
+                    communicator.all_reduce(pool, &mut difference).unwrap();
+                    assert_eq!(difference, [(copy_count * rank_count) as i64], "{topology:?} {bounds:?}");
+                }
+                set_slow_links(communicator);
             }
         });
     }

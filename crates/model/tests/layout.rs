@@ -18,7 +18,7 @@ fn choose_layout(
     segment_lengths: &[usize],
 ) -> (Option<usize>, bool, bool) {
     let estimator = AllReduceEstimator::new(&Topology::mesh(rank_count).unwrap(), model);
-    let BatchLayout { split_row, has_scattered_rows, has_joint_experts } =
+    let BatchLayout { split_row, has_scattered_rows, has_joint_experts, .. } =
         LayoutEstimate::choose_fastest(config, work, &estimator, segment_lengths).layout;
     (split_row, has_scattered_rows, has_joint_experts)
 }

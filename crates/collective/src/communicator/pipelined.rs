@@ -8,17 +8,20 @@ use super::{Communicator, MAX_VALUE_COUNT};
 use crate::all_gather::{GatherPayloads, GatheredRows};
 use crate::channel::{Channel, OperationShape, PendingOperation, Wait};
 use crate::error::CollectiveError;
-use crate::pipeline::{CallResult, PipelineCall, PipelineThread};
+use crate::pipeline::{CallResult, PipelineCall, PipelineThread, RangeSplit};
 use crate::reduction::packing::BLOCK_VALUE_COUNT;
-use crate::reduction::{MAX_DRIVER_VALUE_COUNT, StripeWriter, SumConsumer, SumPayloads, SumShape, Tile};
+use crate::reduction::{MAX_DRIVER_VALUE_COUNT, StripeWriter, SumConsumer, SumPayloads, SumShape, SumTarget};
 use crate::transport::frame::{BLOCKING_CHANNEL, MAX_PAYLOAD_BYTE_COUNT, Operation};
+
+/// The threads share the sum of a row-major bucket if each then gets this many values.
+const MIN_SHARED_VALUE_COUNT: usize = 512;
 
 type Kernel<'a> = &'a (dyn Fn(&mut StripeWriter) + Sync);
 
 /// The data of one call.
 enum Content<'a> {
     /// The kernel runs only in the first call.
-    Sums(Kernel<'a>, SumConsumer<'a>),
+    Sums(Kernel<'a>, SumTarget<'a>),
     /// With the largest row count of a member.
     Rows(GatheredRows<'a>, usize),
 }
@@ -26,7 +29,8 @@ enum Content<'a> {
 impl Communicator {
     /// Replaces `values` by their wrapping sum over all ranks.
     pub fn all_reduce(&mut self, pool: &ThreadPool, values: &mut [i64]) -> Result<(), CollectiveError> {
-        self.advance_all_reduce(pool, BLOCKING_CHANNEL, values, Wait::BLOCKING)
+        let shape = &SumShape::from_value_count(values.len());
+        self.advance_row_major_reduction(pool, BLOCKING_CHANNEL, (shape, values, 0), Wait::BLOCKING).map(drop)
     }
 
     /// Starts or continues an all-reduce on `channel`. Until it is ready, the caller passes the same `values` and does
@@ -38,9 +42,22 @@ impl Communicator {
         values: &mut [i64],
         wait: Wait<'_>,
     ) -> Poll<Result<(), CollectiveError>> {
+        let shape = &SumShape::from_value_count(values.len());
+        self.poll_row_major_reduction(pool, channel, (shape, values, 0), wait).map_ok(drop)
+    }
+
+    /// Like `poll_all_reduce`, for the values of a row-major shape and their checksum. Returns the reduced checksum. A
+    /// reduce-scatter zeroes the rows of the other members, and returns one term of that checksum on each.
+    pub fn poll_row_major_reduction(
+        &mut self,
+        pool: &ThreadPool,
+        channel: usize,
+        sums: (&SumShape, &mut [i64], i64),
+        wait: Wait<'_>,
+    ) -> Poll<Result<i64, CollectiveError>> {
         self.check_channel(channel)?;
-        self.advance_all_reduce(pool, channel, values, wait)?;
-        self.poll_result(channel, ())
+        let checksum = self.advance_row_major_reduction(pool, channel, sums, wait)?;
+        self.poll_result(channel, checksum)
     }
 
     /// Returns the number of column ranges in which a reduction of `shape` is sent.
@@ -70,8 +87,8 @@ impl Communicator {
         let describe = || format!("channel {channel} has an unfinished operation");
         self.check_argument(self.channels[channel].pending.is_none(), describe)?;
         let shape = self.set_sum_shape(channel, shape, stripe_count)?;
-        let consumer = SumConsumer { prefetch_tile: &|_| {}, consume_sums: &|_, _| 0 };
-        Ok(self.advance_operation(pool, channel, shape, Content::Sums(run_kernel, consumer), Wait::None)?.kernel_ns)
+        let target = SumTarget::Consumer(SumConsumer { prefetch_tile: &|_| {}, consume_sums: &|_, _| 0 });
+        Ok(self.advance_operation(pool, channel, shape, Content::Sums(run_kernel, target), Wait::None)?.kernel_ns)
     }
 
     /// Continues the reduction on `channel`, like `poll_all_reduce`. The last call passes this rank's part of the result to
@@ -90,7 +107,8 @@ impl Communicator {
             let error = CollectiveError::InvalidArgument(format!("channel {channel} has no unfinished reduction"));
             return Poll::Ready(Err(self.transport.monitor.record_error(error)));
         };
-        let result = self.advance_operation(pool, channel, shape, Content::Sums(&|_| {}, consumer), wait)?;
+        let result =
+            self.advance_operation(pool, channel, shape, Content::Sums(&|_| {}, SumTarget::Consumer(consumer)), wait)?;
         self.poll_result(channel, result.total)
     }
 
@@ -142,7 +160,10 @@ impl Communicator {
             [] => (Operation::AllReduce, self.select_plan(size)),
             _ => (Operation::ReduceScatter, estimator.costs.len()),
         };
-        let split = estimator.split_reduction(plan_index, size, shape.get_panel_count());
+        let split = match shape.is_row_major {
+            true => RangeSplit { range_count: 1, early_range_count: 0 },
+            false => estimator.split_reduction(plan_index, size, shape.get_panel_count()),
+        };
         OperationShape { operation, plan_index, round_count: self.count_rounds(plan_index), split, stripe_count, size }
     }
 
@@ -168,37 +189,59 @@ impl Communicator {
         Ok(operation)
     }
 
-    fn advance_all_reduce(
+    /// Returns the reduced checksum, once the operation is complete.
+    fn advance_row_major_reduction(
         &mut self,
         pool: &ThreadPool,
         channel: usize,
-        values: &mut [i64],
+        (sum_shape, values, checksum): (&SumShape, &mut [i64], i64),
         wait: Wait<'_>,
-    ) -> Result<(), CollectiveError> {
-        let shape = SumShape { row_count: 1, row_length: values.len(), ..SumShape::default() };
+    ) -> Result<i64, CollectiveError> {
+        let describe = || format!("{sum_shape:?} does not describe {} row-major values", values.len());
+        let has_whole_blocks = sum_shape.row_count == 1 || sum_shape.row_length.is_multiple_of(BLOCK_VALUE_COUNT);
+        let is_valid = sum_shape.is_row_major && has_whole_blocks && sum_shape.get_value_count() == values.len();
+        self.check_argument(is_valid, describe)?;
         let thread_count = pool.get_thread_count();
-        let stripe_count =
-            self.count_ranges(&shape) * if values.len() > MAX_DRIVER_VALUE_COUNT { thread_count } else { 1 };
-        let (shape, values) = (self.set_sum_shape(channel, &shape, stripe_count)?, SharedSlice::new(values));
-        let get_indexes =
-            |tile: &Tile| tile.panels.start * BLOCK_VALUE_COUNT..values.len().min(tile.panels.end * BLOCK_VALUE_COUNT);
+        let stripe_count = self.count_row_major_stripes(sum_shape, thread_count);
+        let (shape, values) = (self.set_sum_shape(channel, sum_shape, stripe_count)?, &SharedSlice::new(values));
+        let own_rows = self.routes.plans.get(shape.plan_index).and_then(|plan| {
+            let bucket = plan.final_sums.first()?.partial.bucket;
+            sum_shape.row_bounds.get(bucket..bucket + 2)
+        });
+        let kept_indexes =
+            own_rows.map_or(0..usize::MAX, |rows| rows[0] * sum_shape.row_length..rows[1] * sum_shape.row_length);
         let pack_values = |writer: &mut StripeWriter| {
-            for stripe_index in (writer.get_thread_index()..stripe_count).step_by(thread_count) {
-                writer.pack_stripe(stripe_index, 0, |packer, tile, widths, output| {
-                    // SAFETY: the values of a stripe are written only after it is packed.
-                    packer.pack_values(unsafe { values.get(get_indexes(tile)) }, widths, output)
+            let get_first_stripe = |thread_index: usize| (thread_index * stripe_count).div_ceil(thread_count);
+            let thread_index = writer.get_thread_index();
+            for stripe_index in get_first_stripe(thread_index)..get_first_stripe(thread_index + 1) {
+                let checksum = if stripe_index == 0 { checksum } else { 0 };
+                writer.pack_stripe(stripe_index, checksum, |packer, tile, widths, output| {
+                    let indexes = tile.locate_values(values.len());
+                    // SAFETY: the tiles are disjoint, and a task accesses one only after its stripe is packed.
+                    let values = unsafe { values.get_mut(indexes.clone()) };
+                    let byte_count = packer.pack_values(values, widths, output);
+                    if !kept_indexes.contains(&indexes.start) {
+                        values.fill(0);
+                    }
+                    byte_count
                 });
             }
         };
-        let store_sums = |tile: &Tile, sums: &[i64]| {
-            // SAFETY: as above, and the tiles are disjoint.
-            let values = unsafe { values.get_mut(get_indexes(tile)) };
-            values.copy_from_slice(&sums[..values.len()]);
-            0
+        let content = Content::Sums(&pack_values, SumTarget::Values(values));
+        Ok(self.advance_operation(pool, channel, shape, content, wait)?.total)
+    }
+
+    /// No stripe is empty, unless there are no values.
+    fn count_row_major_stripes(&self, shape: &SumShape, thread_count: usize) -> usize {
+        let OperationShape { plan_index, size, .. } = self.describe_reduction(shape, 0);
+        let stripe_count = match self.routes.plans.get(plan_index) {
+            _ if size <= MAX_DRIVER_VALUE_COUNT => 1,
+            Some(plan) if size >= thread_count * plan.bucket_count * MIN_SHARED_VALUE_COUNT => {
+                thread_count * plan.bucket_count
+            }
+            _ => thread_count,
         };
-        let prefetch_tile = &|tile: &Tile| values.prefetch_for_write(get_indexes(tile));
-        let consumer = SumConsumer { prefetch_tile, consume_sums: &store_sums };
-        self.advance_operation(pool, channel, shape, Content::Sums(&pack_values, consumer), wait).map(drop)
+        stripe_count.min(shape.get_panel_count().max(1))
     }
 
     /// Starts an operation if `channel` has none, and runs the phases that `wait` allows. An unfinished operation remains
@@ -236,10 +279,10 @@ impl Communicator {
         let call = PipelineCall { plan, split, id: pending.id, generation, end_phase, idle: wait.get_idle_callback() };
         let (range_count, start_ns) = (split.range_count, get_monotonic_ns());
         let result = match content {
-            Content::Sums(run_kernel, consumer) => {
+            Content::Sums(run_kernel, target) => {
                 let (shape, pieces, packer) = (&channel.sum_shape, &channel.pieces, self.packer);
                 let payloads =
-                    &SumPayloads { plan, shape, range_count, stripe_count, packer, pieces, generation, consumer };
+                    &SumPayloads { plan, shape, range_count, stripe_count, packer, pieces, generation, target };
                 let run_kernel = |thread: &mut PipelineThread| run_kernel(&mut StripeWriter { payloads, thread });
                 let run_kernel = (phases.start == 0).then_some(&run_kernel as _);
                 channel.pipeline.run_call(pool, &mut self.transport, call, payloads, run_kernel)

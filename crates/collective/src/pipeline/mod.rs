@@ -34,8 +34,8 @@ pub(crate) struct RangeSplit {
 
 /// The content of an operation's frames. No method waits.
 pub(crate) trait Payloads: Sync {
-    /// Returns the number of tasks in each stage. Their ranges ascend.
-    fn get_task_count(&self) -> usize;
+    /// Returns the number of tasks in `stage`. Their ranges ascend.
+    fn get_task_count(&self, stage: usize) -> usize;
 
     /// Prepares the calling thread for a task of the last stage.
     fn prefetch_output(&self, task_index: usize);
@@ -61,8 +61,8 @@ pub(crate) trait Payloads: Sync {
 pub(crate) struct Task {
     pub(crate) stage: usize,
     pub(crate) index: usize,
-    /// A bit for each input that an earlier attempt has found and prefetched.
-    pub(crate) prefetched_inputs: u32,
+    /// A bit for each input that an earlier attempt has prefetched or added.
+    pub(crate) seen_inputs: u64,
 }
 
 pub(crate) type TaskResult = Result<Option<i64>, CollectiveError>;

@@ -173,15 +173,15 @@ impl PipelineThread<'_> {
             state.sends.push(Position { round: plan.find_send_round(link, 0), range: 0 });
             state.receives.push(Position { round: plan.find_receive_round(link, 0), range: 0 });
         }
-        let first_task = plan.task_threads.binary_search(&self.thread_index).ok();
-        if let Some(task_index) = first_task.filter(|&index| index < self.payloads.get_task_count()) {
+        if let Ok(task_index) = plan.task_threads.binary_search(&self.thread_index) {
             let has_tasks = |&stage: &usize| {
-                plan.rounds.get(stage).is_none_or(|round| round.sums.iter().any(|sum| sum.is_computed()))
+                task_index < self.payloads.get_task_count(stage)
+                    && plan.rounds.get(stage).is_none_or(|round| round.sums.iter().any(|sum| sum.is_computed()))
             };
             state.tasks.extend((0..=plan.rounds.len()).filter(has_tasks).map(|stage| Task {
                 stage,
                 index: task_index,
-                prefetched_inputs: 0,
+                seen_inputs: 0,
             }));
             state.prefetch_index = task_index;
         }
@@ -304,7 +304,8 @@ impl PipelineThread<'_> {
     fn prefetch_output(&mut self, task_count: usize) -> bool {
         let Some(task) = self.state.tasks.last().filter(|_| self.call.end_phase.is_none()) else { return false };
         let (index, stride) = (self.state.prefetch_index, self.call.plan.task_threads.len());
-        let is_needed = index < self.payloads.get_task_count().min(task.index + task_count * stride);
+        let is_needed =
+            index < self.payloads.get_task_count(self.call.plan.rounds.len()).min(task.index + task_count * stride);
         if is_needed {
             self.payloads.prefetch_output(index);
             self.state.prefetch_index += stride;
@@ -322,9 +323,9 @@ impl PipelineThread<'_> {
                 continue;
             };
             (self.state.total, pass.has_progressed) = (self.state.total.wrapping_add(term), true);
-            task.prefetched_inputs = 0;
+            task.seen_inputs = 0;
             task.index += self.call.plan.task_threads.len();
-            if task.index >= self.payloads.get_task_count() {
+            if task.index >= self.payloads.get_task_count(task.stage) {
                 self.state.tasks.remove(index);
             }
             break;

@@ -2,7 +2,10 @@
 //!
 //! A *panel* is a column of blocks. The ranges and the stripes both split the panels evenly, and each stripe lies in one
 //! range. Ranks may use different stripe counts, because a packed sum lists its blocks panel by panel.
+//!
+//! A *row-major* reduction treats the matrix as one long row, which has one range, and leaves its result in that memory.
 
+mod in_place;
 pub mod packed_sum;
 pub mod packing;
 mod payloads;
@@ -10,7 +13,7 @@ mod payloads;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use caldera_system::{MAX_RANK_COUNT, split_evenly};
+use caldera_system::{MAX_RANK_COUNT, SharedSlice, split_evenly};
 
 use self::packing::{BLOCK_VALUE_COUNT, BlockGrid, Packer};
 pub(crate) use self::payloads::{Piece, SumPayloads};
@@ -28,11 +31,26 @@ pub struct SumShape {
     pub row_bounds: ArrayVec<usize, { MAX_RANK_COUNT + 1 }>,
     /// Whether the checksums of the stripes are reduced with the sums.
     pub has_checksum: bool,
+    /// It is true for `Communicator::poll_row_major_reduction`, and false for `Communicator::begin_reduction`.
+    pub is_row_major: bool,
 }
 
 impl SumShape {
-    pub(crate) fn get_panel_count(&self) -> usize {
+    /// Returns the shape of a plain all-reduce.
+    pub(crate) fn from_value_count(value_count: usize) -> Self {
+        Self { row_count: 1, row_length: value_count, is_row_major: true, ..Self::default() }
+    }
+
+    fn get_row_block_count(&self) -> usize {
         self.row_length.div_ceil(BLOCK_VALUE_COUNT)
+    }
+
+    pub(crate) fn get_panel_count(&self) -> usize {
+        self.get_row_block_count() * if self.is_row_major { self.row_count } else { 1 }
+    }
+
+    fn get_panel_height(&self) -> usize {
+        if self.is_row_major { 1 } else { self.row_count }
     }
 
     pub(crate) fn get_value_count(&self) -> usize {
@@ -51,6 +69,11 @@ impl Tile {
     fn get_block_count(&self) -> usize {
         self.rows.len() * self.panels.len()
     }
+
+    /// Returns the indexes of the tile's values in a single row of `value_count`.
+    pub(crate) fn locate_values(&self, value_count: usize) -> Range<usize> {
+        self.panels.start * BLOCK_VALUE_COUNT..value_count.min(self.panels.end * BLOCK_VALUE_COUNT)
+    }
 }
 
 /// Takes the result of a reduction, on all threads.
@@ -60,6 +83,14 @@ pub struct SumConsumer<'a> {
     pub prefetch_tile: &'a (dyn Fn(&Tile) + Sync),
     /// Receives the sums of disjoint tiles, panel by panel, and returns their wrapping total.
     pub consume_sums: &'a (dyn Fn(&Tile, &[i64]) -> i64 + Sync),
+}
+
+/// What receives the result of a reduction.
+#[derive(Clone, Copy)]
+pub(crate) enum SumTarget<'a> {
+    Consumer(SumConsumer<'a>),
+    /// The input of a row-major reduction.
+    Values(&'a SharedSlice<'a, i64>),
 }
 
 /// The sums of one stripe. The block of a row and a panel is at `row * row_stride + panel offset`.

@@ -11,7 +11,7 @@ use crossbeam_utils::CachePadded;
 
 use super::packed_sum::{PackedSum, PackedSumHeader};
 use super::packing::{BLOCK_VALUE_COUNT, MAX_BLOCK_BYTE_COUNT, PackedReader, Packer};
-use super::{SumConsumer, SumShape, Tile};
+use super::{SumConsumer, SumShape, SumTarget, Tile};
 use crate::bytes::{SLACK_BYTE_COUNT, read_array, reserve_bytes};
 use crate::error::LinkError;
 use crate::pipeline::{Inboxes, PartEnds, Payloads, Published, Task, TaskResult};
@@ -19,7 +19,7 @@ use crate::schedule::{PartialId, RankPlan, Sum};
 
 /// Sums pass through a stack buffer of this many blocks.
 const BUFFER_BLOCK_COUNT: usize = 32;
-const CHECKSUM_BYTE_COUNT: usize = size_of::<i64>();
+pub(super) const CHECKSUM_BYTE_COUNT: usize = size_of::<i64>();
 /// While a link's thread copies one piece from another core, it prefetches this much of a later one.
 const PREFETCHED_PIECE_BYTE_COUNT: usize = 2 << 10;
 /// The inputs and the output of a larger tile would not stay in the L2 cache.
@@ -51,12 +51,12 @@ pub(crate) struct SumPayloads<'a> {
     /// Indexed by `stage * stripe_count + stripe_index`.
     pub(crate) pieces: &'a [Piece],
     pub(crate) generation: u64,
-    pub(crate) consumer: SumConsumer<'a>,
+    pub(crate) target: SumTarget<'a>,
 }
 
-type Readers<'a> = ArrayVec<PackedReader<'a>, MAX_RANK_COUNT>;
+pub(super) type Readers<'a> = ArrayVec<PackedReader<'a>, MAX_RANK_COUNT>;
 
-fn read_checksum(bytes: &[u8], offset: usize) -> i64 {
+pub(super) fn read_checksum(bytes: &[u8], offset: usize) -> i64 {
     i64::from_le_bytes(read_array(bytes, offset))
 }
 
@@ -72,13 +72,17 @@ fn split_tile(Tile { rows, panels }: Tile) -> impl Iterator<Item = Tile> {
 
 impl<'a> SumPayloads<'a> {
     /// Returns the blocks of `bucket` in `range`.
-    fn get_bucket_tile(&self, range: usize, bucket: usize) -> Tile {
+    pub(super) fn get_bucket_tile(&self, range: usize, bucket: usize) -> Tile {
         let (panel_count, bucket_count) = (self.shape.get_panel_count(), self.plan.bucket_count);
         if let Some(&[start, end]) = self.shape.row_bounds.get(bucket..bucket + 2) {
+            if self.shape.is_row_major {
+                let row_block_count = self.shape.get_row_block_count();
+                return Tile { rows: 0..1, panels: start * row_block_count..end * row_block_count };
+            }
             return Tile { rows: start..end, panels: split_evenly(panel_count, self.range_count, range) };
         }
         let panels = split_evenly(panel_count, self.range_count * bucket_count, range * bucket_count + bucket);
-        Tile { rows: 0..self.shape.row_count, panels }
+        Tile { rows: 0..self.shape.get_panel_height(), panels }
     }
 
     fn get_range(&self, stripe_index: usize) -> usize {
@@ -86,7 +90,7 @@ impl<'a> SumPayloads<'a> {
     }
 
     /// Returns the stripes that contain `panels`.
-    fn find_stripes(&self, panels: &Range<usize>) -> Range<usize> {
+    pub(super) fn find_stripes(&self, panels: &Range<usize>) -> Range<usize> {
         let find_stripe = |panel: usize| ((panel + 1) * self.stripe_count - 1) / self.shape.get_panel_count();
         if panels.is_empty() { 0..0 } else { find_stripe(panels.start)..find_stripe(panels.end - 1) + 1 }
     }
@@ -98,7 +102,12 @@ impl<'a> SumPayloads<'a> {
         (!panels.is_empty()).then(|| Tile { rows: rows.clone(), panels })
     }
 
-    fn find_stripe_part(&self, stage: usize, stripe_index: usize, part_index: usize) -> Option<(&'a [u8], usize)> {
+    pub(super) fn find_stripe_part(
+        &self,
+        stage: usize,
+        stripe_index: usize,
+        part_index: usize,
+    ) -> Option<(&'a [u8], usize)> {
         let stripe = self.pieces[stage * self.stripe_count + stripe_index].stripe.get_value(self.generation)?;
         Some(stripe.part_ends.select_part(&stripe.bytes, part_index))
     }
@@ -111,7 +120,7 @@ impl<'a> SumPayloads<'a> {
 
     fn get_header(&self, range: usize, partial: PartialId) -> PackedSumHeader {
         let tile = self.get_bucket_tile(range, partial.bucket);
-        let first_block = tile.panels.start * self.shape.row_count + tile.rows.start * tile.panels.len();
+        let first_block = tile.panels.start * self.shape.get_panel_height() + tile.rows.start * tile.panels.len();
         let blocks = first_block..first_block + tile.get_block_count();
         PackedSumHeader { value_count: self.shape.get_value_count(), blocks, coverage: partial.coverage }
     }
@@ -235,10 +244,10 @@ impl<'a> SumPayloads<'a> {
     fn prefetch_operands(&self, inboxes: Inboxes, task: &mut Task, sum: &Sum, tile: &Tile) {
         let range = self.get_range(task.index);
         for (index, &operand) in sum.operands.iter().enumerate() {
-            if task.prefetched_inputs >> index & 1 == 0
+            if task.seen_inputs >> index & 1 == 0
                 && let Some((padded_bytes, _)) = inboxes.find_part(range, operand)
             {
-                task.prefetched_inputs |= 1 << index;
+                task.seen_inputs |= 1 << index;
                 let bucket_tile = self.get_bucket_tile(range, sum.partial.bucket);
                 PackedSum { padded_bytes, block_count: bucket_tile.get_block_count() }
                     .create_reader((tile.panels.start - bucket_tile.panels.start) * tile.rows.len())
@@ -259,21 +268,29 @@ impl<'a> SumPayloads<'a> {
 }
 
 impl Payloads for SumPayloads<'_> {
-    fn get_task_count(&self) -> usize {
-        self.stripe_count
+    fn get_task_count(&self, stage: usize) -> usize {
+        let is_in_place = matches!(self.target, SumTarget::Values(_)) && stage == self.plan.rounds.len();
+        if is_in_place { self.count_in_place_tasks() } else { self.stripe_count }
     }
 
     fn prefetch_output(&self, stripe_index: usize) {
+        let SumTarget::Consumer(consumer) = self.target else { return };
         let get_tile = |sum: &Sum| self.get_bucket_tile(self.get_range(stripe_index), sum.partial.bucket);
         let tiles = self.plan.final_sums.iter().filter_map(|sum| self.select_stripe(&get_tile(sum), stripe_index));
         tiles
             .filter(|tile| tile.get_block_count() <= MAX_PREFETCHED_BLOCK_COUNT)
-            .for_each(|tile| (self.consumer.prefetch_tile)(&tile));
+            .for_each(|tile| (consumer.prefetch_tile)(&tile));
     }
 
     /// The term of a task of the last stage is its part of the reduced checksum, less the total of the consumed sums.
     unsafe fn try_run_task(&self, inboxes: Inboxes, task: &mut Task) -> TaskResult {
         let Task { stage, index: stripe_index, .. } = *task;
+        let consumer = match self.target {
+            _ if stage < self.plan.rounds.len() => None,
+            SumTarget::Consumer(consumer) => Some(consumer),
+            // SAFETY: the caller's guarantee, and only the packing of stripes reads the values.
+            SumTarget::Values(values) => return Ok(unsafe { self.try_add_inputs(inboxes, task, values) }),
+        };
         if self.find_stripe_part(0, stripe_index, 0).is_none() {
             return Ok(None);
         }
@@ -290,7 +307,7 @@ impl Payloads for SumPayloads<'_> {
             self.prefetch_operands(inboxes, task, sum, &tile);
             return Ok(None);
         }
-        if round.is_some() {
+        let Some(SumConsumer { consume_sums, .. }) = consumer else {
             self.publish_stripe((stage, stripe_index), sums.iter().map(get_tile), |index, tile, mut widths, output| {
                 let (mut readers, checksum) = self.create_readers(inboxes, &sums[index], stripe_index, &tile);
                 let mut byte_count = 0;
@@ -301,13 +318,11 @@ impl Payloads for SumPayloads<'_> {
                 (byte_count, checksum)
             });
             return Ok(Some(0));
-        }
+        };
         let mut total = 0_i64;
         for (sum, tile) in sums.iter().filter_map(|sum| Some((sum, get_tile(sum)?))) {
             let (mut readers, checksum) = self.create_result_readers(inboxes, sum, stripe_index, &tile);
-            self.visit_sums(tile, &mut readers, |tile, sums| {
-                total = total.wrapping_sub((self.consumer.consume_sums)(tile, sums))
-            });
+            self.visit_sums(tile, &mut readers, |tile, sums| total = total.wrapping_sub(consume_sums(tile, sums)));
             total = total.wrapping_add(checksum);
         }
         Ok(Some(total))

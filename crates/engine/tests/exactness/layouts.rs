@@ -16,14 +16,16 @@ use crate::model::{TestModel, create_token_ids};
 const RANK_COUNT: usize = 3;
 const SEGMENT_ROW_COUNT: usize = 7;
 pub const SCATTERED_ROWS: BatchLayout =
-    BatchLayout { split_row: None, has_scattered_rows: true, has_joint_experts: false };
+    BatchLayout { split_row: None, has_scattered_rows: true, has_joint_experts: false, has_row_major_sums: false };
 /// With it, the executor chooses the segments of each micro-batch, and so changes their order.
-const BALANCED: BatchLayout = BatchLayout { split_row: Some(0), has_scattered_rows: false, has_joint_experts: true };
-const LAYOUTS: [BatchLayout; 4] = [
+const BALANCED: BatchLayout =
+    BatchLayout { split_row: Some(0), has_scattered_rows: false, has_joint_experts: true, has_row_major_sums: false };
+const LAYOUTS: [BatchLayout; 5] = [
     SCATTERED_ROWS,
     BALANCED,
-    BatchLayout { split_row: Some(10), has_scattered_rows: false, has_joint_experts: true },
-    BatchLayout { split_row: Some(14), has_scattered_rows: true, has_joint_experts: true },
+    BatchLayout { split_row: Some(10), has_scattered_rows: false, has_joint_experts: true, has_row_major_sums: false },
+    BatchLayout { split_row: Some(14), has_scattered_rows: true, has_joint_experts: true, has_row_major_sums: false },
+    BatchLayout { has_row_major_sums: true, ..SCATTERED_ROWS },
 ];
 
 pub struct TestRank {
@@ -125,7 +127,7 @@ fn an_interrupted_pass_leaves_nothing_in_the_next_batch() {
     let model = TestModel::generate("tiny-moe");
     let (mut ranks, token_ids) = (load_ranks([&model; RANK_COUNT]), create_token_ids(1, 3 * SEGMENT_ROW_COUNT));
     let expected = compute_result(&mut ranks, &token_ids, BatchLayout::default());
-    for (layout, collective_count) in LAYOUTS.into_iter().zip([5, 5, 5, 10]) {
+    for (layout, collective_count) in LAYOUTS.into_iter().zip([5, 5, 5, 10, 5]) {
         for abort_index in 0..collective_count {
             run_batch(&mut ranks, &create_token_ids(2, token_ids.len()), layout, Some(abort_index));
             assert!(ranks.iter().all(|rank| rank.batch.get_next_stage_index().is_none()));

@@ -344,7 +344,7 @@ fn logits_do_not_depend_on_the_thread_count() {
 fn logits_do_not_depend_on_the_layer_ranges() {
     assert_golden_logits([(1, None), (3, Some(20))].map(|(rank_count, split_row)| Scenario {
         rank_count,
-        layout: BatchLayout { split_row, has_scattered_rows: true, has_joint_experts: true },
+        layout: BatchLayout { split_row, has_scattered_rows: true, has_joint_experts: true, has_row_major_sums: false },
         is_layer_wise: true,
         ..Scenario::default()
     }));
@@ -403,7 +403,12 @@ fn scattered_rows_skip_an_absent_or_excluded_rank() {
         topology: TopologyKind::Cliques,
         assignment: assign_to_standby_nodes(Some(absent_rank), None),
         is_excluded,
-        layout: BatchLayout { split_row: Some(70), has_scattered_rows: true, has_joint_experts: true },
+        layout: BatchLayout {
+            split_row: Some(70),
+            has_scattered_rows: true,
+            has_joint_experts: true,
+            has_row_major_sums: false,
+        },
         ..Scenario::default()
     }));
 }
@@ -440,9 +445,31 @@ fn logits_do_not_depend_on_the_scattered_rows() {
         topology,
         thread_count,
         chunk_row_count,
-        layout: BatchLayout { split_row, has_scattered_rows: true, has_joint_experts: false },
+        layout: BatchLayout {
+            split_row,
+            has_scattered_rows: true,
+            has_joint_experts: false,
+            has_row_major_sums: false,
+        },
         ..Scenario::default()
     }));
+}
+
+#[test]
+fn logits_do_not_depend_on_row_major_sums() {
+    use TopologyKind::{Cliques, Mesh, Ring};
+    let cases = [(2, Mesh, 3, 512, None, false), (8, Cliques, 2, 23, Some(30), true), (5, Ring, 2, 100, None, true)];
+    assert_golden_logits(cases.map(
+        |(rank_count, topology, thread_count, chunk_row_count, split_row, is_scattered)| {
+            let layout = BatchLayout {
+                split_row,
+                has_scattered_rows: is_scattered,
+                has_joint_experts: true,
+                has_row_major_sums: true,
+            };
+            Scenario { rank_count, topology, thread_count, chunk_row_count, layout, ..Scenario::default() }
+        },
+    ));
 }
 
 /// The delays vary how many experts the first micro-batch runs before the second is routed.
@@ -453,7 +480,12 @@ fn logits_do_not_depend_on_joint_experts() {
             rank_count,
             shuffle_seed,
             thread_count: 2,
-            layout: BatchLayout { split_row: Some(row), has_scattered_rows: false, has_joint_experts: true },
+            layout: BatchLayout {
+                split_row: Some(row),
+                has_scattered_rows: false,
+                has_joint_experts: true,
+                has_row_major_sums: false,
+            },
             ..Scenario::default()
         }
     }));
@@ -480,7 +512,12 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
         shuffle_seed: Some(4),
         attention_nodes: vec![select_nodes(2, 0), select_nodes(1, 0), select_nodes(2, 1)],
         assignment: assign_to_standby_nodes(None, Some(std::array::from_fn(|node| 100 + 50 * node as u16))),
-        layout: BatchLayout { split_row: Some(11), has_scattered_rows: true, has_joint_experts: true },
+        layout: BatchLayout {
+            split_row: Some(11),
+            has_scattered_rows: true,
+            has_joint_experts: true,
+            has_row_major_sums: false,
+        },
         is_layer_wise: true,
     }));
 }

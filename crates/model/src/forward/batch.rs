@@ -81,6 +81,7 @@ impl BatchState {
                 None => self.buffers.push(create_buffers()),
             }
             self.buffers[self.micro_batch_count].begin_rows(context, segments, rows, has_scattered_rows);
+            self.buffers[self.micro_batch_count].residual.is_row_major = layout.has_row_major_sums;
             self.micro_batch_count += 1;
         }
         self.has_joint_experts = layout.has_joint_experts && self.micro_batch_count == 2;

@@ -181,17 +181,7 @@ impl Dispatcher<'_> {
                 let buffers = (residual, &mut input.activations, &mut mlp.routes[..]);
                 rows.poll_gather(context, stage, buffers, (communicator, channel), wait)
             }
-            _ => {
-                if !residual.is_reducing {
-                    residual.complete_output(
-                        context,
-                        Some((communicator, channel)),
-                        scattered_rows.as_ref(),
-                        |_| {},
-                    )?;
-                }
-                residual.poll_reduction(context, (communicator, channel), wait)
-            }
+            _ => residual.poll_reduction(context, (communicator, channel), scattered_rows.as_ref(), wait),
         };
         context.record_part(|times| &mut times.wait_ns);
         poll

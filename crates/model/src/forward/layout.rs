@@ -24,6 +24,9 @@ const LATE_ROUND_RATIO: f64 = 1.8;
 const ABSORBED_SKEW_FRACTION: f64 = 0.02;
 /// With more rows, the first micro-batch reads nearly all experts, and leaves none to hide its reduction.
 const MAX_JOINT_ROW_COUNT: usize = 256;
+/// The kernels split the products of so narrow a model by row, unless it has few rows.
+const MAX_ROW_MAJOR_WIDTH: usize = 1024;
+const MIN_ROW_MAJOR_VALUE_COUNT: usize = 4096;
 /// A segment with fewer rows stays in one micro-batch, because two would each read its KV.
 pub(super) const MIN_SPLIT_SEGMENT_ROW_COUNT: usize = 128;
 
@@ -36,6 +39,9 @@ pub struct BatchLayout {
     pub has_scattered_rows: bool,
     /// Whether one read of an expert serves both micro-batches.
     pub has_joint_experts: bool,
+    /// Whether a reduction follows the last product of a stage and divides its sums among the threads by row. Otherwise it
+    /// takes them from that product by column. See journal/streamed-collectives.md.
+    pub has_row_major_sums: bool,
 }
 
 impl BatchLayout {
@@ -44,7 +50,9 @@ impl BatchLayout {
         let row_count = segment_lengths.iter().sum();
         let split_row = if is_split { find_split_row(segment_lengths, row_count) } else { None };
         let has_joint_experts = split_row.is_some() && config.experts.is_some() && row_count <= MAX_JOINT_ROW_COUNT;
-        Self { split_row, has_scattered_rows, has_joint_experts }
+        let has_row_major_sums =
+            config.hidden_size <= MAX_ROW_MAJOR_WIDTH && row_count * config.hidden_size >= MIN_ROW_MAJOR_VALUE_COUNT;
+        Self { split_row, has_scattered_rows, has_joint_experts, has_row_major_sums }
     }
 }
 

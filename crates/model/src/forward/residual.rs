@@ -22,7 +22,9 @@ pub struct Residual {
     sums: AlignedBuffer<i64>,
     /// See `StageOutput::checksum`. All sums are zero if it is `None`.
     sum_checksum: Option<i64>,
-    /// Whether a reduction has begun and not yet added its result to `values`.
+    /// See `BatchLayout::has_row_major_sums`. A reduction then leaves its result in `sums`.
+    pub is_row_major: bool,
+    /// Whether a reduction has begun and not yet delivered its result.
     pub is_reducing: bool,
     /// The result of the last reduction, until `add_and_normalize` takes it.
     checksum_difference: i64,
@@ -47,6 +49,7 @@ impl Residual {
             values: AlignedBuffer::new(row_capacity * hidden_size),
             sums: AlignedBuffer::new(row_capacity * hidden_size),
             sum_checksum: None,
+            is_row_major: false,
             is_reducing: false,
             checksum_difference: 0,
             quanta: Vec::with_capacity(padded_capacity),
@@ -104,7 +107,7 @@ impl Residual {
     }
 
     /// Calls `add_product` for the last product of a stage, if it has one left, and begins the reduction of the stage's
-    /// output on the channel of `links`.
+    /// output on the channel of `links`, unless that is row-major.
     pub fn complete_output(
         &mut self,
         context: &LayerContext,
@@ -112,14 +115,11 @@ impl Residual {
         scattered_rows: Option<&ScatteredRows>,
         add_product: impl FnOnce(StageOutput),
     ) -> Result<(), CollectiveError> {
-        let Some((communicator, channel)) = links else {
+        let Some((communicator, channel)) = links.filter(|_| !self.is_row_major) else {
             add_product(self.get_output());
             return Ok(());
         };
-        let row_bounds = scattered_rows.into_iter().flat_map(ScatteredRows::get_bounds).copied().collect();
-        let shape =
-            SumShape { row_count: self.quanta.len(), row_length: self.hidden_size, row_bounds, has_checksum: true };
-        let mut sender = SumSender { communicator, channel, shape, result: None };
+        let mut sender = SumSender { communicator, channel, shape: self.get_sum_shape(scattered_rows), result: None };
         add_product(StageOutput { runner: Some(&mut sender), ..self.get_output() });
         if sender.result.is_none() {
             StageOutput { runner: Some(&mut sender), ..self.get_output() }.finish_products(context, std::iter::empty());
@@ -129,13 +129,35 @@ impl Residual {
         Ok(())
     }
 
-    /// Continues the reduction of `complete_output`, whose threads add its result to the residual.
+    fn get_sum_shape(&self, scattered_rows: Option<&ScatteredRows>) -> SumShape {
+        let row_bounds = scattered_rows.into_iter().flat_map(ScatteredRows::get_bounds).copied().collect();
+        let (row_count, row_length, is_row_major) = (self.quanta.len(), self.hidden_size, self.is_row_major);
+        SumShape { row_count, row_length, row_bounds, has_checksum: true, is_row_major }
+    }
+
+    /// Begins or continues the reduction of a stage's output. Unless it is row-major, it adds its result to the residual.
     pub fn poll_reduction(
         &mut self,
         context: &LayerContext,
         (communicator, channel): (&mut Communicator, usize),
+        scattered_rows: Option<&ScatteredRows>,
         wait: Wait,
     ) -> Poll<Result<(), CollectiveError>> {
+        if self.is_row_major {
+            // With `Some`, the next pass discards what an unfinished reduction has added.
+            let (shape, checksum) = (self.get_sum_shape(scattered_rows), *self.sum_checksum.get_or_insert(0));
+            let is_first_call = !std::mem::replace(&mut self.is_reducing, true);
+            if let Some(flag) = context.shard.sum_mismatch_flag.as_ref().filter(|_| is_first_call) {
+                flag.record_check(self.get_sums().iter().copied().fold(0, i64::wrapping_add) == checksum);
+            }
+            let sums = (&shape, self.get_sums(), checksum);
+            let checksum = ready!(communicator.poll_row_major_reduction(context.pool, channel, sums, wait))?;
+            (self.sum_checksum, self.is_reducing) = (Some(checksum), false);
+            return Poll::Ready(Ok(()));
+        }
+        if !self.is_reducing {
+            self.complete_output(context, Some((communicator, channel)), scattered_rows, |_| {})?;
+        }
         let adder = ResidualAdder::new(context.shard.kernels, &mut self.values, &self.quanta, self.hidden_size);
         // SAFETY: a reduction delivers disjoint tiles of its shape.
         let add_tile =

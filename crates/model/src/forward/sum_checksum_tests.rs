@@ -94,7 +94,14 @@ fn load_ranks(rank_count: usize) -> Vec<(ModelShard, BatchState)> {
 fn list_layouts() -> impl Iterator<Item = BatchLayout> {
     [(None, false), (Some(SPLIT_ROW), false), (Some(SPLIT_ROW), true)].into_iter().flat_map(
         |(split_row, has_joint_experts)| {
-            [false, true].map(|has_scattered_rows| BatchLayout { split_row, has_scattered_rows, has_joint_experts })
+            [(false, false), (true, false), (false, true), (true, true)].map(
+                |(has_scattered_rows, has_row_major_sums)| BatchLayout {
+                    split_row,
+                    has_scattered_rows,
+                    has_joint_experts,
+                    has_row_major_sums,
+                },
+            )
         },
     )
 }
@@ -190,7 +197,9 @@ fn assert_detected(ranks: &mut [(ModelShard, BatchState)], layout: BatchLayout, 
 #[test]
 fn each_bit_of_a_stage_output_is_checked() {
     for mut ranks in [1, 3].map(load_ranks) {
-        for (layout, first_bit) in list_layouts().filter(|layout| !layout.has_joint_experts).zip(0..) {
+        for (layout, first_bit) in
+            list_layouts().filter(|layout| !layout.has_joint_experts).zip([0, 1, 0, 1, 2, 3, 2, 3])
+        {
             let create_fault =
                 |bit| Fault::StageOutput { stage_index: bit as usize / 4 % 4, value_index: 397 * bit as usize, bit };
             assert_detected(&mut ranks, layout, (first_bit..i64::BITS).step_by(4).map(create_fault));
