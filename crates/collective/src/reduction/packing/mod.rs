@@ -72,18 +72,15 @@ impl<'a> PackedReader<'a> {
         prefetch_bytes(blocks.get(PREFETCH_PACKED_BYTE_COUNT..).unwrap_or_default());
     }
 
-    /// Calls `visit(index, width, bytes from the block's start)` for the next `block_count` blocks.
+    /// Returns the width of the next block, and the bytes from its start.
     #[inline(always)]
-    fn take_blocks(&mut self, block_count: usize, mut visit: impl FnMut(usize, usize, &'a [u8])) {
-        let ((widths, later_widths), mut bytes) = (self.widths.split_at(block_count), self.blocks);
-        for (index, &width) in widths.iter().enumerate() {
-            if let Some(byte) = bytes.get(PREFETCH_PACKED_BYTE_COUNT) {
-                prefetch_bytes(std::slice::from_ref(byte));
-            }
-            visit(index, width.into(), bytes);
-            bytes = &bytes[4 * usize::from(width)..];
+    fn take_block(&mut self) -> (usize, &'a [u8]) {
+        let (width, bytes) = (usize::from(self.widths[0]), self.blocks);
+        if let Some(byte) = bytes.get(PREFETCH_PACKED_BYTE_COUNT) {
+            prefetch_bytes(std::slice::from_ref(byte));
         }
-        (self.widths, self.blocks) = (later_widths, bytes);
+        (self.widths, self.blocks) = (&self.widths[1..], &bytes[4 * width..]);
+        (width, bytes)
     }
 }
 

@@ -3,9 +3,6 @@
 use super::{BLOCK_VALUE_COUNT, Block, BlockGrid, MAX_NARROW_WIDTH, PackedReader};
 use crate::bytes::read_array;
 
-/// One source after another is added to the 32-bit sums of this many blocks, so that its position stays in registers.
-const CHUNK_BLOCK_COUNT: usize = 16;
-
 /// Returns the width for `transition_bits`, the bitwise OR of `value ^ (value << 1)` over a block. The highest set bit
 /// of that expression is the position of the lowest sign bit.
 #[inline(always)]
@@ -124,30 +121,24 @@ pub(super) fn add_blocks_with<Sums: Copy>(
     add_narrow_block: impl Fn(&mut Sums, usize, &[u8]),
     extract_sums: impl Fn(Sums) -> [i32; BLOCK_VALUE_COUNT],
 ) {
-    for blocks in blocks.chunks_mut(CHUNK_BLOCK_COUNT) {
-        let (mut sums, mut is_added) = ([zero; CHUNK_BLOCK_COUNT], is_added);
+    for block in blocks {
+        let (mut sums, mut is_added) = (zero, is_added);
         for source in &mut *sources {
-            source.take_blocks(
-                blocks.len(),
-                #[inline(always)]
-                |index, width, bytes| {
-                    if width <= MAX_NARROW_WIDTH {
-                        return add_narrow_block(&mut sums[index], width, bytes);
-                    }
+            match source.take_block() {
+                (width @ ..=MAX_NARROW_WIDTH, bytes) => add_narrow_block(&mut sums, width, bytes),
+                (width, bytes) => {
                     if !std::mem::replace(&mut is_added, true) {
-                        blocks.as_flattened_mut().fill(0);
+                        block.fill(0);
                     }
-                    add_wide_block(&mut blocks[index], width, bytes);
-                },
-            );
-        }
-        for (block, &sums) in blocks.iter_mut().zip(&sums) {
-            let sums = block.iter_mut().zip(extract_sums(sums));
-            if is_added {
-                sums.for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
-            } else {
-                sums.for_each(|(value, sum)| *value = sum.into());
+                    add_wide_block(block, width, bytes);
+                }
             }
+        }
+        let sums = block.iter_mut().zip(extract_sums(sums));
+        if is_added {
+            sums.for_each(|(value, sum)| *value = value.wrapping_add(sum.into()));
+        } else {
+            sums.for_each(|(value, sum)| *value = sum.into());
         }
     }
 }
