@@ -42,6 +42,13 @@ fn operator_selects_requests_by_id_owner_and_label_and_revocation_cancels_them()
         |index: usize, status: &str| [&ids[index], ["alice", "portal"][index / 2], status].map(String::from);
     assert_eq!(list_requests(&group, &["--owner", "Portal"]), [create_row(3, "running"), create_row(2, "running")]);
     assert_eq!(list_requests(&group, &["--owner", "portal/Bob"]), [create_row(2, "running")]);
+    let row: serde_json::Value = read_output(&group, &["requests", "list", "--json", &ids[2]]).parse().unwrap();
+    assert_eq!([&row["id"], &row["owner"], &row["prompt_tokens"]], [&json!(ids[2]), &json!("portal"), &json!(4)]);
+    let day = &row["created"].as_str().unwrap()[.."YYYY-MM-DD".len()];
+    assert_eq!(list_requests(&group, &["--from", day, "--to", day, &ids[2]]), [create_row(2, "running")]);
+    assert!(
+        [["--from", "2999-01-01"], ["--to", "2020-01-01"]].iter().all(|days| list_requests(&group, days).is_empty())
+    );
     assert_eq!(read_output(&group, &["requests", "cancel", &ids[1]]), "Cancelled 1 request(s).\n");
     for refused in [&["requests", "delete"][..], &["requests", "delete", "--label", "matter=Canary-1"]] {
         assert!(!run_command(&group, refused).status.success());

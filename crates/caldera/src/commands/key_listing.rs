@@ -4,7 +4,7 @@ use anyhow::Result;
 use caldera_server::{KeyList, KeyRecord};
 use serde_json::{Value, json};
 
-use crate::table::format_table;
+use crate::table::{format_json_lines, format_values};
 
 /// (title, JSON member) of each column.
 const COLUMNS: [(&str, &str); 11] = [
@@ -25,11 +25,7 @@ pub fn format_keys(keys: &KeyList, is_json: bool) -> Result<String> {
     let mut records: Vec<_> = keys.list_records().collect();
     records.sort_by_key(|(_, record)| (&record.name, record.created_unix_s));
     let rows: Vec<_> = records.into_iter().map(|(id, record)| list_values(id, record)).collect::<Result<_>>()?;
-    let format_object = |row| format!("{}\n", Value::from_iter(COLUMNS.map(|(_, name)| name).into_iter().zip(row)));
-    Ok(match is_json {
-        true => rows.into_iter().map(format_object).collect(),
-        false => format_table(COLUMNS.map(|(title, _)| title), rows.iter().map(|row| row.each_ref().map(format_cell))),
-    })
+    Ok(if is_json { format_json_lines(&COLUMNS, rows.into_iter()) } else { format_values(&COLUMNS, rows.into_iter()) })
 }
 
 fn list_values(id: &str, record: &KeyRecord) -> Result<[Value; COLUMNS.len()]> {
@@ -58,13 +54,4 @@ fn list_values(id: &str, record: &KeyRecord) -> Result<[Value; COLUMNS.len()]> {
         json!(Some(limits.max_cache_retention_s).filter(|&retention_s| retention_s > 0)),
         record.cache_scopes.list_scopes().collect(),
     ])
-}
-
-fn format_cell(value: &Value) -> String {
-    match value {
-        Value::String(text) => text.clone(),
-        Value::Number(number) => number.to_string(),
-        Value::Array(values) if !values.is_empty() => Vec::from_iter(values.iter().map(format_cell)).join(","),
-        _ => "-".into(),
-    }
 }

@@ -2,17 +2,34 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caldera_cluster::network::operator::OperatorClient;
-use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing};
+use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, UnixDay};
 use caldera_server::{KeyFile, KeyList};
 use clap::{Args, Subcommand};
+use serde_json::{Value, json};
 
 use super::status::ClusterArguments;
-use crate::table::format_table;
+use super::usage::parse_date;
+use crate::table::{format_json_lines, format_values};
+
+/// (title, JSON member) of each column.
+const COLUMNS: [(&str, &str); 6] = [
+    ("ID", "id"),
+    ("OWNER", "owner"),
+    ("STATUS", "status"),
+    ("CREATED", "created"),
+    ("PROMPT TOKENS", "prompt_tokens"),
+    ("OUTPUT TOKENS", "completion_tokens"),
+];
 
 #[derive(Subcommand)]
 pub enum RequestsCommand {
     /// List the selected requests, or all of them, the newest first
-    List(Selection),
+    List {
+        #[command(flatten)]
+        selection: Selection,
+        #[command(flatten)]
+        options: ListOptions,
+    },
     /// Stop the selected requests permanently. Their output stays readable
     Cancel(Selection),
     /// Erase the selected requests on every node
@@ -38,6 +55,31 @@ pub struct Selection {
     cluster: ClusterArguments,
 }
 
+#[derive(Args, Default)]
+pub struct ListOptions {
+    /// The first day of creation, in UTC
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date)]
+    from: Option<UnixDay>,
+    /// The last day of creation, in UTC
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date)]
+    to: Option<UnixDay>,
+    /// Print one JSON object for each line
+    #[arg(long)]
+    json: bool,
+}
+
+impl ListOptions {
+    fn format_output(&self, mut listings: Vec<RequestListing>) -> String {
+        let days = u64::from(self.from.unwrap_or(UnixDay::MIN))..=self.to.unwrap_or(UnixDay::MAX).into();
+        listings.retain(|listing| days.contains(&(listing.metadata.created_unix_s / 86_400)));
+        if self.json {
+            format_json_lines(&COLUMNS, listings.iter().map(list_values))
+        } else {
+            format_listings(&listings)
+        }
+    }
+}
+
 fn parse_id(text: &str) -> Result<RequestId> {
     text.parse().map_err(|_| anyhow!("a request ID is `req-` and 32 hexadecimal digits"))
 }
@@ -56,10 +98,10 @@ fn parse_label(text: &str) -> Result<(String, String)> {
 }
 
 pub async fn run(command: RequestsCommand) -> Result<()> {
-    let (action, Selection { ids, owner, labels, all, cluster }) = match command {
-        RequestsCommand::List(selection) => (RequestAction::List, selection),
-        RequestsCommand::Cancel(selection) => (RequestAction::Cancel, selection),
-        RequestsCommand::Delete(selection) => (RequestAction::Delete, selection),
+    let (action, options, Selection { ids, owner, labels, all, cluster }) = match command {
+        RequestsCommand::List { selection, options } => (RequestAction::List, options, selection),
+        RequestsCommand::Cancel(selection) => (RequestAction::Cancel, ListOptions::default(), selection),
+        RequestsCommand::Delete(selection) => (RequestAction::Delete, ListOptions::default(), selection),
     };
     let has_condition = !ids.is_empty() || owner.is_some() || !labels.is_empty();
     ensure!(has_condition || all || action == RequestAction::List, "select requests by ID, --owner, --label or --all");
@@ -83,7 +125,7 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         );
     }
     match action {
-        RequestAction::List => print!("{}", format_listings(&listings)),
+        RequestAction::List => print!("{}", options.format_output(listings)),
         RequestAction::Cancel => println!("Cancelled {} request(s).", listings.len()),
         // A mistyped label must not look like an erased matter.
         RequestAction::Delete if listings.is_empty() && has_condition => {
@@ -128,20 +170,18 @@ async fn list_unattributed_ids(
 }
 
 pub(super) fn format_listings(listings: &[RequestListing]) -> String {
-    let create_row = |listing: &RequestListing| {
-        let RequestListing { id, metadata, status, prompt_token_count, forced_token_count, token_count, .. } = listing;
-        let created = jiff::Timestamp::from_second(metadata.created_unix_s as i64).ok();
-        [
-            id.to_string(),
-            if metadata.key_name.is_empty() { "-".to_owned() } else { metadata.key_name.clone() },
-            status.get_name().to_owned(),
-            created.filter(|_| metadata.created_unix_s > 0).map_or("-".to_owned(), |time| time.to_string()),
-            prompt_token_count.to_string(),
-            token_count.saturating_sub(*forced_token_count).to_string(),
-        ]
-    };
-    format_table(
-        ["ID", "OWNER", "STATUS", "CREATED", "PROMPT TOKENS", "OUTPUT TOKENS"],
-        listings.iter().map(create_row),
-    )
+    format_values(&COLUMNS, listings.iter().map(list_values))
+}
+
+fn list_values(listing: &RequestListing) -> [Value; COLUMNS.len()] {
+    let RequestListing { id, metadata, status, prompt_token_count, forced_token_count, token_count, .. } = listing;
+    let created = jiff::Timestamp::from_second(metadata.created_unix_s as i64).ok();
+    [
+        json!(id.to_string()),
+        json!(Some(&metadata.key_name).filter(|name| !name.is_empty())),
+        json!(status.get_name()),
+        json!(created.filter(|_| metadata.created_unix_s > 0).map(|time| time.to_string())),
+        json!(prompt_token_count),
+        json!(token_count.saturating_sub(*forced_token_count)),
+    ]
 }

@@ -27,7 +27,7 @@ pub struct UsageArguments {
     cluster: ClusterArguments,
 }
 
-fn parse_date(text: &str) -> Result<UnixDay> {
+pub(super) fn parse_date(text: &str) -> Result<UnixDay> {
     parse_day(text).context("write a date from 1970 on as YYYY-MM-DD")
 }
 
