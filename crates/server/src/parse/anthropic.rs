@@ -207,6 +207,10 @@ fn convert_message(
         let path = source.get_path(&format!("content[{index}]"));
         let block = Fields::parse_object(json, path.clone())?;
         let get_value = |name| Ok::<_, ApiError>(block.get::<Value>(name, "valid JSON")?.unwrap_or_default());
+        // Returns the definition, if the prompt lacks it so far.
+        let mut load_tool = |name: &str| {
+            loaded_tool_names.insert(name.into()).then(|| deferred_definitions.remove(name))?.map(create_text_part)
+        };
         match block.get_keyword("type")?.as_deref() {
             Some("thinking") => {
                 let (text, signature) = (block.get_string("thinking")?, get_value("signature")?);
@@ -225,14 +229,19 @@ fn convert_message(
             Some("tool_result") => {
                 let content = get_value("content")?;
                 let references = content.as_array().into_iter().flatten().filter_map(|part| part["tool_name"].as_str());
-                let mut definitions = Vec::new();
-                for name in references.filter(|&name| loaded_tool_names.insert(name.into())) {
-                    definitions.extend(deferred_definitions.remove(name).map(create_text_part));
-                }
+                let mut definitions = Vec::from_iter(references.filter_map(&mut load_tool));
                 let mut content = convert_content(content, &block.get_path("content"), is_answered)?;
                 content.as_array_mut().into_iter().for_each(|parts| parts.append(&mut definitions));
                 let content = prepend_outcome(content, &get_value("is_error")?, &get_value("status")?, &path)?;
                 messages.push(json!({"role": "tool", "tool_call_id": get_value("tool_use_id")?, "content": content}));
+            }
+            Some(block_type @ ("tool_addition" | "tool_removal")) => {
+                let name = block.get_object("tool")?.map(|tool| tool.get_string("name")).transpose()?.flatten();
+                let name = name.ok_or_else(|| block.create_error("tool", "a `tool_reference` with a `name`"))?;
+                let is_added = block_type == "tool_addition";
+                let state = if is_added { "now" } else { "no longer" };
+                parts.push(create_text_part(format!("[The tool {name} is {state} available.]")));
+                parts.extend(is_added.then(|| load_tool(&name)).flatten());
             }
             _ => {
                 let part = json.get().parse().map_err(|_| ApiError::invalid_parameter(&path, "valid JSON"))?;

@@ -197,7 +197,7 @@ pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
         let mut rules = OutputRules::default();
         openai::parse_tool_rules(&body, false, &mut rules)?;
         let has_optional_tools = rules.tool_choice == ToolChoice::None;
-        let chat = Chat { has_optional_tools, ..openai::parse_chat(&body)? };
+        let chat = Chat { has_optional_tools, ..openai::parse_chat(&body, &mut OmittedTools::default())? };
         verdicts::check_nested_members(Endpoint::ChatCompletions, &body)?;
         return Ok(Prompt::Chat(chat));
     }

@@ -5,11 +5,11 @@ use caldera_sampling::MAX_TOP_LOGPROB_COUNT;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::fields::Fields;
+use super::fields::{Fields, normalize_name};
 use super::messages::normalize_messages;
 use super::sampling::parse_token_limit;
 use super::thinking::create_chat_with_variables;
-use super::{Chat, CompletionRequest, Prompt};
+use super::{Chat, CompletionRequest, OmittedTools, Prompt};
 use crate::error::ApiError;
 use crate::limits::MAX_CHOICE_COUNT;
 
@@ -23,7 +23,7 @@ pub fn parse_completion(body: &Fields, request: &mut CompletionRequest) -> Resul
 }
 
 pub fn parse_chat_completion(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
-    let chat = parse_chat(body)?;
+    let chat = parse_chat(body, &mut request.omitted_tools)?;
     parse_tool_rules(body, !chat.tools.is_empty(), &mut request.rules)?;
     request.prompts = vec![Prompt::Chat(chat)];
     request.sampling.top_logprob_count = match (body.get_flag("logprobs")?, parse_logprob_count(body, "top_logprobs")?)
@@ -108,7 +108,7 @@ pub fn parse_prompts(body: &Fields) -> Result<Vec<Prompt>, ApiError> {
     })
 }
 
-pub fn parse_chat(body: &Fields) -> Result<Chat, ApiError> {
+pub fn parse_chat(body: &Fields, omitted_tools: &mut OmittedTools) -> Result<Chat, ApiError> {
     let messages = body.get_structured("messages", "an array of messages without unpaired surrogates")?;
     let mut messages: Vec<Value> = messages.unwrap_or_default();
     normalize_messages(&mut messages)?;
@@ -118,9 +118,23 @@ pub fn parse_chat(body: &Fields) -> Result<Chat, ApiError> {
     if body.get("add_generation_prompt", "true or false")? == Some(continues_final_message) {
         return Err(body.create_error("add_generation_prompt", "omitted, or the opposite of `continue_final_message`"));
     }
+    let mut tools = Vec::new();
+    for (index, tool) in
+        body.get_structured::<Vec<Value>>("tools", "an array of tools")?.into_iter().flatten().enumerate()
+    {
+        let is_built_in = |name| !["function", "custom"].contains(&&*normalize_name(name));
+        match tool["type"].as_str().is_some_and(is_built_in) && tool.get("function").is_none() {
+            true => omitted_tools.insert_tool(&tool, &format!("tools[{index}]"))?,
+            false => tools.push(tool),
+        }
+    }
+    if let Some(note) = omitted_tools.create_note().filter(|_| !messages.is_empty()) {
+        let leading_count = messages.iter().take_while(|message| message["role"] == "system").count();
+        messages.insert(leading_count, json!({"role": "system", "content": note}));
+    }
     Ok(Chat {
         messages,
-        tools: body.get_structured("tools", "an array of tools")?.unwrap_or_default(),
+        tools,
         adds_special_tokens: body.get("add_special_tokens", "true or false")?,
         continues_final_message,
         ..create_chat_with_variables(body, None)?

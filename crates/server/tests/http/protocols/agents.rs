@@ -74,9 +74,12 @@ async fn verbosity_reasoning_context_and_agent_messages_reach_the_prompt() {
 #[tokio::test]
 async fn built_in_tools_are_omitted_and_named_to_the_client_and_the_model() {
     let server = start_calling_server().await;
-    for (path, type_name) in [(RESPONSES, "web_search"), (MESSAGES, "web_search_20250305")] {
+    for (path, type_name) in [(RESPONSES, "web_search"), (MESSAGES, "web_search_20250305"), (CHAT, "web_search")] {
         for is_streamed in [false, true] {
             let mut body = create_body(path);
+            if path == CHAT {
+                body["tools"] = json!([{"type": "function", "function": {"name": "f"}}]);
+            }
             body["stream"] = is_streamed.into();
             let response = server.post_exactly(path, body.clone()).send().await.unwrap();
             assert!(!response.headers().contains_key(OMITTED_TOOLS_HEADER));
@@ -133,6 +136,12 @@ async fn loading_a_deferred_tool_keeps_the_earlier_prompt() {
             .await;
     assert_eq!(reply["content"][0]["name"], "exec");
     let expected = "search,user:Hello;tool:[The tool exec is now available.]\n{\"name\":\"exec\",\"parameters\":{}};";
+    assert_eq!(server.get_prompt_text(), expected);
+    let changes = [("tool_addition", "exec"), ("tool_removal", "search")]
+        .map(|(block_type, name)| json!({"type": block_type, "tool": {"type": "tool_reference", "name": name}}));
+    let messages = json!([messages[0], {"role": "system", "content": changes}]);
+    fetch_json(server.post(MESSAGES, json!({"tools": tools, "messages": messages})), 200).await;
+    let expected = expected.replace("tool:", "system:").replace("};", "}\n[The tool search is no longer available.];");
     assert_eq!(server.get_prompt_text(), expected);
     // Without the provider's search, nothing would load the tool.
     let tools = json!([tools[0], {"type": "tool_search_tool_regex_20251119", "name": "tool_search_tool_regex"}]);
