@@ -47,8 +47,14 @@ rate is that of eight parallel `dd conv=fsync` of the same size, just before eac
 | Disk, `cliques`, where three nodes need a relay | 3,403 MB/s | 2,829 MB/s | 83% |
 | Disk, a loaded source restricted to 2 service cores | 1,933, 3,433, 4,626 MB/s | 876, 1,045, 1,069 MB/s | 45%, 30%, 23% |
 | The same with `claim_idle_cores`, alternating | 3,962, 4,284, 3,962 MB/s | 2,614, 2,870, 3,016 MB/s | 66%, 67%, 76% |
+| The same on a later day, alternating with the next row | 2,615 to 2,896 MB/s | 2,131 to 2,277 MB/s | 87%, 82%, 78%, 76%, 75% |
+| Each slice cut once, into reused buffers | 2,254 to 3,194 MB/s | 2,371 to 2,466 MB/s | 77%, 106%, 84%, 84%, 91% |
+| The last two rows on cores that were 39% busy: before | 1,498 to 2,963 MB/s | 888 to 2,292 MB/s | 115%, 79%, 40%, 43%, 50% |
+| After | 2,140 to 3,136 MB/s | 1,632 to 2,414 MB/s | 89%, 77%, 84%, 69%, 84% |
 
-The last row misses the target of 70% twice. Its receivers start, and build their tokenizers, during the transfer.
+The source had copied and hashed each slice for both of its receivers, into buffers that the allocator mapped anew. Cutting
+it once lowered the source's CPU time, with its own start, from 9.4-11.2 s to 5.9-7.2 s. The disk was slower than on the
+earlier day, so 70% of 4 GB/s is not shown. The receivers start, and build their tokenizers, during the transfer.
 Nothing was measured with a cold source, on separate machines or on real cables.
 
 The installation guide was followed with eight nodes on loopback addresses, without systemd. A receiver and then the
@@ -56,6 +62,8 @@ source were killed during the transfer, and the receiver resumed with 311 of its
 25.0% to 25.1% of the model. Without the file, the group restarted in 2.6 s, and two emptied nodes returned under load in
 1.2 and 1.5 s. Every reply was the same, apart from retryable 503s. The grid gives 25.0% for `full-width` with 96 layers,
 26.1% for `glm-5` with 4, and 25.4% for `kimi-k2` with 4.
+
+The fuzz target `slice_files` ran 88,808 inputs in 7 minutes without a failure.
 
 ## What failed
 
