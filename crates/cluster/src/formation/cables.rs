@@ -212,6 +212,10 @@ impl Formation {
     pub(super) fn update_cable_faults(&mut self, now_ns: u64) {
         self.own.cable_faults.clear();
         self.own.data_loss_peers = NodeSet::EMPTY;
+        if self.own.epoch.is_some() {
+            self.last_disabled_peers = NodeSet::EMPTY;
+        }
+        let is_switching = self.is_switching_configuration(now_ns);
         for peer in self.rules.get_neighbors(self.node) {
             let control = self.get_channel(ChannelId::for_control(peer));
             let is_overdue = control.map(|channel| now_ns.saturating_sub(channel.received_ns) > OVERDUE_NS);
@@ -225,6 +229,10 @@ impl Formation {
                 Some(_) if self.pause.end == now_ns => history.connect_deadline_ns = connect_deadline_ns,
                 Some(_) => {}
             }
+            // A new configuration does not wait for a cable that the previous one had disabled.
+            if is_switching && self.last_disabled_peers.contains(peer) {
+                history.connect_deadline_ns = now_ns;
+            }
             self.own
                 .cable_faults
                 .extend(history.update_fault(is_connected, is_serving, now_ns).map(|fault| (peer, fault)));
@@ -234,10 +242,16 @@ impl Formation {
         }
     }
 
-    /// The leader ends a healthy epoch if the next one would use other cables.
+    fn is_member_serving(&self, node: NodeId, epoch: &Epoch) -> bool {
+        self.get_announcement(node)
+            .is_some_and(|member| member.stage == Stage::Serving && member.epoch.as_ref() == Some(epoch))
+    }
+
+    /// The leader ends a healthy epoch if the next one would use other cables. Until a member serves, it announces the
+    /// cables that the epoch needs as recovering, and an exchange of those would repeat in every epoch.
     pub(super) fn update_routes(&mut self, now_ns: u64) {
         if let Some(epoch) = self.own.epoch.as_ref().filter(|epoch| epoch.leader == self.node)
-            && self.own.stage == Stage::Serving
+            && epoch.members.iter().all(|node| self.is_member_serving(node, epoch))
             && let Some(cables) = self.rules.select_disabled_cables(epoch.members, &self.list_announcements())
             && cables != epoch.disabled_cables
         {

@@ -102,6 +102,8 @@ pub struct Formation {
     /// The members of the epoch that ended last, and the time of its end.
     last_members: NodeSet,
     last_end_ns: u64,
+    /// Until the next epoch: the peers to which the last one had disabled this node's cable.
+    last_disabled_peers: NodeSet,
     /// The latest tick, or the end of a later pause.
     last_run_ns: Option<u64>,
     /// The latest time in which this process did not run.
@@ -132,6 +134,7 @@ impl Formation {
             is_superseded: false,
             last_members: NodeSet::EMPTY,
             last_end_ns: 0,
+            last_disabled_peers: NodeSet::EMPTY,
             last_run_ns: None,
             pause: 0..0,
             relay_contact_ns: None,
@@ -442,6 +445,8 @@ impl Formation {
             self.own.stage = Stage::Stopping;
             self.own.last_end = Some(reason);
             (self.last_members, self.last_end_ns) = (epoch.members, now_ns);
+            self.last_disabled_peers =
+                epoch.members.iter().filter(|&peer| epoch.is_cable_disabled(self.node, peer)).collect();
             self.actions.push(Action::EndEpoch);
         }
     }

@@ -18,10 +18,11 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
-    /// Continues `previous`, which is this process's state machine for the previous configuration. `awaited_nodes` are
-    /// its `get_last_members`, with their new IDs.
-    pub fn inherit_state(&mut self, previous: &Formation, awaited_nodes: NodeSet, now_ns: u64) {
-        self.last_members = awaited_nodes;
+    /// Continues `previous`, which is this process's state machine for the previous configuration. `renumber_nodes`
+    /// returns the new IDs of those nodes that remain.
+    pub fn inherit_state(&mut self, previous: &Formation, renumber_nodes: impl Fn(NodeSet) -> NodeSet, now_ns: u64) {
+        self.last_members = renumber_nodes(previous.last_members);
+        self.last_disabled_peers = renumber_nodes(previous.last_disabled_peers);
         let own = &mut self.own;
         own.last_epoch_counter = previous.own.last_epoch_counter;
         own.has_unproven_merge = previous.own.has_unproven_merge;
@@ -31,10 +32,6 @@ impl Formation {
             Some(EndReason { epoch_counter: own.last_epoch_counter, rank: self.node, cause: EndCause::Reconfigured });
         (self.is_superseded, self.store_loss_count) = (previous.is_superseded, previous.store_loss_count);
         self.last_end_ns = now_ns;
-    }
-
-    pub fn get_last_members(&self) -> NodeSet {
-        self.last_members
     }
 
     pub(super) fn has_awaited_nodes(&self, members: NodeSet, now_ns: u64) -> bool {

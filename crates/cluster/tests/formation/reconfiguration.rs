@@ -101,7 +101,7 @@ impl Cluster {
         if let Some((_, rank)) = self.find_process(machine) {
             let world = &mut self.configurations[index].history.world;
             match previous {
-                Some(previous) => world.continue_process(rank, &previous),
+                Some(previous) => world.continue_process(rank, &previous, |_| NodeSet::EMPTY),
                 None => world.apply_event(Event::Restart { rank, has_empty_disk: true, identity: IDENTITY }),
             }
         }

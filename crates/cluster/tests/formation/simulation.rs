@@ -1,7 +1,7 @@
 //! Seeded schedules of crashes, pauses and cuts on groups of up to 8 nodes, with virtual time.
 
 use caldera_cluster::formation::HEARTBEAT_INTERVAL_NS;
-use caldera_cluster::formation::{ChannelId, ChannelKind, EndCause, Epoch};
+use caldera_cluster::formation::{CableFault, ChannelId, ChannelKind, EndCause, Epoch};
 use caldera_system::NodeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -279,6 +279,44 @@ fn pauses_of_half_a_second_end_no_epoch() {
         }
         simulation.run_until(6000);
         assert_eq!(simulation.world.get_epoch(0), epoch.as_ref(), "seed {seed}: {:?}", simulation.faults);
+    });
+}
+
+#[test]
+fn new_configuration_does_not_wait_for_a_disabled_cable() {
+    for seed in 0..50 {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let connection = simulation.world.connections.iter().position(|link| link.kind == ChannelKind::Cable).unwrap();
+        let cut_side = |side| Fault { kind: FaultKind::Cut { connection, side }, start_ms: 1000, end_ms: u64::MAX / 2 };
+        simulation.faults.extend([0, 1].map(cut_side));
+        simulation.run_until(4000);
+        let all_nodes = simulation.world.get_all_nodes();
+        assert_eq!(simulation.world.find_serving_members(), Some(all_nodes), "seed {seed}");
+        for rank in all_nodes {
+            simulation.world.apply_event(Event::Fail { rank });
+            let previous = simulation.world.processes[rank].clone();
+            simulation.world.continue_process(rank, &previous, |nodes| nodes);
+        }
+        simulation.run_until(4500);
+        assert_eq!(simulation.world.find_serving_members(), Some(all_nodes), "seed {seed}");
+    }
+}
+
+/// All cables of node 2 have been repaired, and their ends announce them as recovering until they serve.
+#[test]
+fn epoch_that_needs_recovering_cables_outlasts_its_formation() {
+    run_seeds(200, |seed| {
+        let world = World::with_mesh_cables(3, 0);
+        let mut simulation = Simulation::with_world(seed, world, ChaCha8Rng::seed_from_u64(seed));
+        simulation.run_until(1000);
+        let expected_counter = simulation.world.get_epoch(0).unwrap().counter + 1;
+        for (rank, peers) in [(1, &[2][..]), (2, &[0, 1])] {
+            let faults = Vec::from_iter(peers.iter().map(|&peer| (peer, CableFault::Recovering)));
+            simulation.world.run_handler(rank, |formation, now_ns| formation.handle_cable_faults(&faults, now_ns));
+        }
+        simulation.world.apply_event(Event::Fail { rank: 0 });
+        simulation.run_until(3000);
+        assert_eq!(simulation.world.get_epoch(0).map(|epoch| epoch.counter), Some(expected_counter), "seed {seed}");
     });
 }
 

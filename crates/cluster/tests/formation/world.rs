@@ -332,10 +332,10 @@ impl World {
     }
 
     /// Lets `previous`, from the world of another configuration, continue as `rank`.
-    pub fn continue_process(&mut self, rank: usize, previous: &Process) {
+    pub fn continue_process(&mut self, rank: usize, previous: &Process, renumber_nodes: fn(NodeSet) -> NodeSet) {
         let mut process =
             Process { has_synced: previous.has_synced, ..self.create_process(rank, previous.stored_counter, IDENTITY) };
-        process.formation.inherit_state(&previous.formation, NodeSet::EMPTY, self.get_clock_ns(rank));
+        process.formation.inherit_state(&previous.formation, renumber_nodes, self.get_clock_ns(rank));
         self.replace_process(rank, process.into());
     }
 

@@ -98,11 +98,7 @@ impl Membership {
             is_disk_nearly_full: previous_report.is_disk_nearly_full,
             ..std::mem::take(report)
         };
-        state.formation.inherit_state(
-            &previous_state.formation,
-            renumber_nodes(previous_state.formation.get_last_members()),
-            get_monotonic_ns(),
-        );
+        state.formation.inherit_state(&previous_state.formation, renumber_nodes, get_monotonic_ns());
         state.maintenance.inherit_state(&previous_state.maintenance);
         state.api_key_frames = std::mem::take(&mut previous_state.api_key_frames);
         state.has_api_keys[self.rank] = previous_state.has_api_keys[previous.rank];
