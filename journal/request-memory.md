@@ -30,3 +30,6 @@ measured tokenizer and its smallest steps leave 4 MiB for requests.
 **Wrong guess.** The prediction's share for requests was first taken as 32 MiB, as in the runs above. That node then peaked at 642.7 MiB with a lower bound of 642.4.
 
 **Not covered.** Tokenizing a body of many MiB, the compiler's process, a parser's caches of up to 32 MiB, and a lone request above the budget.
+
+**Log-probabilities.** An independent check ran 100 replies of 3,000 tokens with 20 alternatives each. The leader grew by 28 MiB, against a charge of 9 MiB at their admission
+and a budget of 24. Each alternative of each token up to `max_tokens` now counts 8 bytes from the start.

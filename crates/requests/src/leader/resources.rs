@@ -24,7 +24,10 @@ impl Entry {
     fn estimate_byte_count(&self) -> usize {
         let request = &self.body.request;
         let estimate_parser = |json: &String| PARSER_BYTE_COUNT + PARSER_BYTE_COUNT_PER_DEFINITION_BYTE * json.len();
+        // A reply's log-probabilities can be far larger than its prompt, and no later check can refuse them.
+        let max_token_count = request.max_token_count.map_or(self.tokens.len(), |count| count as usize);
         FIXED_BYTE_COUNT
+            + size_of::<(u32, f32)>() * usize::from(request.sampling.top_logprob_count.unwrap_or(0)) * max_token_count
             + PROMPT_COPY_COUNT * size_of::<u32>() * (request.prompt.len() + request.sampling.forced_token_ids.len())
             + TEXT_COPY_COUNT * (request.presentation.len() + request.output_options_json.len())
             + size_of::<Token>() * self.tokens.capacity()

@@ -26,6 +26,19 @@ fn memory_limit_refuses_an_owner_before_the_next_and_frees_what_has_ended() {
 }
 
 #[test]
+fn memory_limit_counts_the_log_probabilities_of_a_reply_at_its_admission() {
+    let mut group = Group::start(2);
+    let resources = GroupResources { request_byte_count: Some(1 << 20), is_disk_exhausted: false };
+    group.update_node(0, |node| node.set_resources(resources));
+    let errors = [20, 20, 0].map(|top_count| {
+        let mut request = create_request(1, 3000);
+        request.sampling.top_logprob_count = Some(top_count);
+        group.submit_request(1, request).err()
+    });
+    assert_eq!(errors, [None, Some(RequestError::MemoryFull), None]);
+}
+
+#[test]
 fn exhausted_disk_pauses_generation_and_keeps_reads_and_deletions() {
     let (mut group, request) = (Group::start(2), create_request(1, 100));
     let set_exhausted = |group: &mut Group, is_disk_exhausted| {
