@@ -25,9 +25,9 @@ def check_revocation(observations: Observations, call: Call, revocation: Command
 def check_call(observations: Observations, call: Call) -> None:
     check, faults = observations.check_rule, observations.list_faults(call.started_at, call.ended_at)
     if not call.is_answered:
-        is_down = any(
-            call.rank in fault.ranks and fault.action in ("kill", "terminate", "handover") for fault in faults
-        )
+        # A node that hands over closes its port, and answers each call that it has read.
+        actions = ["kill", "terminate"] + ["handover"] * (call.ending == "refused")
+        is_down = any(call.rank in fault.ranks and fault.action in actions for fault in faults)
         check(Rule.UNANSWERED_CALL, is_down and call.ending != "timeout", call, call.ending)
         return
     if call.owner == FOREIGN_OWNER:

@@ -92,8 +92,8 @@ class Call:
 
 @dataclass
 class Fault:
-    # "handover" is SIGTERM in a group that can serve without the node.
-    action: Literal["kill", "terminate", "pause", "cut", "drain", "handover"]
+    # "handover" is SIGTERM in a group that can serve without the node. "reroute" cuts or repairs a cable.
+    action: Literal["kill", "terminate", "pause", "cut", "drain", "handover", "apply", "reroute"]
     ranks: list[int]
     started_at: float
     healed_at: float = 0.0
@@ -101,6 +101,10 @@ class Fault:
     serving_at: float = 0.0
     # When the last signal had been sent or the last link cut.
     injected_at: float = 0.0
+
+    @property
+    def is_maintenance(self) -> bool:
+        return self.action in ("drain", "handover", "apply")
 
 
 @dataclass

@@ -51,12 +51,20 @@ def has_cause(observations: Observations, error: Json, call: Call) -> bool:
     )
 
 
+def may_be_unavailable(observations: Observations, call: Call) -> bool:
+    """Maintenance excuses only the node that leaves, and a deletion in flight, which the node cannot repeat."""
+    return any(
+        not fault.is_maintenance or call.rank in fault.ranks or call.method == "DELETE"
+        for fault in observations.list_near_faults(call.started_at, call.ended_at)
+    )
+
+
 def check_error(observations: Observations, error: Json, call: Call) -> None:
     check = observations.check_rule
     check(Rule.MALFORMED_ERROR, {"message", "type", "code", "param", "retryable"} <= set(error), call, error)
     check(Rule.UNEXPECTED_ERROR, has_cause(observations, error, call), call, error)
     if error["code"] == "group_unavailable":
-        check(Rule.SPURIOUS_OUTAGE, observations.is_near_fault(call.started_at, call.ended_at), call, error)
+        check(Rule.SPURIOUS_OUTAGE, may_be_unavailable(observations, call), call, error)
 
 
 def observe_failed_request(observations: Observations, error: Json, call: Call) -> Request:

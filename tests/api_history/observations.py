@@ -88,8 +88,11 @@ class Observations:
         """Returns the faults that overlap the interval, each including its recovery."""
         return [fault for fault in self.history.faults if fault.started_at <= end and start <= fault.serving_at]
 
+    def list_near_faults(self, start: float, end: float) -> list[Fault]:
+        return self.list_faults(start - 1.5, end)
+
     def is_near_fault(self, start: float, end: float) -> bool:
-        return bool(self.list_faults(start - 1.5, end))
+        return bool(self.list_near_faults(start, end))
 
     def list_epoch_changes(self, start: float, end: float) -> list[tuple[float, float]]:
         """Returns the bounds of each epoch change that may be in the interval, from a fault or from overload."""

@@ -31,7 +31,7 @@ def check_outage(observations: Observations, fault: Fault) -> None:
 
 def check_fault(observations: Observations, fault: Fault) -> None:
     check, start, end = observations.check_rule, fault.started_at + HALT_LIMIT_S, fault.healed_at
-    if fault.action in ("terminate", "drain", "handover") or end < start:
+    if fault.is_maintenance or fault.action in ("terminate", "reroute") or end < start:
         return
     check_outage(observations, fault)
     token_count = count_new_tokens(observations, start + 0.15, end)

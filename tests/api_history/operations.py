@@ -161,6 +161,24 @@ class Operator:
         for link in links:
             link.heal()
 
+    async def cut_cable(self) -> None:
+        """The cable stays cut during the following steps."""
+        cable = self.generator.choice(self.group.cables)
+        with self.record_fault(Fault("reroute", [], time.monotonic())):
+            cable.cut(cable.ranks)
+            await asyncio.sleep(OUTAGE_S)
+
+    async def repair_cables(self) -> None:
+        with self.record_fault(Fault("reroute", [], time.monotonic())):
+            for cable in self.group.cables:
+                cable.heal()
+            await asyncio.sleep(OUTAGE_S)
+
+    async def apply_setting(self) -> None:
+        with self.record_fault(Fault("apply", [], time.monotonic())):
+            if status := await (await self.group.start_apply()).wait():
+                raise ChildProcessError(f"caldera apply exited with status {status}")
+
     async def run_command(self, purpose: str, owner: str, *arguments: str) -> str:
         """Runs `caldera` on a random node until it succeeds, because an overloaded group can be unavailable."""
         command, rank = Command(purpose, owner, time.monotonic()), self.generator.choice(RANKS)

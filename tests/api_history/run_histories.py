@@ -11,7 +11,7 @@ from checker_validation import list_missed_defects
 from entries import History, read_history
 from planted_defects import DEFECTS, SPEED_DEFECTS
 from rules import Rule
-from scenarios import SCENARIOS, record_history
+from scenarios import DEFAULT_SCENARIO_NAMES, SCENARIOS, record_history
 
 EXAMPLE_COUNT = 3
 MAX_EXAMPLE_LENGTH = 1000
@@ -45,7 +45,7 @@ def report_violations(history: History, has_speed_limits: bool = True) -> int:
 
 def main() -> int:
     arguments, histories, violation_count = parse_arguments(), [], 0
-    for name in arguments.scenario or SCENARIOS:
+    for name in arguments.scenario or DEFAULT_SCENARIO_NAMES:
         print(f"scenario {name}", flush=True)
         history_path = arguments.output_directory.resolve() / name / "history.jsonl"
         if not arguments.check_only:

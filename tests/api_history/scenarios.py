@@ -24,6 +24,8 @@ SESSIONS_PER_STEP = 15
 class Scenario(NamedTuple):
     settings: Settings
     steps: list[Callable[[Operator], Awaitable[None]]]
+    # One node has the model and a draft model, the KV has 8 bits, and `memory_limit` is tight.
+    combines_features: bool = False
 
 
 SCENARIOS = {
@@ -61,7 +63,28 @@ SCENARIOS = {
     "short_queue": Scenario(
         Settings(kv_memory="256KiB", queue_limit=5), [Operator.kill_worker, Operator.drain_group, Operator.kill_leader]
     ),
+    "combined": Scenario(
+        Settings(max_missing_nodes=1),
+        [
+            Operator.save_leader_disk,
+            Operator.cut_cable,
+            Operator.apply_setting,
+            Operator.erase_one_disk,
+            Operator.drain_node_and_cancel,
+            Operator.pause_node,
+            Operator.restore_leader_disk,
+            Operator.restart_two_nodes_by_sigterm,
+            Operator.revoke_owner,
+            Operator.erase_seven_disks,
+            Operator.kill_node_during_drain,
+            Operator.isolate_node,
+            Operator.repair_cables,
+            Operator.drain_group,
+        ],
+        combines_features=True,
+    ),
 }
+DEFAULT_SCENARIO_NAMES = [name for name, scenario in SCENARIOS.items() if not scenario.combines_features]
 
 
 async def wait_for_sessions(workload: Workload) -> None:
@@ -107,6 +130,10 @@ async def record_history(scenario: Scenario, binary: Path, history_path: Path, s
     template_path = Path(__file__).resolve().with_name("chat_template.jinja")
     settings = vars(scenario.settings) | {"chat_template": str(template_path), "kv_disk": "16MiB"}
     group = NodeGroup(binary, model, directory, {name: json.dumps(value) for name, value in settings.items()})
+    if scenario.combines_features:
+        group.settings |= {"kv_type": '"all8"', "memory_limit": '"200MiB"'}
+        group.add_draft_model("tiny")
+        group.restrict_model_files(source_rank=3)
     with history_path.open("w") as history_file:
         write_entry(history_file, scenario.settings)
         try:

@@ -20,10 +20,11 @@ REFERENCE_RECORD_COUNT = 40
 
 
 def render_cluster_file(group: NodeGroup, api_port: int) -> str:
+    output_settings = group.settings.keys() & {"model", "chat_template", "kv_type"}
+    lines = "\n".join(f"{key} = {group.settings[key]}" for key in output_settings)
     return f"""
 [settings]
-model = {group.settings["model"]}
-chat_template = {group.settings["chat_template"]}
+{lines}
 data_directory = "data-single"
 certificate_directory = "init/bundles/node-0/certificates"
 speculation = false

@@ -72,8 +72,8 @@ class StreamChecker:
             outage_at = received_at - observations.settings.outage_grace_s + CLIENT_DELAY_S
             has_fault = observations.is_near_fault(outage_at - 1, outage_at)
             self.check_rule(Rule.SPURIOUS_OUTAGE, has_fault, "no fault began outage_grace_s before", error)
-            actions = {fault.action for fault in observations.list_faults(call.started_at, received_at)}
-            is_maintenance = bool(actions) and actions <= {"drain", "handover"}
+            faults = observations.list_faults(call.started_at, received_at)
+            is_maintenance = bool(faults) and all(fault.is_maintenance for fault in faults)
             self.check_rule(Rule.UNEXPECTED_ERROR, not is_maintenance, "maintenance ended the stream with", error)
 
     def check_heartbeat(self, event: Event) -> None:

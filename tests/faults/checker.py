@@ -18,6 +18,7 @@ Each rule is followed by the name of its violation. The last three are speed lim
 - A 200 ms pause, overlapping pauses or a duplicate process causes no error and no new epoch, except those in which a
   paused leader hands over: `spurious_outage`.
 - A leader that keeps pausing loses its role: `no_handover`.
+- No fault, with its repair, ends more than 16 epochs: `epoch_churn`.
 - A confirmed cancellation or deletion is permanent: `cancellation_undone`, `deletion_undone`.
 - No node exits by itself, and the group recovers: `incident`.
 - A process that lives for 30 minutes does not grow: `memory_growth`, `descriptor_growth`, `store_growth`.
@@ -27,6 +28,7 @@ Each rule is followed by the name of its violation. The last three are speed lim
   `slow_rejoin`.
 """
 
+import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -41,6 +43,8 @@ PAUSE_GAP_LIMIT_S = 0.3
 RESTART_LIMIT_S = 3.0
 FAILOVER_LIMIT_S = 3.0
 REJOIN_LIMIT_S = 1.0
+# Each of a node's seven cables can be disabled and enabled in an epoch of its own.
+MAX_EPOCH_COUNT = 16
 # A process that lives this long is checked for growth, from the third sixth of its life to the last.
 SOAK_DURATION_S = 1750.0
 MEMORY_GROWTH_LIMIT_BYTES = 512 << 10
@@ -169,12 +173,19 @@ def check_failover(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_reroute(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
-    name = describe_fault(fault)
+    """After the halt limit, streams continue, and each node accepts a request and then refuses none."""
+    name, start = describe_fault(fault), fault.started_at + HALT_LIMIT_S
     if fault.disabled_cables != fault.faulty_cables:
         yield Violation("wrong_cables", f"the cables {fault.disabled_cables} were disabled during {name}")
     for rank in RANKS:
         if not has_accepted_probe(fault, timeline, rank):
             yield Violation("no_reroute", f"rank {rank} accepted no request during {name}")
+        probes = [call for call in timeline.list_probes(fault, rank) if call.sent_at > start]
+        for call in itertools.dropwhile(lambda call: call.status != 200, probes):
+            if call.status == 503 and call.ended_at < fault.healed_at:
+                yield Violation("no_reroute", f"{describe_call(call)} was refused after the reroute of {name}")
+    if not any(start < time < fault.healed_at for times in timeline.request_times for time in times):
+        yield Violation("no_reroute", f"no stream continued during {name}")
 
 
 def check_transient_fault(fault: Fault, timeline: Timeline) -> Iterator[Violation]:
@@ -183,7 +194,8 @@ def check_transient_fault(fault: Fault, timeline: Timeline) -> Iterator[Violatio
     if fault.kind == "stalling_leader" and not has_handed_over:
         yield Violation("no_handover", f"the leader kept its role after {name}")
     # One epoch without each paused leader, and one for its return.
-    max_epoch_count = 2 * len(fault.paused_ranks) if has_handed_over else 0
+    paused_leader_count = len({fault.paused_leader_rank, *fault.observed_leader_ranks} & set(fault.paused_ranks))
+    max_epoch_count = 2 * paused_leader_count if has_handed_over else 0
     if not 0 <= (fault.epoch_after or 0) - (fault.epoch_before or 0) <= max_epoch_count:
         yield Violation("spurious_outage", f"{name} changed the epoch from {fault.epoch_before} to {fault.epoch_after}")
     for call in timeline.calls:
@@ -236,6 +248,9 @@ def check_history(history: History, has_speed_limits: bool = True) -> list[Viola
         violations += check_request(calls)
     timeline = Timeline(history)
     for fault in history.faults:
+        if fault.epoch_after and fault.epoch_before and fault.epoch_after > fault.epoch_before + MAX_EPOCH_COUNT:
+            description = f"{describe_fault(fault)} changed the epoch from {fault.epoch_before} to {fault.epoch_after}"
+            violations.append(Violation("epoch_churn", description))
         if fault.effect == "outage":
             violations += check_outage(fault, timeline)
         elif fault.effect == "failover":

@@ -68,6 +68,8 @@ class Fault:
     # The leader, if this fault may cost it its role, and the leader at `settled_at`.
     paused_leader_rank: int | None = None
     leader_rank_after: int | None = None
+    # The leaders that an unpaused node named during overlapping pauses.
+    observed_leader_ranks: list[int] = field(default_factory=list)
 
 
 @dataclass

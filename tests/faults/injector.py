@@ -14,6 +14,7 @@
 - `*_cable`: A cable has 50 ms of latency or 2 Mbit/s, or delivers nothing for 0.6 s of each second.
 - `*_inside_frame`: A data connection forwards half of a write, and then stalls or closes, while the cable's
   heartbeats continue.
+- `stall_last_cable`: The same stall on the only cable that one node has left, so that there is no detour.
 - `*_disk`, `*_disks`: A node returns with an empty or old disk, or all die and seven return empty.
 - `isolate_*`, `partition_4_4`: Every cable and control connection between the leader, a worker or four nodes and the
   others.
@@ -101,6 +102,7 @@ class Injector:
             "cut_control_two_way": functools.partial(self.inject_control_cut, 2),
             "stall_inside_frame": functools.partial(self.inject_frame_cut, False),
             "close_inside_frame": functools.partial(self.inject_frame_cut, True),
+            "stall_last_cable": self.inject_last_cable_stall,
             "empty_disk": self.inject_empty_disk,
             "seven_empty_disks": self.inject_seven_empty_disks,
             "old_disk": self.inject_old_disk,
@@ -323,9 +325,17 @@ class Injector:
             with self.group.pause_node(rank):
                 await asyncio.sleep(OVERLAPPING_PAUSE_S)
 
+        async def observe_leaders() -> None:
+            while not pauses.done():
+                status = await self.client.fetch_cluster_status(min(set(RANKS) - set(ranks)))
+                if status.get("leader_rank") not in (None, *self.faults[-1].observed_leader_ranks):
+                    self.faults[-1].observed_leader_ranks.append(status["leader_rank"])
+                await asyncio.sleep(0.02)
+
         ranks, delay_s = self.generator.sample(RANKS, 2), self.generator.uniform(0.3, OVERLAPPING_PAUSE_S)
         async with self.record_fault("transient", f"ranks {ranks}", paused_ranks=ranks):
-            await asyncio.gather(pause_node(ranks[0], 0.0), pause_node(ranks[1], delay_s))
+            pauses = asyncio.gather(pause_node(ranks[0], 0.0), pause_node(ranks[1], delay_s))
+            await asyncio.gather(pauses, observe_leaders())
         await asyncio.sleep(1.0)
 
     async def inject_long_pause(self) -> None:
@@ -364,15 +374,17 @@ class Injector:
         return sorted(sorted(link["ranks"]) for link in links if link["is_disabled"])
 
     @contextlib.asynccontextmanager
-    async def record_cable_fault(self, cables: list[Link], is_lasting: bool = True) -> AsyncIterator[None]:
-        """The body starts the fault and waits. `cables` are then healed."""
+    async def record_cable_fault(
+        self, cables: list[Link], is_lasting: bool = True, heals_cables: bool = True
+    ) -> AsyncIterator[None]:
+        """The body starts the fault and waits."""
         async with self.record_fault("reroute", f"cables {[cable.ranks for cable in cables]}"):
             self.faults[-1].faulty_cables = sorted(list(cable.ranks) for cable in cables if is_lasting)
             yield
             disabled_cables = await self.fetch_disabled_cables()
             optional_cables = [list(cable.ranks) for cable in cables if not is_lasting]
             self.faults[-1].disabled_cables = [cable for cable in disabled_cables if cable not in optional_cables]
-        for cable in cables:
+        for cable in cables if heals_cables else []:
             cable.heal()
 
     async def cut_cables(self, cables: list[Link], source_ranks: Collection[int]) -> None:
@@ -477,6 +489,23 @@ class Injector:
         # A spare connection can replace a closed one.
         async with self.record_cable_fault([cable], is_lasting=not closes_connection):
             await self.probe_outage(FAILOVER_S)
+
+    async def inject_last_cable_stall(self) -> None:
+        rank = self.generator.choice(RANKS)
+        cables = [cable for cable in self.group.cables if rank in cable.ranks]
+        last_cable, *cut_cables = self.generator.sample(cables, len(cables))
+        async with self.record_cable_fault(cut_cables, heals_cables=False):
+            for cable in cut_cables:
+                cable.cut(cable.ranks)
+            await self.probe_outage(FAILOVER_S)
+        last_cable.reset_traffic()
+        await self.wait_until_requests_advance()
+        async with limit_time(f"cable {last_cable.ranks} carries a frame"):
+            await last_cable.cut_inside_frame(closes_connection=False)
+        async with self.record_fault("outage", f"cable {last_cable.ranks}", cut_ranks=[rank]):
+            await self.probe_outage()
+        for cable in cables:
+            cable.heal()
 
     async def inject_empty_disk(self) -> None:
         rank = self.choose_rank()

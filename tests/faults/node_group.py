@@ -42,6 +42,19 @@ class NodeGroup:
         self.cables: list[Link] = []
         self.control_links: list[Link] = []
 
+    def add_draft_model(self, shape: str) -> None:
+        """`shape` may be followed by further options of `caldera generate-model`."""
+        path = self.directory / "draft.gguf"
+        subprocess.run([self.binary, "generate-model", path, "--shape", *shape.split()], check=True)
+        self.settings["draft_model"] = json.dumps(str(path))
+
+    def restrict_model_files(self, source_rank: int) -> None:
+        """The other ranks have nothing at their paths of the models, so they fetch slices."""
+        for key in self.settings.keys() & {"model", "draft_model"}:
+            absent_path = self.directory / "absent" / Path(json.loads(self.settings[key])).name
+            self.node_settings[key] = [json.dumps(str(absent_path))] * len(RANKS)
+            self.node_settings[key][source_rank] = self.settings[key]
+
     def get_api_port(self, rank: int) -> int:
         return self.api_ports[rank]
 

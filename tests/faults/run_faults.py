@@ -30,7 +30,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=Path(__file__).resolve().parents[2] / "target/release/caldera", help="caldera")
     add("--output-directory", type=Path, required=True, help="a new directory for the history, logs and data")
     add("--topology", choices=["mesh", "cliques", "cube", "ring"], default="mesh", help="the cable graph")
-    add("--shape", choices=["tiny", "tiny-moe"], default="tiny", help="the generated model")
+    add("--shape", default="tiny", help="the shape of the generated model, and further options of generate-model")
+    add("--draft-shape", help="the same for a draft model")
+    add("--source-rank", type=int, choices=range(8), help="only this rank has the model files")
     add("--fault-count", type=int, help="without this and --duration-s, each kind is injected once")
     add("--duration-s", type=float, help="inject no fault after this time")
     add("--kind", action="append", help="inject only this kind; repeatable")
@@ -110,9 +112,13 @@ def main() -> int:
     binary, directory = arguments.binary.resolve(), arguments.output_directory.resolve()
     directory.mkdir(parents=True)
     model, history_path = directory / "model.gguf", directory / "history.jsonl"
-    subprocess.run([binary, "generate-model", model, "--shape", arguments.shape], check=True)
+    subprocess.run([binary, "generate-model", model, "--shape", *arguments.shape.split()], check=True)
     settings = dict(setting.split("=", 1) for setting in arguments.setting)
     group = NodeGroup(binary, model, directory, settings)
+    if arguments.draft_shape:
+        group.add_draft_model(arguments.draft_shape)
+    if arguments.source_rank is not None:
+        group.restrict_model_files(arguments.source_rank)
     for key, values in (setting.split("=", 1) for setting in arguments.node_setting):
         group.node_settings[key] = values.split(",")
     asyncio.run(record_history(arguments, group, history_path))

@@ -5,6 +5,7 @@ It needs `promtool` in PATH, and root or unprivileged user namespaces.
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -236,6 +237,28 @@ def test_rules_use_real_metrics_and_fire_on_edited_values(tmp_path: Path) -> Non
     one_view = {series: f"1x{SAMPLE_COUNT}" for series in samples if re.match(pattern, series)}
     assert len(one_view) == 4
     assert find_alert_mismatch(samples | one_view, set(), tmp_path) is None
+
+
+def test_false_slow_link_that_moves_between_scrapes_fails_the_wait(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    peer_ranks = itertools.count(1)
+
+    def fetch_moving_samples(_: NodeGroup, rank: int) -> Samples:
+        slow_rank = next(peer_ranks) if rank == 0 else None
+        labels = f'job="caldera",instance="node-{rank}",a="node-0"'
+        return {
+            f'caldera_link_slow{{{labels},b="node-{peer}"}}': f"{int(peer == slow_rank)}x{SAMPLE_COUNT}"
+            for peer in RANKS[1:]
+        } | {f"caldera_group_serving{{{labels}}}": f"1x{SAMPLE_COUNT}"}
+
+    monkeypatch.setitem(globals(), "fetch_samples", fetch_moving_samples)
+    monkeypatch.setitem(globals(), "TIMEOUT_S", 2)
+    group = NodeGroup(BINARY, tmp_path, tmp_path, {})
+    with pytest.raises(AssertionError, match="CalderaCableSlow"):
+        asyncio.run(wait_for_alerts(group, set()))
+    peer_ranks = itertools.count(len(RANKS))
+    asyncio.run(wait_for_alerts(group, set()))
 
 
 def test_every_alert_has_a_case() -> None:

@@ -264,8 +264,14 @@ def test_reroute_needs_every_node_and_exactly_the_faulty_cables() -> None:
     fault.effect, fault.affected_ranks, fault.faulty_cables = "reroute", [], [[2, 7]]
     assert [violation.rule for violation in check_history(history)] == ["wrong_cables", "no_reroute"]
     fault.disabled_cables = [[2, 7]]
+    refusal = dataclasses.replace(history.calls[-1], sent_at=13.5, ended_at=13.5)
     inject_answering_isolated_node(history)
     assert check_history(history) == []
+    assert [violation.rule for violation in check_history(History([*history.calls, refusal], [fault]))] == [
+        "no_reroute"
+    ]
+    delay_tokens(history, range(3, 5), 14.1)
+    assert [violation.rule for violation in check_history(history, has_speed_limits=False)] == ["no_reroute"]
 
 
 @pytest.mark.parametrize(
@@ -278,3 +284,16 @@ def test_pauses_end_epochs_only_for_a_handover(
     fault = Fault("stalling_leader", "transient", "", 20.0, 23.0, [], [0], 24.0, 24.1, 2, epoch_after)
     fault.paused_leader_rank, fault.leader_rank_after = 0, leader_rank_after
     assert [violation.rule for violation in check_history(History([], [fault]))] == expected_rules
+
+
+@pytest.mark.parametrize(("leader_ranks", "expected_rules"), [([0, 1, 2], []), ([0, 2], ["spurious_outage"])])
+def test_second_paused_node_ends_epochs_only_if_it_has_led(leader_ranks: list[int], expected_rules: list[str]) -> None:
+    fault = Fault("overlapping_pauses", "transient", "", 20.0, 21.0, [], [0, 1], 22.0, 22.1, 2, 5)
+    fault.paused_leader_rank, fault.leader_rank_after, fault.observed_leader_ranks = 0, 2, leader_ranks
+    assert [violation.rule for violation in check_history(History([], [fault]))] == expected_rules
+
+
+def test_fault_ends_a_bounded_number_of_epochs() -> None:
+    history = create_history()
+    history.faults[0].epoch_after = 18
+    assert [violation.rule for violation in check_history(history)] == ["epoch_churn"]
