@@ -107,6 +107,20 @@ fn choose_core(
         .min_by_key(|&core| topology.get_move_cost(position.original_core, core))
 }
 
+/// Returns the service cores. If none are reserved, so that they include `original_core`, it leaves out those of the process's
+/// pinned threads, which look idle while those wait for the calling thread.
+fn list_spare_cores(original_core: usize) -> Vec<usize> {
+    let mut cores = list_service_cores();
+    if cores.contains(&original_core) {
+        for thread in SystemThread::list_threads(std::process::id()) {
+            if let [pinned_core] = thread.list_allowed_cores()[..] {
+                cores.retain(|&core| core != pinned_core);
+            }
+        }
+    }
+    cores
+}
+
 struct ContentionMonitor {
     counter: Option<RunDelayCounter>,
     window_start_ns: u64,
@@ -138,7 +152,8 @@ impl ContentionMonitor {
         if let Some((earlier, _)) = self.last_sample.take().filter(|&(_, was_contended)| was_contended == is_contended)
         {
             let get_busy_share = |core| sample.compute_busy_share(&earlier, core);
-            let core = choose_core(position, delay_share, &list_service_cores(), CpuTopology::detect(), get_busy_share);
+            let spare_cores = list_spare_cores(position.original_core);
+            let core = choose_core(position, delay_share, &spare_cores, CpuTopology::detect(), get_busy_share);
             let claim_move = |last_ns| (last_ns <= earlier.time_ns).then_some(now_ns);
             if let Some(core) = core
                 && LAST_MOVE_NS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim_move).is_ok()

@@ -10,7 +10,7 @@ use caldera_collective::benchmark::{BenchmarkOptions, BenchmarkResult, measure_a
 use caldera_collective::{
     Communicator, CommunicatorOptions, LinkEmulation, LinkModel, TopologyKind, connect_process_links, generate_key,
 };
-use caldera_system::{CpuTopology, Placement, PoolOptions, ThreadPool, WaitPolicy};
+use caldera_system::{CpuTopology, Placement, PoolOptions, SystemThread, ThreadPool, WaitPolicy};
 use serde::{Deserialize, Serialize};
 
 use super::process::{WorkerProcess, read_json_line, write_json_line};
@@ -166,6 +166,10 @@ fn create_pool(scenario: &Scenario, rank: usize) -> ThreadPool {
         return ThreadPool::new(&PoolOptions::with_parked_threads(thread_count));
     }
     let cores = placement.rank_cores.get(rank).cloned().unwrap_or_default();
+    if !cores.is_empty() {
+        // A contended thread must not move to the core of another rank.
+        SystemThread::CURRENT.set_allowed_cores(&[&cores[..], &placement.service_cores].concat());
+    }
     ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Spin, cores })
 }
 
