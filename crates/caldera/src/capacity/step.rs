@@ -139,9 +139,16 @@ impl<'a> StepModel<'a> {
         self.predict_read_ns(2.0 * (byte_count - cached_byte_count).max(0.0))
     }
 
-    /// Returns the same time as `predict_call_ns` for a call that updates the sums.
-    fn predict_sum_call_ns(&self, row_count: usize) -> f64 {
-        self.predict_call_ns(row_count, self.get_config().hidden_size) + self.predict_spill_ns(row_count)
+    /// Returns whether the last product of a stage adds to the 64-bit sums. Otherwise it packs its sums from the caches,
+    /// which the estimate of the reduction includes.
+    fn has_stored_sums(&self, layout: BatchLayout) -> bool {
+        self.partition.get_rank_count() == 1 || layout.has_row_major_sums
+    }
+
+    /// Returns the same time as `predict_call_ns` for a call that computes sums.
+    fn predict_sum_call_ns(&self, row_count: usize, has_stored_sums: bool) -> f64 {
+        let stored_row_count = if has_stored_sums { row_count } else { 0 };
+        self.predict_call_ns(stored_row_count, self.get_config().hidden_size) + self.predict_spill_ns(stored_row_count)
     }
 
     /// Each replica computes all heads of `assigned_count` sessions. All other rows are split by heads.
@@ -153,7 +160,7 @@ impl<'a> StepModel<'a> {
         let LayoutEstimate { layout, wait_us, .. } =
             LayoutEstimate::choose_fastest(config, &self.work, &self.all_reduces, &segment_lengths);
         let (row_count, output_row_count) = (segment_lengths.iter().sum::<usize>(), load.count_decode_rows().max(1));
-        let micro_batch_count = 1 + usize::from(layout.split_row.is_some());
+        let predict_spill_ns = |count| if self.has_stored_sums(layout) { self.predict_spill_ns(count) } else { 0.0 };
         let root_count = if layout.has_scattered_rows { share.rank_count } else { 1 };
         let mut parts = StepParts::default();
         for (layer_index, layer) in self.work.layers.iter().enumerate() {
@@ -161,9 +168,9 @@ impl<'a> StepModel<'a> {
             let is_last = layer_index + 1 == config.layer_count;
             let kept_row_count = if is_last { output_row_count } else { row_count };
             let (projection_ns, attention_ns) =
-                self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count, micro_batch_count);
+                self.predict_attention_ns(layer, share, load, assigned_count, kept_row_count, layout);
             let norm_ns = [row_count, kept_row_count].map(|count| {
-                self.predict_call_ns(count.div_ceil(root_count), config.hidden_size) + self.predict_spill_ns(count)
+                self.predict_call_ns(count.div_ceil(root_count), config.hidden_size) + predict_spill_ns(count)
             });
             parts.norm_ms += (norm_ns[0] + norm_ns[1]) / 1e6;
             parts.projection_ms += projection_ns / 1e6;
@@ -171,7 +178,7 @@ impl<'a> StepModel<'a> {
             parts.mlp_ms += self.predict_mlp_ns(layer, share, kept_row_count, layout) / 1e6;
             if share.rank_count > 1 {
                 parts.wait_ms += match kept_row_count == row_count {
-                    true => wait_us / 1e3 + 2.0 * self.predict_spill_ns(row_count) / 1e6,
+                    true => wait_us / 1e3 + 2.0 * predict_spill_ns(row_count) / 1e6,
                     false => 2.0 * self.predict_all_reduce_ns(kept_row_count) / 1e6,
                 };
             }
@@ -194,7 +201,7 @@ impl<'a> StepModel<'a> {
         if self.partition.get_rank_count() == 1 {
             return 0.0;
         }
-        1e3 * self.all_reduces.estimate_us(row_count * self.get_config().hidden_size) + self.predict_spill_ns(row_count)
+        1e3 * self.all_reduces.estimate_us(row_count * self.get_config().hidden_size)
     }
 
     /// Returns the durations of one layer's projections and of its attention.
@@ -205,9 +212,9 @@ impl<'a> StepModel<'a> {
         load: PlannedLoad,
         assigned_count: usize,
         kept_row_count: usize,
-        micro_batch_count: usize,
+        layout: BatchLayout,
     ) -> (f64, f64) {
-        let config = self.get_config();
+        let (config, micro_batch_count) = (self.get_config(), 1 + usize::from(layout.split_row.is_some()));
         let row_count = load.count_decode_rows() + load.prefill_row_count;
         let read_heads = if assigned_count > 0 { &share.stored_heads } else { &share.owned_heads };
         let fractions = ProjectionShare {
@@ -220,7 +227,7 @@ impl<'a> StepModel<'a> {
         let qkv_width = (share.owned_heads.len() + 2 * share.kv_heads.len()) * config.head_size;
         let projection_ns = self.predict_stage_ns(projections.scale(micro_batch_count as f64, 1.0))
             + self.predict_call_ns(row_count, qkv_width)
-            + self.predict_sum_call_ns(kept_row_count)
+            + self.predict_sum_call_ns(kept_row_count, self.has_stored_sums(layout))
             + layer.extra_call_count * CALL_NS;
 
         let replica_count = self.partition.get_replica_count().unwrap_or(1);
@@ -254,7 +261,9 @@ impl<'a> StepModel<'a> {
 
     fn predict_mlp_ns(&self, layer: &LayerWork, share: &RankShare, row_count: usize, layout: BatchLayout) -> f64 {
         let micro_batch_count = if layout.split_row.is_some() { row_count.min(2) } else { 1 };
-        let (mut work, mut call_ns) = (Work::default(), self.predict_sum_call_ns(row_count));
+        let has_shared_expert = layer.dense.is_some() && layer.experts.is_some();
+        let has_stored_sums = self.has_stored_sums(layout) || layout.has_joint_experts || has_shared_expert;
+        let (mut work, mut call_ns) = (Work::default(), self.predict_sum_call_ns(row_count, has_stored_sums));
         let mut add_mlp = |mlp: MlpWork, read_count: f64, product_count: usize| {
             let channel_count = share.get_ffn_channels(mlp.channel_count).len();
             let fraction = channel_count as f64 / mlp.channel_count as f64;

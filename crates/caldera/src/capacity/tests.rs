@@ -158,6 +158,6 @@ fn drafts_are_fewer_with_more_sessions_or_a_slower_drafter() {
     assert!(alone.get_tokens_per_s() > 1.2 * plain.get_tokens_per_s() && plain.draft_count == 0);
     assert_near(alone.tokens_per_step, (1.0 - libm::pow(0.7, 1.0 + alone.draft_count as f64)) / 0.3, 1e-9);
     // With more sessions than 16, a step reads most experts anyway, and further rows become cheap again.
-    assert_eq!([1, 2, 4, 16, 32].map(|session_count| predict_decode(session_count, 0).draft_count), [3, 2, 1, 1, 3]);
+    assert_eq!([1, 2, 4, 16, 32].map(|session_count| predict_decode(session_count, 0).draft_count), [3, 2, 1, 1, 2]);
     assert_eq!(predict_decode(1, 1 << 30).draft_count, 0);
 }
