@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use caldera_checkpoint::is_generated_model;
@@ -50,18 +51,27 @@ pub struct ClusterConfig {
     /// By rank and use, the certificates from `caldera apply` that supersede those in `certificate_directory`.
     #[serde(skip)]
     pub applied_certificate_directories: BTreeMap<(usize, CertificateUse), PathBuf>,
+    /// The file with several groups, if this is the result of its `select_group` or `select_store`.
+    #[serde(skip)]
+    pub whole_cluster: Option<Arc<ClusterConfig>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub name: String,
+    /// The nodes of one group compute each of its tokens together.
+    pub group: Option<String>,
     /// Distinguishes this machine from earlier ones with its name. Its cluster certificate must have the ID.
     pub id: Option<u32>,
     /// The listen address for other nodes and for the operator's commands.
     pub control: SocketAddr,
     /// The address that others dial to reach `control`, if a proxy or NAT is in between.
     pub control_dial: Option<SocketAddr>,
+    /// With several groups, the listen address of this node's store. Without it, the node holds none.
+    pub store: Option<SocketAddr>,
+    /// Like `control_dial`, for `store`.
+    pub store_dial: Option<SocketAddr>,
     /// The listen address for HTTP. With port 0, the operating system chooses a port at each start.
     pub api: SocketAddr,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -145,7 +155,9 @@ impl ClusterConfig {
         let mut config = Self::deserialize(toml::de::Deserializer::from(root)).map_err(describe_syntax_error)?;
         config.removed_settings = removed_settings;
         let cable_names = config.cables.iter_mut().flat_map(|cable| [&mut cable.a.node, &mut cable.b.node]);
-        for name in config.nodes.iter_mut().map(|node| &mut node.name).chain(cable_names) {
+        for name in
+            config.nodes.iter_mut().flat_map(|node| node.group.iter_mut().chain([&mut node.name])).chain(cable_names)
+        {
             *name = normalize_name(name);
         }
         let spans: SectionSpans = toml::from_str(text).map_err(describe_syntax_error)?;
@@ -318,7 +330,7 @@ impl ClusterConfig {
 
     fn find_error(&self) -> Result<(), (FileSection, String)> {
         let node_count = self.nodes.len();
-        if !(1..=MAX_NODE_COUNT).contains(&node_count) {
+        if !self.has_several_groups() && !(1..=MAX_NODE_COUNT).contains(&node_count) {
             let message = format!("there are {node_count} [[node]] tables; list from 1 to {MAX_NODE_COUNT} nodes");
             return Err((FileSection::File, message));
         }
@@ -338,6 +350,9 @@ impl ClusterConfig {
         for index in 0..self.cables.len() {
             self.validate_cable(index).map_err(|message| (FileSection::Cable(index), message))?;
         }
+        if self.has_several_groups() {
+            return self.validate_groups().map_err(|error| (FileSection::File, error.to_string()));
+        }
         let rules = self.create_group_rules();
         let reachable_nodes = rules.find_reachable_nodes(rules.get_all_nodes());
         let isolated_nodes = rules.get_all_nodes() - reachable_nodes;
@@ -350,11 +365,14 @@ impl ClusterConfig {
 
     fn validate_node(&self, rank: usize) -> Result<(), String> {
         let NodeConfig { name, control, control_dial, api, settings, .. } = &self.nodes[rank];
-        let is_label = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-');
-        if !is_label || !(1..=MAX_NAME_LENGTH).contains(&name.len()) || name.starts_with('-') || name.ends_with('-') {
-            return Err(format!(
-                "the node name {name:?} is invalid; use 1 to {MAX_NAME_LENGTH} letters, digits and inner hyphens"
-            ));
+        for (kind, name) in [("node", &**name), ("group", self.nodes[rank].get_group_name())] {
+            let is_label = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-');
+            if !is_label || !(1..=MAX_NAME_LENGTH).contains(&name.len()) || name.starts_with('-') || name.ends_with('-')
+            {
+                return Err(format!(
+                    "the {kind} name {name:?} is invalid; use 1 to {MAX_NAME_LENGTH} letters, digits and inner hyphens"
+                ));
+            }
         }
         if self.nodes[..rank].iter().any(|other| other.name == *name) {
             return Err(format!("two nodes are named \"{name}\"; rename one of them"));
@@ -370,6 +388,8 @@ impl ClusterConfig {
         }
         settings.validate_ranges()?;
         self.validate_link_emulation(rank)?;
+        let NodeConfig { store, store_dial, .. } = self.nodes[rank];
+        store.map(|store| self.validate_address(rank, store, store_dial)).transpose()?;
         self.validate_address(rank, *control, *control_dial)
     }
 

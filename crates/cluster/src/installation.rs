@@ -129,9 +129,20 @@ pub fn remove_authority_ids(data_directory: &Path) -> Result<()> {
     remove_optional_file(&data_directory.join(AUTHORITY_ID_FILE_NAME))
 }
 
+pub(crate) fn has_saved_data(data_directory: &Path) -> bool {
+    [STORE_FILE_NAME, crate::network::API_KEY_FILE_NAME].iter().any(|name| data_directory.join(name).exists())
+}
+
 /// Returns an error if the node `rank` must not start on its data directory.
 pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
     let (history, directory) = (InstallationHistory::load_bundle(config, rank)?, config.get_data_directory(rank));
+    let lacks_store = config.whole_cluster.is_some() && config.nodes[rank].store.is_none();
+    ensure!(
+        !lacks_store || !has_saved_data(&directory),
+        "{} has saved requests or API keys, which no deletion or revocation would reach; add store = \"IP:PORT\" to the node {}",
+        directory.display(),
+        config.nodes[rank].name
+    );
     let previous_paths = history.data_directories.get(&config.nodes[rank].name).into_iter().flatten();
     // `mv` puts the previous directory inside the new one if that exists.
     let list_locations =

@@ -5,6 +5,7 @@ mod config;
 pub mod configuration;
 mod durable_file;
 pub mod formation;
+mod groups;
 mod installation;
 mod local;
 pub mod network;
@@ -22,6 +23,7 @@ pub use config::{
     is_model_path, normalize_name,
 };
 pub use durable_file::{remove_optional_file, replace_file};
+pub use groups::repeat_cables;
 pub use installation::{InstallationHistory, check_data_directory, claim_data_directory, remove_authority_ids};
 pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use own_certificate::OwnCertificate;

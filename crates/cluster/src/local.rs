@@ -14,7 +14,7 @@ use caldera_system::WaitPolicy;
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
 use crate::configuration::SavedConfiguration;
-use crate::installation::{describe_legacy_directory, remove_authority_ids};
+use crate::installation::{describe_legacy_directory, has_saved_data, remove_authority_ids};
 use crate::port::PortReservation;
 use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
@@ -22,14 +22,18 @@ use crate::resources::{
 };
 use crate::settings::Settings;
 
+const MAX_LOCAL_NODE_COUNT: usize = 256;
+
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
     /// Gets `cluster.toml`, `certificates` and one data directory `node-i` for each rank.
     pub directory: PathBuf,
+    pub group_count: usize,
+    /// Of each group.
     pub rank_count: usize,
     /// Node `i` serves HTTP on `first_api_port + i`. With 0, the operating system chooses each port.
     pub first_api_port: u16,
-    /// Pairs of ranks, as from `Topology::get_links`.
+    /// Pairs of ranks in each group, as from `Topology::get_links`.
     pub cables: Vec<(usize, usize)>,
     /// Absent `threads`, `wait` and `memory_limit` become each rank's share of this machine.
     pub settings: Settings,
@@ -81,17 +85,22 @@ pub fn write_local_cluster(
     options: LocalClusterOptions,
     import_keys: impl Fn(&Path, &Path) -> Result<()>,
 ) -> Result<LocalCluster> {
-    let LocalClusterOptions { directory, rank_count, first_api_port, cables, mut settings, api } = options;
+    let LocalClusterOptions { directory, group_count, rank_count, first_api_port, cables, mut settings, api } = options;
     ensure!((1..=MAX_NODE_COUNT).contains(&rank_count), "the rank count is {rank_count}; use 1 to {MAX_NODE_COUNT}");
+    let (group_size, rank_count) = (rank_count, group_count * rank_count);
+    ensure!(
+        (1..=MAX_LOCAL_NODE_COUNT).contains(&rank_count),
+        "the groups have {rank_count} nodes; use 1 to {MAX_LOCAL_NODE_COUNT}"
+    );
     ensure!(
         first_api_port.checked_add(rank_count as u16 - 1).is_some(),
         "{rank_count} consecutive ports from port {first_api_port} are not all in the range 1 to 65535"
     );
     let directory = std::path::absolute(directory)?;
     let lock = lock_directory(&directory)?;
-    let names: Vec<_> = (0..MAX_NODE_COUNT).map(|rank| format!("node-{rank}")).collect();
+    let names: Vec<_> = (0..MAX_LOCAL_NODE_COUNT).map(|rank| format!("node-{rank}")).collect();
     names.iter().try_for_each(|name| check_directory_unlocked(&directory.join(name)))?;
-    let mut previous_rank_count = MAX_NODE_COUNT;
+    let mut previous_rank_count = MAX_LOCAL_NODE_COUNT;
     if let Some(previous) = load_previous_config(&directory)? {
         previous_rank_count = previous.nodes.len();
         (0..previous.nodes.len()).try_for_each(|rank| check_directory_unlocked(&previous.get_data_directory(rank)))?;
@@ -129,10 +138,22 @@ pub fn write_local_cluster(
         remove_authority_ids(&directory.join(&name))?;
         let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
         let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-        nodes.push(NodeConfig { name, id: None, control, control_dial: None, api, settings: Settings::default() });
+        let group = (group_count > 1).then(|| format!("group-{}", rank / group_size));
+        nodes.push(NodeConfig {
+            name,
+            id: None,
+            group,
+            store: None,
+            store_dial: None,
+            control,
+            control_dial: None,
+            api,
+            settings: Settings::default(),
+        });
     }
     let get_end = |rank: usize| CableEnd { node: nodes[rank].name.clone(), address: nodes[rank].control, dial: None };
-    let cables = cables.iter().map(|&(a, b)| CableConfig { a: get_end(a), b: get_end(b) }).collect();
+    let pairs = crate::repeat_cables(&cables, group_size, rank_count).into_iter();
+    let cables = pairs.map(|(a, b)| CableConfig { a: get_end(a), b: get_end(b) }).collect();
 
     let core_count = get_core_count();
     let thread_count = *settings.threads.get_or_insert(get_default_thread_count(core_count, rank_count));
@@ -147,6 +168,13 @@ pub fn write_local_cluster(
     for path in models.filter(|model| !is_generated_model(model)).chain(other_paths) {
         *path = std::path::absolute(&path)?;
     }
-    let config_path = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() }.save(&directory)?;
+    let mut config = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() };
+    let store_ranks = config.choose_store_ranks();
+    for (rank, node) in config.nodes.iter_mut().enumerate() {
+        if group_count > 1 && (store_ranks.contains(&rank) || has_saved_data(&directory.join(&node.name))) {
+            node.store = Some(SocketAddr::from((Ipv4Addr::LOCALHOST, reserve_port()?)));
+        }
+    }
+    let config_path = config.save(&directory)?;
     Ok(LocalCluster { config: ClusterConfig::load(&config_path)?, config_path, lock, ports })
 }

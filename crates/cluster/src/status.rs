@@ -6,6 +6,7 @@ use caldera_engine::{RankStatistics, SchedulerStatistics};
 pub use caldera_slices::SliceStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::config::NodeConfig;
 use crate::formation::CableFault;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +129,61 @@ pub struct ClusterStatus {
     pub links: Vec<LinkStatus>,
     /// The leader's sessions, queue and KV pages.
     pub scheduler: Option<SchedulerStatistics>,
+    /// Empty for a single group. With several, the single values above describe the group of the reporting node.
+    #[serde(default)]
+    pub groups: Vec<GroupStatus>,
+    /// `None` for a single group.
+    pub store: Option<StoreStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub name: String,
+    /// It has a session with the store's leader.
+    pub is_computing: bool,
+    pub is_draining: bool,
+    pub epoch: Option<u64>,
+    pub leader_rank: Option<usize>,
+    /// Its own `problem`, or else its `warning`.
+    pub problem: Option<String>,
+    pub scheduler: Option<SchedulerStatistics>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// `None` while the reporting node cannot reach one.
+    pub leader: Option<String>,
+    pub nodes: Vec<String>,
+    pub absent_nodes: Vec<String>,
+    /// The nodes whose store or KV a deletion would not reach now.
+    pub unreached_nodes: Vec<String>,
+}
+
+impl NodeStatus {
+    pub(crate) fn for_missing_node(node: &NodeConfig, rank: usize) -> Self {
+        Self {
+            name: node.name.clone(),
+            group: node.get_group_name().to_owned(),
+            rank,
+            pid: None,
+            state: NodeState::Missing,
+            problem: None,
+            control_address: node.control,
+            api_address: node.api,
+            control_round_trip_us: None,
+            version: None,
+            kernels: None,
+            thread_count: None,
+            request_retention_s: None,
+            is_draining: false,
+            is_disk_nearly_full: false,
+            load_progress: None,
+            slices: None,
+            compute_ms_per_step: None,
+            wait_ms_per_step: None,
+            statistics: None,
+        }
+    }
 }
 
 impl ClusterStatus {
@@ -162,6 +218,8 @@ pub struct EpochEnd {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
+    #[serde(default)]
+    pub group: String,
     pub rank: usize,
     /// `None` while the node is missing.
     pub pid: Option<u32>,

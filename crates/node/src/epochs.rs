@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use caldera_cluster::ClusterConfig;
 use caldera_cluster::formation::EndCause;
-use caldera_cluster::network::{DataLink, EpochSession, Membership};
+use caldera_cluster::network::{DataLink, EpochSession, Membership, StoreClient};
 use caldera_collective::{
     CollectiveError, Communicator, CommunicatorOptions, Link, LinkEmulation, LinkError, LinkKeys, Topology,
 };
 use caldera_engine::EpochError;
-use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress};
+use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress, StoreState};
 use futures_util::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -37,6 +37,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const STORE_FAILURE_DELAY: Duration = Duration::from_millis(1500);
 
 pub struct EpochRunner {
+    /// `Some` for the epochs of one of several groups, which have no store.
+    pub store_client: Option<Arc<StoreClient>>,
     pub config: ClusterConfig,
     pub plan: Arc<NodePlan>,
     pub membership: Arc<Membership>,
@@ -46,20 +48,30 @@ pub struct EpochRunner {
 
 impl EpochRunner {
     /// Returns `Ok` after a shutdown, and an error if this process cannot continue.
+    /// `rank_thread` is `None` for the epochs of the store of several groups.
     pub async fn run_epochs(
         &self,
-        rank_thread: &mut RankThread,
+        mut rank_thread: Option<&mut RankThread>,
         mut sessions: mpsc::UnboundedReceiver<EpochSession>,
     ) -> Result<()> {
         let stopped = self.membership.get_stop_token();
         self.membership.load_drain_cancellation().await;
         let merged_epoch_file = self.get_merged_epoch_file();
-        self.membership
-            .report_merged_epoch(merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await);
-        stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
+        if self.store_client.is_none() {
+            self.membership
+                .report_merged_epoch(merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await);
+        }
+        if let Some(rank_thread) = &mut rank_thread {
+            stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
+        }
+        let (rank_thread, mut epoch_counter) = (rank_thread.as_deref(), 0);
         let (mut retry_delay, mut loss_count) = (Duration::ZERO, 0);
         loop {
-            let store = self.requests.announce_store_state();
+            let store = match self.store_client {
+                // Such a group holds only what can be recomputed.
+                Some(_) => StoreState { epoch_counter, is_caught_up: true, loss_count: 0 },
+                None => self.requests.announce_store_state(),
+            };
             if std::mem::replace(&mut loss_count, store.loss_count) != store.loss_count {
                 merged_epoch_file.save_counter(0);
             }
@@ -68,7 +80,9 @@ impl EpochRunner {
                 loop {
                     tokio::select! {
                         biased;
-                        ranks = self.membership.wait_for_divergence_notice() => rank_thread.handle_divergence(ranks),
+                        ranks = self.membership.wait_for_divergence_notice() => {
+                            rank_thread.inspect(|thread| thread.handle_divergence(ranks));
+                        }
                         session = sessions.recv() => return session,
                     }
                 }
@@ -77,14 +91,20 @@ impl EpochRunner {
                 return Ok(());
             };
             let start = Instant::now();
-            let has_store_failed = self.run_epoch(rank_thread, session).await?;
+            epoch_counter = session.counter;
+            let has_store_failed = match rank_thread {
+                Some(rank_thread) => self.run_epoch(rank_thread, session).await?,
+                None => self.run_store(session, None).await,
+            };
             if has_store_failed && self.config.get_max_missing_count() > 0 {
                 sleep(STORE_FAILURE_DELAY).await;
             }
             self.wait_for_store().await?;
             let repair = async {
                 // A node with faulty memory stays out of the epochs. It keeps running, so that the status names it.
-                if matches!(rank_thread.repair_memory().await, Ok(Err(_))) {
+                if let Some(rank_thread) = rank_thread
+                    && matches!(rank_thread.repair_memory().await, Ok(Err(_)))
+                {
                     std::future::pending::<()>().await;
                 }
             };
@@ -98,13 +118,13 @@ impl EpochRunner {
     }
 
     fn get_merged_epoch_file(&self) -> MergedEpochFile {
-        MergedEpochFile::new(&self.config.get_data_directory(self.plan.rank_options.rank))
+        MergedEpochFile::new(&self.config.get_data_directory(self.membership.get_rank()))
     }
 
     async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {
         tokio::select! {
             output = event => output,
-            never = self.membership.copy_store_while_excluded(&self.requests) => match never {},
+            never = self.membership.copy_store_while_excluded(&self.requests), if self.store_client.is_none() => match never {},
         }
     }
 
@@ -127,18 +147,17 @@ impl EpochRunner {
         };
         let link_monitor = communicator.get_monitor();
         let (control, _step_watcher) = self.membership.start_step_control(epoch_id, &communicator);
-        let is_leader = session.leader == self.plan.rank_options.rank;
+        let is_leader = session.leader == self.membership.get_rank();
         let (joined, rank_ended) = rank_thread.start_epoch(communicator, control, is_leader);
         let run_requests = async {
             let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
             self.observer.set_rank_joined();
-            // Before the merge, so that a node that is caught up also has every confirmed revocation.
-            if ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_none() {
-                return false;
+            let Some(client) = &self.store_client else { return self.run_store(session, scheduler).await };
+            self.membership.report_joined(epoch_id);
+            if let Some(scheduler) = scheduler {
+                ended.run_until_cancelled(client.offer_scheduler(&self.requests, scheduler, members)).await;
             }
-            let end = self.run_requests(session, scheduler).await;
-            end_epoch(EndCause::Failed(end.to_string()));
-            matches!(end, RequestEpochEnd::Store(_))
+            false
         };
         let supervise_rank = async {
             let mut rank_ended = std::pin::pin!(rank_ended.inspect(|error| {
@@ -165,6 +184,18 @@ impl EpochRunner {
         let (has_store_failed, rank_result) = tokio::join!(run_requests, supervise_rank);
         self.observer.clear_epoch();
         rank_result.map(|()| has_store_failed)
+    }
+
+    /// Returns whether this node's request store ended the epoch.
+    async fn run_store(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> bool {
+        // Before the merge, so that a node that is caught up also has every confirmed revocation.
+        if session.ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_none() {
+            return false;
+        }
+        let epoch_id = session.id;
+        let end = self.run_requests(session, scheduler).await;
+        self.membership.end_epoch(epoch_id, EndCause::Failed(end.to_string()));
+        matches!(end, RequestEpochEnd::Store(_))
     }
 
     fn create_communicator(&self, session: &EpochSession, data_links: Vec<DataLink>) -> Result<Communicator> {
@@ -199,7 +230,7 @@ impl EpochRunner {
             counter,
             rank: nodes
                 .iter()
-                .position(|&node| node == self.plan.rank_options.rank)
+                .position(|&node| node == self.membership.get_rank())
                 .expect("a node is a member of its epoch"),
             node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
             is_full: nodes.len() == self.config.nodes.len(),

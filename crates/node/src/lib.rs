@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use caldera_cluster::ClusterConfig;
-use caldera_cluster::network::{Configurator, Credentials, Membership};
+use caldera_cluster::network::{Configurator, Credentials, Membership, StoreClient};
 use caldera_cluster::resources::{get_available_disk, lock_directory};
 use caldera_cluster::{check_data_directory, claim_data_directory};
 use caldera_engine::KvDisk;
@@ -37,7 +37,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::draft_plan::open_draft_model;
 pub use self::memory_plan::{MemoryDemand, MemoryPlan};
 pub use self::models::{ModelEntries, NodeModels};
-use self::observer::Observer;
+use self::observer::{Observer, StoreObserver};
 pub use self::plan::NodePlan;
 use self::rank_thread::RankThread;
 use self::reconfiguration::{SetupSwitcher, replace_memberships};
@@ -72,6 +72,7 @@ pub struct ModelInfo {
 pub struct Node(Arc<NodeParts>);
 
 struct NodeParts {
+    store_client: Option<Arc<StoreClient>>,
     membership: Arc<Membership>,
     requests: RequestService,
     setups: watch::Receiver<Arc<Setup>>,
@@ -89,6 +90,7 @@ impl Node {
     pub async fn start(
         NodeOptions { config, name, configurator }: NodeOptions,
     ) -> Result<(Arc<Membership>, impl Future<Output = Result<Self>>)> {
+        let config = config.select_group(config.nodes[config.get_rank(&name)?].get_group_name())?;
         let rank = config.get_rank(&name)?;
         let credentials = Credentials::from_config(&config, rank)?;
         // Locking creates the directory, which a refused start must not do.
@@ -98,13 +100,27 @@ impl Node {
         for name in &config.removed_settings {
             tracing::warn!("the setting {name} has no effect in this version; remove it from the cluster file");
         }
-        let observer = Arc::new(Observer::new(Arc::clone(&configurator)));
+        let observer = Arc::new(match config.whole_cluster {
+            Some(_) => Observer::default(),
+            None => Observer::new(Arc::clone(&configurator)),
+        });
         let (plan_config, plan_observer) = (config.clone(), Arc::clone(&observer));
         let planner = spawn_blocking(move || NodePlanner::new(plan_config, rank, plan_observer)).await??;
 
         // Peers show this node as loading from here on, also while a new model is hashed or its slices arrive.
         let (membership, sessions) =
-            Membership::start(config.clone(), rank, credentials, String::new(), observer.clone()).await?;
+            Membership::start(config.clone(), rank, credentials.clone(), String::new(), observer.clone()).await?;
+        let (mut store_start, store_observer) = (None, Arc::new(StoreObserver::default()));
+        if let Some(store_config) = config.whole_cluster.as_deref().map(ClusterConfig::select_store)
+            && let Ok(index) = store_config.get_rank(&name)
+        {
+            store_start =
+                Some(Membership::start(store_config, index, credentials, String::new(), store_observer.clone()).await?);
+        }
+        let store_membership = store_start.as_ref().map(|(membership, _)| Arc::clone(membership));
+        let create_client = |cluster| Arc::new(StoreClient::new(cluster, Arc::clone(&membership), store_membership));
+        let store_client = config.whole_cluster.clone().map(create_client);
+        store_client.as_ref().map(|client| observer.store_client.get_or_init(|| Arc::downgrade(client)));
         let replacement = CancellationToken::new();
         let slice_service = planner.start_slice_service(&membership, replacement.clone());
         let ((failure_sender, failure), (successor_sender, successors)) =
@@ -139,8 +155,16 @@ impl Node {
                 context_length: model_config.context_length,
                 vocabulary_size: model_config.vocabulary_size,
             };
-            observer.set_requests(requests.clone());
-            let weak_membership = Arc::downgrade(&membership);
+            if let Some(client) = &store_client {
+                client.requests.get_or_init(|| requests.clone());
+                store_observer.0.set_requests(requests.clone());
+                store_observer.0.set_plan(plan);
+            } else {
+                observer.set_requests(requests.clone());
+            }
+            let weak_membership =
+                Arc::downgrade(store_start.as_ref().map_or(&membership, |(membership, _)| membership));
+            let loop_store_client = store_client.clone();
             requests.set_planned_change_probe(move || {
                 weak_membership.upgrade().is_some_and(|membership| membership.get_current().has_recent_planned_end())
             });
@@ -156,16 +180,27 @@ impl Node {
             let restart = replacement.clone();
             let epoch_loop = async move {
                 let _disk_monitor = AbortOnDropHandle::new(tokio::spawn(disk_monitor));
-                let supervisor =
-                    Supervisor { switcher: &switcher, requests: loop_requests, observer, hang_sender, restart };
+                let supervisor = Supervisor {
+                    switcher: &switcher,
+                    requests: loop_requests,
+                    observer,
+                    store_client: loop_store_client,
+                    hang_sender,
+                    restart,
+                };
+                let run_store = async {
+                    Some(supervisor.run_watched_epochs(store_start?, Arc::clone(&store_observer.0), None).await)
+                };
                 tokio::select! {
                     result = supervisor.run_configurations(start, successors, rank_thread) => result,
+                    Some(Err(error)) = run_store => Err(error),
                     () = switcher.prepare_staged_changes(&configurator) => Ok(()),
                 }
             };
             let epoch_loop = spawn_essential_task(epoch_loop, Arc::clone(&membership), failure_sender);
             let running = Mutex::new(Some((epoch_loop, lock)));
             Ok(Self(Arc::new(NodeParts {
+                store_client,
                 membership,
                 requests,
                 setups,
@@ -198,9 +233,12 @@ impl Node {
         self.0.model_info.clone()
     }
 
-    /// Returns whether this node is in a serving group, draining or not.
+    /// Returns whether this node is in a serving group, draining or not. With several groups, it need only reach the store.
     pub fn is_serving(&self) -> bool {
-        self.0.membership.get_current().is_serving() && self.0.requests.is_serving()
+        match &self.0.store_client {
+            Some(client) => client.is_connected(),
+            None => self.0.membership.get_current().is_serving() && self.0.requests.is_serving(),
+        }
     }
 
     /// Returns if this process can no longer serve: its weights did not load, a thread hangs, it is fenced, or `ModelReplaced`.
@@ -213,6 +251,9 @@ impl Node {
     pub async fn shutdown(&self) {
         self.0.requests.shutdown();
         self.0.succession.abort();
+        if let Some(membership) = self.0.membership.get_store_membership() {
+            membership.shutdown().await;
+        }
         self.0.membership.get_current().shutdown().await;
         let running = self.0.running.lock().unwrap_or_else(PoisonError::into_inner).take();
         if let Some((epoch_loop, _lock)) = running {
@@ -267,8 +308,14 @@ async fn open_services(
     }
     let setup = Setup { config, plan, text_model: Arc::clone(&text_model), content_hash: hash_task.await?? };
     membership.report_identity(setup.list_identity());
+    membership.get_store_membership().inspect(|store| store.report_identity(setup.list_identity()));
     let (options, disk_options) = (setup.get_request_options(), setup.get_kv_disk_options()?);
-    let (data_directory, fingerprint) = (disk_options.data_directory.clone(), setup.get_fingerprint());
+    let (mut data_directory, fingerprint) = (disk_options.data_directory.clone(), setup.get_fingerprint());
+    if setup.config.whole_cluster.is_some() && setup.config.nodes[setup.get_rank()].store.is_none() {
+        // The service only relays, so this store stays empty.
+        data_directory.push("relay");
+        caldera_cluster::create_private_directory(&data_directory)?;
+    }
     spawn_blocking(move || drop(kv_disk_sender.send(KvDisk::open(disk_options))));
     let requests = spawn_blocking(move || RequestService::open(&data_directory, text_model, fingerprint, options));
     Ok((setup, requests.await??))
@@ -285,9 +332,9 @@ async fn monitor_disk_space(
     loop {
         let directory = data_directory.clone();
         if let Ok(Ok(free_byte_count)) = spawn_blocking(move || get_available_disk(&directory)).await {
-            membership
-                .get_current()
-                .set_disk_nearly_full(free_byte_count.saturating_add(get_reusable_byte_count()) < min_free_byte_count);
+            let is_nearly_full = free_byte_count.saturating_add(get_reusable_byte_count()) < min_free_byte_count;
+            membership.get_current().set_disk_nearly_full(is_nearly_full);
+            membership.get_store_membership().inspect(|store| store.set_disk_nearly_full(is_nearly_full));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

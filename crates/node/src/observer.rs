@@ -1,14 +1,15 @@
 //! Reads the counters of the rank, its links and the request store for each heartbeat.
 
 use std::net::TcpStream;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use caldera_cluster::formation::Activity;
-use caldera_cluster::network::{Configurator, LocalNode, LocalProgress, NodeReport};
+use caldera_cluster::network::{Configurator, LocalNode, LocalProgress, NodeReport, StoreClient};
 use caldera_collective::LinkMonitor;
 use caldera_engine::{RankOptions, RankStatistics};
 use caldera_requests::RequestService;
 use caldera_slices::SliceService;
+use caldera_system::{MAX_RANK_COUNT, NodeSet};
 use tokio::sync::watch;
 
 use crate::plan::NodePlan;
@@ -52,7 +53,27 @@ pub struct Observer {
     pub epoch_loop_probe: Arc<ThreadProbe>,
     configurator: Option<Arc<Configurator>>,
     slice_service: OnceLock<Arc<SliceService>>,
+    pub store_client: OnceLock<Weak<StoreClient>>,
     sources: Mutex<Sources>,
+}
+
+/// What the store's own membership observes, in a cluster of several groups.
+#[derive(Default)]
+pub struct StoreObserver(pub Arc<Observer>);
+
+impl LocalNode for StoreObserver {
+    fn get_requests(&self) -> Option<RequestService> {
+        self.0.get_requests()
+    }
+
+    fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
+        report.request_byte_count = self.0.lock_sources().plan.as_ref().map(|(plan, _)| plan.request_byte_count);
+        // A store needs no weights of an absent node.
+        report.covered_absences = NodeSet::from_count(MAX_RANK_COUNT);
+        let mut progress = LocalProgress::default();
+        self.get_requests().inspect(|requests| self.0.observe_store(requests, &mut progress));
+        progress
+    }
 }
 
 impl Observer {
@@ -91,12 +112,22 @@ impl Observer {
         (sources.links, sources.averages) = (None, StepAverages::default());
     }
 
+    fn observe_store(&self, requests: &RequestService, progress: &mut LocalProgress) {
+        progress.epoch_loop = Activity { is_busy: true, progress_count: self.epoch_loop_probe.send_ping() };
+        [progress.store, progress.space_check] = [requests.get_store_progress(), requests.get_space_check_progress()]
+            .map(|thread| Activity { is_busy: thread.is_busy, progress_count: thread.progress_count });
+    }
+
     fn lock_sources(&self) -> MutexGuard<'_, Sources> {
         self.sources.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl LocalNode for Observer {
+    fn get_store_client(&self) -> Option<Arc<StoreClient>> {
+        self.store_client.get()?.upgrade()
+    }
+
     fn get_weight_type(&self) -> &'static str {
         self.lock_sources().plan.as_ref().map_or("", |&(_, weight_type)| weight_type)
     }
@@ -155,12 +186,7 @@ impl LocalNode for Observer {
             report.covered_absences = statistics.standby.covered_absences;
             report.statistics = Some(statistics);
         }
-        if let Some(requests) = requests {
-            progress.epoch_loop = Activity { is_busy: true, progress_count: self.epoch_loop_probe.send_ping() };
-            [progress.store, progress.space_check] =
-                [requests.get_store_progress(), requests.get_space_check_progress()]
-                    .map(|thread| Activity { is_busy: thread.is_busy, progress_count: thread.progress_count });
-        }
+        requests.as_ref().inspect(|requests| self.observe_store(requests, &mut progress));
         progress
     }
 }

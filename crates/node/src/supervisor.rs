@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use caldera_cluster::network::StoreClient;
 use caldera_cluster::run_on_own_thread;
 use caldera_requests::RequestService;
 use tokio::sync::{mpsc, watch};
@@ -21,6 +22,8 @@ pub struct Supervisor<'a> {
     pub switcher: &'a SetupSwitcher,
     pub requests: RequestService,
     pub observer: Arc<Observer>,
+    /// `Some` with several groups.
+    pub store_client: Option<Arc<StoreClient>>,
     /// Gets the cause if the epoch loop hangs.
     pub hang_sender: watch::Sender<Option<String>>,
     /// Cancelling it restarts the process.
@@ -36,7 +39,8 @@ impl Supervisor<'_> {
         mut rank_thread: RankThread,
     ) -> Result<()> {
         loop {
-            rank_thread = self.run_watched_epochs(start, rank_thread).await?;
+            let epochs = self.run_watched_epochs(start, Arc::clone(&self.observer), Some(rank_thread));
+            rank_thread = epochs.await?.expect("the epoch loop returns its rank");
             let Some(successor) = successors.recv().await else { return Ok(()) };
             let (membership, _) = &successor;
             if let Err(error) = self.switcher.switch_setup(membership, &mut rank_thread, &self.requests).await {
@@ -48,13 +52,15 @@ impl Supervisor<'_> {
         }
     }
 
-    /// Runs the epoch loop and the relay, each on its own thread, until `membership` stops.
-    async fn run_watched_epochs(
+    /// Runs the epoch loop and the relay, each on its own thread, until `membership` stops. See `EpochRunner::run_epochs`.
+    pub async fn run_watched_epochs(
         &self,
         (membership, sessions): MembershipStart,
-        mut rank_thread: RankThread,
-    ) -> Result<RankThread> {
-        let (probe, hang_sender) = (Arc::clone(&self.observer.epoch_loop_probe), self.hang_sender.clone());
+        observer: Arc<Observer>,
+        mut rank_thread: Option<RankThread>,
+    ) -> Result<Option<RankThread>> {
+        let store_client = self.store_client.clone().filter(|_| rank_thread.is_some());
+        let (probe, hang_sender) = (Arc::clone(&observer.epoch_loop_probe), self.hang_sender.clone());
         let _watchdog = Arc::clone(&probe).start_watchdog(EPOCH_LOOP_HANG_TIMEOUT, move || {
             let message =
                 format!("the thread of the request service has made no progress for {EPOCH_LOOP_HANG_TIMEOUT:?}");
@@ -65,15 +71,22 @@ impl Supervisor<'_> {
             plan: Arc::clone(&self.switcher.get_setup().plan),
             membership: Arc::clone(&membership),
             requests: self.requests.clone(),
-            observer: Arc::clone(&self.observer),
+            observer,
+            store_client: store_client.clone(),
         };
         let (requests, stopped) = (self.requests.clone(), membership.get_stop_token());
         let relay = run_on_own_thread("relay", async move {
-            stopped.run_until_cancelled(membership.relay_while_excluded(&requests)).await;
+            match store_client {
+                None => _ = stopped.run_until_cancelled(membership.relay_while_excluded(&requests)).await,
+                Some(client) if client.store_membership.is_none() => {
+                    _ = stopped.run_until_cancelled(client.relay_calls(&requests)).await
+                }
+                Some(_) => {}
+            }
             Ok(())
         });
         let epochs = run_on_own_thread("epochs", async move {
-            probe.run_task(runner.run_epochs(&mut rank_thread, sessions)).await.map(|()| rank_thread)
+            probe.run_task(runner.run_epochs(rank_thread.as_mut(), sessions)).await.map(|()| rank_thread)
         });
         tokio::try_join!(epochs, relay).map(|(rank_thread, ())| rank_thread)
     }

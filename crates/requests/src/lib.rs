@@ -7,6 +7,7 @@ mod api;
 mod catch_up;
 mod clients;
 mod epoch;
+mod group_session;
 mod leader;
 mod listing;
 mod marker;
@@ -26,6 +27,7 @@ mod usage;
 pub use api::*;
 pub use catch_up::CopySource;
 pub use epoch::*;
+pub use group_session::{ClusterMembers, GroupDescription};
 pub use listing::{
     GenerationLimit, RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches,
     hash_label_value,

@@ -9,6 +9,7 @@ use crate::api::{
     Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, ResumingKey,
     Token,
 };
+use crate::group_session::ClusterMembers;
 use crate::listing::{ListingPage, RequestFilter};
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
@@ -160,13 +161,18 @@ pub(crate) enum Message {
     Deleted(RequestId),
     /// To the leader. It removes the subscribers of a relay session.
     SessionClosed(SessionIndex),
+    /// It precedes the reply to a deletion that a group has missed.
+    Groups(ClusterMembers),
 }
 
 impl Message {
     /// Returns whether `Clients::handle_message` takes it.
     pub fn is_for_clients(&self) -> bool {
         use Message::*;
-        matches!(self, Serve | Reply { .. } | Listing { .. } | Usage { .. } | Order { .. } | Events(_) | Deleted(_))
+        matches!(
+            self,
+            Serve | Reply { .. } | Listing { .. } | Usage { .. } | Order { .. } | Events(_) | Deleted(_) | Groups(_)
+        )
     }
 }
 

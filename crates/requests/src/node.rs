@@ -102,7 +102,15 @@ impl RequestNode {
         self.leader.as_ref()
     }
 
-    /// `scheduler` is `Some` on the leader.
+    pub fn get_leader_mut(&mut self) -> Option<&mut Leader> {
+        self.leader.as_mut()
+    }
+
+    pub fn get_settings(&self) -> Arc<ServiceSettings> {
+        Arc::clone(&self.settings)
+    }
+
+    /// `scheduler` is `Some` on a leader whose epoch is also that of a group.
     pub fn start_epoch(
         &mut self,
         epoch: EpochIdentity,
@@ -115,7 +123,7 @@ impl RequestNode {
         self.epoch_may_lack_writes = epoch.may_lack_writes;
         (self.rank, self.failure) = (Some(rank), None);
         let settings = Arc::clone(&self.settings);
-        self.leader = scheduler.map(|scheduler| Leader::start(settings, epoch, node_names, scheduler, self.now));
+        self.leader = (rank == LEADER_RANK).then(|| Leader::start(settings, epoch, node_names, scheduler, self.now));
         if self.announced_loss_count.take().is_some_and(|loss_count| loss_count != self.loss_count) {
             self.fail_epoch(RequestEpochEnd::Store("it was found damaged while the epoch formed".into()));
         }
@@ -270,6 +278,7 @@ impl RequestNode {
             | Message::Order { .. }
             | Message::Listing { .. }
             | Message::Events(_)
+            | Message::Groups(_)
             | Message::Deleted(_) => self.outputs.push(Output::Deliver(message)),
         }
         Ok(())

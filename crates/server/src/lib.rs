@@ -23,6 +23,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use caldera_cluster::ClusterStatus;
+use caldera_cluster::network::StoreClient;
 use caldera_grammar::GrammarCompiler;
 use caldera_requests::RequestBackend;
 use caldera_text::TextModel;
@@ -77,6 +78,10 @@ pub enum NodeMode {
 pub trait GroupView: Send + Sync {
     fn get_status(&self) -> ClusterStatus;
     fn is_serving(&self) -> bool;
+    /// Returns `None` in a single group.
+    fn get_store_client(&self) -> Option<Arc<StoreClient>> {
+        None
+    }
     fn get_node_mode(&self) -> NodeMode {
         NodeMode::Normal
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use caldera_cluster::ClusterStatus;
-use caldera_cluster::network::Membership;
+use caldera_cluster::network::{Membership, StoreClient};
 use caldera_node::Node;
 use caldera_system::release_free_memory;
 use tokio::sync::{mpsc, oneshot};
@@ -24,9 +24,21 @@ struct NodeView {
     node: OnceLock<Node>,
 }
 
+impl NodeView {
+    /// Returns the membership whose epochs are the store's, or `None` if this node holds no store.
+    fn get_store_membership(&self) -> Option<Arc<Membership>> {
+        self.get_store_client()
+            .map_or_else(|| Some(self.membership.get_current()), |client| client.store_membership.clone())
+    }
+}
+
 impl GroupView for NodeView {
     fn get_status(&self) -> ClusterStatus {
-        self.membership.get_current().get_status()
+        self.get_store_client().map_or_else(|| self.membership.get_current().get_status(), |client| client.get_status())
+    }
+
+    fn get_store_client(&self) -> Option<Arc<StoreClient>> {
+        self.membership.get_store_client()
     }
 
     fn is_serving(&self) -> bool {
@@ -36,13 +48,17 @@ impl GroupView for NodeView {
     fn get_node_mode(&self) -> NodeMode {
         if self.membership.get_current().is_departing() {
             NodeMode::Departing
+        } else if self.get_store_client().is_some_and(|client| client.is_connected()) {
+            NodeMode::Normal
         } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
             if self.membership.get_current().has_recent_planned_end() {
                 NodeMode::Forwarding
             } else {
                 NodeMode::Relaying
             }
-        } else if self.membership.get_current().has_recent_planned_end() && !self.is_serving() {
+        } else if self.get_store_membership().is_some_and(|membership| membership.has_recent_planned_end())
+            && !self.is_serving()
+        {
             NodeMode::ChangingEpoch
         } else {
             NodeMode::Normal
@@ -54,11 +70,11 @@ impl GroupView for NodeView {
     }
 
     fn is_draining(&self) -> bool {
-        self.membership.get_current().is_draining()
+        self.get_store_membership().is_some_and(|membership| membership.is_draining())
     }
 
     fn find_full_node(&self) -> Option<String> {
-        self.membership.get_current().find_full_node()
+        self.get_store_membership()?.find_full_node()
     }
 }
 
@@ -71,10 +87,16 @@ impl Server {
         shutdown: CancellationToken,
     ) -> Result<(), ServeError> {
         self.open_responses = membership.get_open_responses();
-        self.keys.set_membership(Arc::clone(&membership));
-        self.keys.set_stale(membership.get_peer_count() > 0);
-        let replication = tokio::spawn(replicate_keys(Arc::clone(&membership), Arc::clone(&self.keys)));
         let (view, services) = (Arc::new(NodeView { membership, node: OnceLock::new() }), Arc::new(OnceLock::new()));
+        let keys = Arc::clone(&self.keys);
+        let replication = if let Some(membership) = view.get_store_membership() {
+            keys.set_membership(Arc::clone(&membership));
+            keys.set_stale(membership.get_peer_count() > 0);
+            tokio::spawn(replicate_keys(membership, keys))
+        } else {
+            keys.set_stale(true);
+            tokio::spawn(follow_keys(view.get_store_client(), keys))
+        };
         let (update_sender, updates) = mpsc::unbounded_channel();
         self.updates = updates;
         let attachment =
@@ -132,6 +154,17 @@ fn create_services(node: &Node, view: &NodeView) -> Services {
         context_length: model.context_length,
         vocabulary_size: model.vocabulary_size,
     }
+}
+
+/// `client` is `None` if the node has failed to start.
+async fn follow_keys(client: Option<Arc<StoreClient>>, ring: Arc<KeyRing>) {
+    let Some(client) = client else { return };
+    ring.set_store_client(Arc::clone(&client));
+    let merge_keys = move |json: &[u8]| {
+        ring.merge_peer_keys(json);
+        ring.set_stale(false);
+    };
+    match client.follow_api_keys(Arc::new(merge_keys)).await {}
 }
 
 async fn replicate_keys(mut membership: Arc<Membership>, ring: Arc<KeyRing>) {

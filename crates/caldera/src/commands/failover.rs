@@ -20,6 +20,9 @@ pub struct FailoverArguments {
     /// A node that is down. Repeat it for up to `max_missing_nodes` nodes. All others must be running
     #[arg(long, value_name = "NAME", required = true)]
     without: Vec<String>,
+    /// With several groups, the one to form. Without it, the command applies to the store
+    #[arg(long, value_name = "NAME")]
+    group: Option<String>,
     /// Form the group even if too few of its request stores are current. Until the absent node returns, acknowledged
     /// requests may then be missing, and deleted requests and revoked keys may be back
     #[arg(long)]
@@ -30,9 +33,9 @@ pub struct FailoverArguments {
 }
 
 pub async fn run(
-    FailoverArguments { cluster, without, accept_stale_stores, timeout_s }: FailoverArguments,
+    FailoverArguments { cluster, group, without, accept_stale_stores, timeout_s }: FailoverArguments,
 ) -> Result<()> {
-    let client = cluster.create_client()?;
+    let client = cluster.create_group_client(group.as_deref())?;
     let config = client.get_config();
     let (nodes, quorum) = (&config.nodes, config.create_group_rules().store_quorum);
     let absent_nodes = without.iter().map(|name| config.get_rank(name)).collect::<Result<NodeSet>>()?;

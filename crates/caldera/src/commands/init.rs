@@ -40,6 +40,9 @@ pub struct InitArguments {
     /// A machine and its address on the office network. Repeat it for each machine; the first that runs is the leader
     #[arg(long = "node", value_name = "NAME=IP", value_parser = parse_assignment::<IpAddr>, requires = "model")]
     nodes: Vec<(String, IpAddr)>,
+    /// Divide the machines, in their order, into this many equal groups. The store then also uses --cluster-port + 1
+    #[arg(long, value_name = "N", default_value = "1", requires = "nodes")]
+    groups: std::num::NonZeroUsize,
     /// The path of the model on at least one of the machines, or hf:REPO
     #[arg(long, value_name = "PATH", requires = "nodes")]
     model: Option<PathBuf>,
@@ -191,6 +194,9 @@ fn add_node(config: &mut ClusterConfig, (name, ip): &(String, IpAddr), arguments
         id: Some(rand::random()),
         control: SocketAddr::new(*ip, last.control.port()),
         control_dial: None,
+        group: last.group.clone(),
+        store: None,
+        store_dial: None,
         api: if last.api.ip().is_unspecified() { last.api } else { SocketAddr::new(*ip, last.api.port()) },
         settings: Settings { data_directory, ..Settings::default() },
     });
@@ -268,13 +274,18 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
         id: None,
         control: SocketAddr::new(*ip, *cluster_port),
         control_dial: None,
+        group: None,
+        store: None,
+        store_dial: None,
         api: SocketAddr::new(*ip, *api_port),
         settings: Settings { data_directory: Some(data_dir.join(name)), ..Settings::default() },
     };
     let create_end =
         |(node, ip): (String, IpAddr)| CableEnd { node, address: SocketAddr::new(ip, *cluster_port), dial: None };
     let create_cable = |[a, b]: [(String, IpAddr); 2]| CableConfig { a: create_end(a), b: create_end(b) };
-    Ok(ClusterConfig {
+    let group_count = arguments.groups.get();
+    ensure!(nodes.len().is_multiple_of(group_count), "{} nodes do not form {group_count} equal groups", nodes.len());
+    let mut config = ClusterConfig {
         settings: Settings {
             model: model.clone(),
             draft_model: draft_model.clone(),
@@ -285,7 +296,16 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
         nodes: nodes.iter().map(create_node).collect(),
         cables: list_cable_ends(arguments)?.into_iter().map(create_cable).collect(),
         ..ClusterConfig::default()
-    })
+    };
+    if group_count > 1 {
+        for (rank, node) in config.nodes.iter_mut().enumerate() {
+            node.group = Some(format!("group-{}", rank * group_count / nodes.len()));
+        }
+        for rank in config.choose_store_ranks() {
+            config.nodes[rank].store = Some(SocketAddr::new(nodes[rank].1, cluster_port.wrapping_add(1)));
+        }
+    }
+    Ok(config)
 }
 
 fn list_cable_ends(arguments: &InitArguments) -> Result<Vec<[(String, IpAddr); 2]>> {
@@ -294,7 +314,9 @@ fn list_cable_ends(arguments: &InitArguments) -> Result<Vec<[(String, IpAddr); 2
         return Ok(cables.clone());
     }
     let subnet_size = 1 << (32 - CABLE_PREFIX_LENGTH);
-    let pairs = topology.build_topology(nodes.len())?.get_links();
+    let group_size = nodes.len() / arguments.groups;
+    let pairs =
+        caldera_cluster::repeat_cables(&topology.build_topology(group_size)?.get_links(), group_size, nodes.len());
     let first_address = cable_network.to_bits();
     ensure!(
         first_address.is_multiple_of(subnet_size)

@@ -133,7 +133,9 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         }
         RequestAction::Delete => {
             println!("Deleted {} request(s) on every node of the group.", listings.len());
-            if let Some(name) = client.get_any_status().await?.get_excluded_name() {
+            let status = OperatorClient::new(cluster.load_whole_config()?)?.get_any_status().await?;
+            let excluded_names = Vec::from_iter(status.get_excluded_name().map(str::to_owned));
+            for name in status.store.map_or(excluded_names, |store| store.unreached_nodes) {
                 println!("{name} is absent, and keeps its copies until it rejoins.");
             }
         }

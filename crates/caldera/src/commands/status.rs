@@ -5,8 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use caldera_cluster::configuration::load_applied_config;
 use caldera_cluster::formation::CableFault;
+use caldera_cluster::network::add_other_groups;
 use caldera_cluster::network::operator::OperatorClient;
-use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, LinkState, LinkStatus, NodeStatus};
+use caldera_cluster::{
+    ByteSize, ClusterConfig, ClusterStatus, GroupState, GroupStatus, LinkState, LinkStatus, NodeStatus, StoreStatus,
+};
 use caldera_engine::StandbyStatistics;
 use clap::Args;
 
@@ -42,7 +45,12 @@ pub struct ClusterArguments {
 }
 
 impl ClusterArguments {
+    /// Returns the nodes that hold a store, which are all nodes of a single group.
     pub fn load_config(&self) -> Result<ClusterConfig> {
+        Ok(self.load_whole_config()?.select_store())
+    }
+
+    pub fn load_whole_config(&self) -> Result<ClusterConfig> {
         load_applied_config(&self.config)
     }
 
@@ -50,23 +58,42 @@ impl ClusterArguments {
         &self.config
     }
 
+    /// Like `create_client` if `group_name` is `None`.
+    pub fn create_group_client(&self, group_name: Option<&str>) -> Result<OperatorClient> {
+        group_name.map_or_else(
+            || self.create_client(),
+            |name| OperatorClient::new(self.load_whole_config()?)?.select_group(name),
+        )
+    }
+
+    /// Returns a client of the nodes that hold a store.
     pub fn create_client(&self) -> Result<OperatorClient> {
-        OperatorClient::new(self.load_config()?)
+        Ok(OperatorClient::new(self.load_whole_config()?)?.select_store())
     }
 }
 
 pub async fn run(arguments: StatusArguments) -> Result<()> {
-    let client = arguments.cluster.create_client()?;
-    let status = match &arguments.name {
+    let client = OperatorClient::new(arguments.cluster.load_whole_config()?)?;
+    let mut status = match &arguments.name {
         Some(name) => client.get_status(client.get_config().get_rank(name)?).await?,
         None => client.get_any_status().await?,
     };
+    if status.store.is_some() {
+        status = add_other_groups(&client, status).await;
+    }
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
-        print_group(&status);
+        match &status.store {
+            Some(store) => print_groups(&status, store),
+            None => print_group(&status),
+        }
         print_nodes(&status);
         print_cables(&status.links, arguments.cables);
+    }
+    if status.store.is_some() {
+        ensure!(status.groups.iter().any(|group| group.is_computing), "no group can compute");
+        return Ok(());
     }
     ensure!(status.state != GroupState::Forming, "the node is in no serving group");
     ensure!(status.state != GroupState::DiskFull, "the group refuses new requests, because a disk is nearly full");
@@ -75,6 +102,27 @@ pub async fn run(arguments: StatusArguments) -> Result<()> {
 
 fn format_number(value: Option<f64>, precision: usize) -> String {
     value.map_or_else(|| "-".to_owned(), |value| format!("{value:.precision$}"))
+}
+
+fn print_groups(status: &ClusterStatus, store: &StoreStatus) {
+    let ClusterStatus { model, groups, reporting_node, .. } = status;
+    let computing_count = groups.iter().filter(|group| group.is_computing).count();
+    println!("{model} on {computing_count} of {} groups (as seen by {reporting_node})", groups.len());
+    println!("store: on {}, led by {}", store.nodes.join(", "), store.leader.as_deref().unwrap_or("no reachable node"));
+    if store.leader.is_some() && !store.absent_nodes.is_empty() {
+        println!("warning: the store serves without {}", store.absent_nodes.join(", "));
+    }
+    let create_row = |group: &GroupStatus| {
+        let state = match (group.is_computing, group.is_draining) {
+            (false, _) => "unavailable",
+            (true, true) => "draining",
+            (true, false) => "serving",
+        };
+        let counts = group.scheduler.as_ref().map(|scheduler| [scheduler.sessions.len(), scheduler.queued_count]);
+        let [running, queued] = [0, 1].map(|index| format_number(counts.map(|counts| counts[index] as f64), 0));
+        [group.name.clone(), state.to_owned(), running, queued, group.problem.clone().unwrap_or_default()]
+    };
+    print!("\n{}", format_table(["GROUP", "STATE", "RUNNING", "QUEUED", "NOTE"], groups.iter().map(create_row)));
 }
 
 fn print_group(status: &ClusterStatus) {
@@ -126,7 +174,9 @@ fn print_nodes(status: &ClusterStatus) {
         let excluded_node = status.scheduler.as_ref().and_then(|scheduler| scheduler.excluded_node);
         let exclusion_note = (excluded_node == Some(node.rank)).then_some("excluded from steps");
         let disk_note = node.is_disk_nearly_full.then_some("disk full");
-        let leader_note = (status.leader_rank == Some(node.rank)).then_some("leader");
+        let leader_note = (status.groups.iter().map(|group| group.leader_rank).chain([status.leader_rank]))
+            .any(|rank| rank == Some(node.rank))
+            .then_some("leader");
         let standby_note = statistics.and_then(|statistics| match statistics.standby {
             StandbyStatistics { byte_count: 0, .. } => (status.nodes.len() > 1).then(|| "no standby copies".to_owned()),
             StandbyStatistics { byte_count, loaded_byte_count, .. } => (loaded_byte_count < byte_count)
@@ -138,6 +188,7 @@ fn print_nodes(status: &ClusterStatus) {
             None => format!("slices {}%", slices.stored_byte_count * 100 / slices.required_byte_count.max(1)),
         });
         let notes = [
+            status.store.as_ref().map(|_| node.group.as_str()),
             leader_note,
             straggler_note,
             exclusion_note,

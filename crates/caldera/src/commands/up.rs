@@ -1,6 +1,7 @@
 //! `caldera up`: a supervised group on this machine.
 
 use std::io::Write;
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -28,11 +29,15 @@ pub struct UpArguments {
     /// The model's name in the API [default: the repository of an hf: model, or else the model's own name]
     #[arg(long, value_name = "NAME")]
     served_model_name: Option<String>,
+    /// Groups of --ranks nodes behind one API. A request continues in another group if its own stops
+    #[arg(long, value_name = "N", default_value = "1")]
+    groups: NonZeroU8,
     #[command(flatten)]
     group: GroupArguments,
 }
 
-pub fn run(arguments: UpArguments, logging: &LogArguments) -> Result<()> {
+pub fn run(mut arguments: UpArguments, logging: &LogArguments) -> Result<()> {
+    arguments.group.group_count = Some(arguments.groups);
     let mut prepared =
         arguments.group.prepare_group(&arguments.data_dir, Some(arguments.port).filter(|&port| port != 0))?;
     let repository =

@@ -1,7 +1,7 @@
 //! The options of a local group, and everything that can be checked before a process starts.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -78,6 +78,9 @@ pub struct ComputeArguments {
 pub struct GroupArguments {
     #[command(flatten)]
     pub compute: ComputeArguments,
+    /// `None` is one group.
+    #[arg(skip)]
+    pub group_count: Option<NonZeroU8>,
     /// KV cache per rank, such as 2GiB [default: a share of the free memory]
     #[arg(long, value_name = "SIZE")]
     kv_memory: Option<ByteSize>,
@@ -154,7 +157,8 @@ impl GroupArguments {
     pub fn prepare_group(&self, directory: &Path, first_port: Option<u16>) -> Result<PreparedGroup> {
         let (rank_count, topology) = (self.compute.ranks, self.compute.build_topology()?);
         self.compute.kernels.select_kernels()?;
-        first_port.map(|port| check_ports(port, rank_count)).transpose()?;
+        let group_count = usize::from(self.group_count.map_or(1, u8::from));
+        first_port.map(|port| check_ports(port, group_count * rank_count)).transpose()?;
         let model_path = match &self.compute.model {
             Some(source) => resolve_model(source)?,
             None => generate_default_model(directory)?,
@@ -168,7 +172,8 @@ impl GroupArguments {
             TextOptions { chat_template_override: self.chat_template.clone(), ..TextOptions::default() },
         )?;
 
-        let placement = Placement::new(CpuTopology::detect(), rank_count, self.compute.threads.map(usize::from));
+        let placement =
+            Placement::new(CpuTopology::detect(), group_count * rank_count, self.compute.threads.map(usize::from));
         let wait_policy = self.compute.wait.unwrap_or(placement.wait_policy);
         let wait_name = if wait_policy == WaitPolicy::Spin { "spinning" } else { "parking" };
         let settings = Settings {
@@ -200,6 +205,7 @@ impl GroupArguments {
         };
         let options = LocalClusterOptions {
             directory: directory.to_owned(),
+            group_count,
             rank_count,
             first_api_port: first_port.unwrap_or(0),
             cables: topology.get_links(),
@@ -222,7 +228,9 @@ impl GroupArguments {
             node.settings.cache_directory = cache_directory.as_ref().map(|directory| directory.join(&node.name));
         }
         cluster.config.save(&cluster.config.directory)?;
-        let description = format!("{rank_count} ranks x {} {wait_name} threads", placement.describe_thread_counts());
+        let groups = if group_count > 1 { format!("{group_count} groups of ") } else { String::new() };
+        let description =
+            format!("{groups}{rank_count} ranks x {} {wait_name} threads", placement.describe_thread_counts());
         let layer_byte_count = checkpoint.get_file_byte_count() / checkpoint.get_config().layer_count as u64;
         let migrated_cores =
             Some(InitialCores { rank_cores: placement.rank_cores, service_cores: placement.service_cores })

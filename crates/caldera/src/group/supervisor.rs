@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow};
 use caldera_cluster::LocalCluster;
+use caldera_cluster::network::operator::OperatorClient;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
@@ -89,13 +90,21 @@ impl LocalGroup {
         for rank in 0..self.supervisor.cluster.config.nodes.len() {
             let client = Client::for_local_node(self.get_url(rank))?;
             while !client.is_healthy().await {
-                if let Ok(error) = timeout(HEALTH_POLL_INTERVAL, self.wait_for_failure()).await {
-                    return Err(error);
-                }
+                self.wait_for_next_poll().await?;
+            }
+        }
+        if self.supervisor.cluster.config.has_several_groups() {
+            let client = OperatorClient::new(self.supervisor.cluster.config.clone())?;
+            while !client.get_status(0).await.is_ok_and(|status| status.groups.iter().all(|group| group.is_computing)) {
+                self.wait_for_next_poll().await?;
             }
         }
         self.supervisor.lock_state().has_served = true;
         Ok(())
+    }
+
+    async fn wait_for_next_poll(&self) -> Result<()> {
+        timeout(HEALTH_POLL_INTERVAL, self.wait_for_failure()).await.map_or(Ok(()), Err)
     }
 
     pub async fn wait_for_failure(&self) -> Error {

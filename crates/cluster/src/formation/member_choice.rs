@@ -86,7 +86,8 @@ impl GroupRules {
             return Ok(());
         }
         self.store_quorum.check_member_count(members)?;
-        if self.find_reachable_nodes(members) != members {
+        // The store of several groups has no cables.
+        if self.neighbors.iter().any(|peers| !peers.is_empty()) && self.find_reachable_nodes(members) != members {
             return Err(Obstacle::NoCablePath);
         }
         if let Some(&(node, _)) = nodes.iter().find(|(_, node)| !absent_nodes.is_subset(node.covered_absences)) {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -14,9 +14,10 @@ use super::channel::run_channel;
 use super::membership::Membership;
 use super::operator::{answer_probe, diagnose_node};
 use super::reconfiguration::{answer_configuration_requests, answer_fenced_node};
-use super::relay::answer_relay;
+use super::relay::{answer_group, answer_relay};
 use super::saved_requests::{answer_action, answer_usage};
 use super::slice_peers::answer_slice_request;
+use super::store_client::answer_key_queries;
 use super::store_copy::answer_store_copy;
 use super::tls::{HANDSHAKE_TIMEOUT, get_peer_id, unwrap_server_tls};
 use super::wire::{Hello, Purpose, Welcome, write_message};
@@ -94,11 +95,30 @@ async fn handle_connection(
     stream: TcpStream,
     permit: OwnedSemaphorePermit,
 ) -> Result<()> {
-    let names = membership.list_known_names();
+    let mut names = membership.list_known_names();
+    let cluster_nodes = membership.config.whole_cluster.as_ref().map_or(&[][..], |cluster| &cluster.nodes);
+    let first_cluster_index = names.len();
+    names.extend(cluster_nodes.iter().map(|node| node.name.clone()));
     let (mut stream, peer_rank, hello) =
         timeout(HANDSHAKE_TIMEOUT, membership.credentials.accept(stream, &names)).await??;
     drop(permit);
-    if membership.config.nodes.get(peer_rank).is_none_or(|node| node.id != get_peer_id(stream.get_ref().1)) {
+    // A node of another group has the rights of an operator.
+    let outside_node = peer_rank.checked_sub(first_cluster_index).map(|index| &cluster_nodes[index]);
+    if outside_node.is_some() {
+        let purpose = hello.clone().map_err(anyhow::Error::msg)?.purpose;
+        ensure!(
+            !matches!(purpose, Purpose::Channel(_) | Purpose::Data | Purpose::Probe),
+            "{} is not in this group",
+            names[peer_rank]
+        );
+    }
+    if membership
+        .config
+        .nodes
+        .get(peer_rank)
+        .or(outside_node)
+        .is_none_or(|node| node.id != get_peer_id(stream.get_ref().1))
+    {
         return answer_fenced_node(&membership, stream, &hello.map_err(anyhow::Error::msg)?).await;
     }
     let hello = match hello {
@@ -108,6 +128,8 @@ async fn handle_connection(
             return Ok(());
         }
     };
+    ensure!(hello.purpose != Purpose::StoreRelay || membership.is_serving(), "this node does not serve");
+    ensure!(hello.purpose != Purpose::QueryApiKeys || !membership.may_miss_api_keys(), "this node may miss API keys");
     let welcome: Welcome = validate_hello(&membership, address, peer_rank, &hello).map(|()| membership.incarnation);
     write_message(&mut stream, &welcome).await?;
     if let Err(reason) = welcome {
@@ -124,7 +146,15 @@ async fn handle_connection(
         }
         Purpose::Data => membership.accept_link(peer_rank, unwrap_server_tls(stream).await?).await?,
         Purpose::Probe => answer_probe(unwrap_server_tls(stream).await?.stream).await?,
-        Purpose::GetStatus => write_message(&mut stream, &membership.get_status()).await?,
+        Purpose::GetStatus => {
+            let status = membership
+                .local
+                .get_store_client()
+                .map_or_else(|| membership.get_status(), |client| client.get_status());
+            write_message(&mut stream, &status).await?
+        }
+        Purpose::QueryApiKeys => answer_key_queries(&membership, stream).await?,
+        Purpose::GroupSession => run_on_own_thread("group-session", answer_group(stream, get_requests())).await?,
         Purpose::SetDraining(command) => {
             write_message(&mut stream, &membership.handle_drain_command(command).await).await?
         }
@@ -138,7 +168,9 @@ async fn handle_connection(
             run_on_own_thread("store-copy", async move { answer_store_copy(&mut stream, get_requests()).await }).await?
         }
         Purpose::Slices => answer_slice_request(stream, membership.local.get_slice_service())?,
-        Purpose::Relay => run_on_own_thread("relay-member", answer_relay(stream, get_requests())).await?,
+        Purpose::StoreRelay | Purpose::Relay => {
+            run_on_own_thread("relay-member", answer_relay(stream, get_requests())).await?
+        }
         Purpose::Configuration => answer_configuration_requests(&membership, stream).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,
         Purpose::Diagnose => write_message(&mut stream, &diagnose_node(&membership).await).await?,
@@ -162,6 +194,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
         }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
         Purpose::Slices | Purpose::Configuration | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
+        Purpose::StoreRelay | Purpose::QueryApiKeys | Purpose::GroupSession => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data | Purpose::Probe => ChannelKind::Cable,
     };

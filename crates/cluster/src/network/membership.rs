@@ -67,6 +67,11 @@ pub trait LocalNode: Send + Sync {
         None
     }
 
+    /// Returns `None` in a single group.
+    fn get_store_client(&self) -> Option<Arc<super::StoreClient>> {
+        None
+    }
+
     /// Returns `None` until the request store is open.
     fn get_requests(&self) -> Option<RequestService> {
         None
@@ -328,10 +333,13 @@ impl Membership {
         let Some(epoch) = state.epoch.as_ref().filter(|epoch| epoch.id == epoch_id) else { return };
         let formation_ns = get_monotonic_ns() - epoch.started_ns;
         let epoch_counter = state.formation.get_own_announcement().last_epoch_counter;
+        let subject = self.config.get_subject();
         let formation_ms = formation_ns / 1_000_000;
         match state.formation.get_excluded_node().map(|node| &self.config.nodes[node].name) {
-            Some(name) => tracing::warn!(epoch = epoch_counter, formation_ms, "the group is serving without {name}"),
-            None => tracing::info!(epoch = epoch_counter, formation_ms, "the group is serving"),
+            Some(name) => {
+                tracing::warn!(epoch = epoch_counter, formation_ms, "the {subject} is serving without {name}")
+            }
+            None => tracing::info!(epoch = epoch_counter, formation_ms, "the {subject} is serving"),
         }
         state.last_formation_ns = Some(formation_ns);
         self.update_drain_state(&mut state);
@@ -402,6 +410,15 @@ impl Membership {
 
     pub fn set_disk_nearly_full(&self, is_nearly_full: bool) {
         self.get_own_report(&mut self.lock_state()).is_disk_nearly_full = is_nearly_full;
+    }
+
+    pub fn get_store_client(&self) -> Option<Arc<super::StoreClient>> {
+        self.local.get_store_client()
+    }
+
+    /// Returns the separate membership of this node's store, in a cluster of several groups.
+    pub fn get_store_membership(&self) -> Option<Arc<Self>> {
+        self.get_store_client()?.store_membership.clone()
     }
 
     pub fn get_peer_count(&self) -> usize {
@@ -510,7 +527,12 @@ impl Membership {
         if let (Some(_), Some(reason)) =
             (state.end_log_tick_count.take(), &state.formation.get_own_announcement().last_end)
         {
-            tracing::warn!(epoch = reason.epoch_counter, "the epoch ended: {}", describe_end(&self.config, reason));
+            tracing::warn!(
+                epoch = reason.epoch_counter,
+                "the {}epoch ended: {}",
+                if self.config.is_store() { "store's " } else { "" },
+                describe_end(&self.config, reason)
+            );
         }
     }
 
@@ -600,7 +622,7 @@ impl Membership {
         }
         let problem = self.describe_problem(state);
         if state.logged_problem != problem {
-            tracing::warn!("this node is in no group: {problem}");
+            tracing::warn!("this node is in no {}: {problem}", self.config.get_subject());
             state.logged_problem = problem;
         }
     }

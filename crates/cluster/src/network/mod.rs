@@ -25,6 +25,7 @@ mod slice_peers;
 mod stall_watch;
 mod status_view;
 mod step_control;
+mod store_client;
 mod store_copy;
 mod straggler;
 mod tls;
@@ -39,5 +40,6 @@ pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
 pub use reconfiguration::{
     Compatibility, ConfigurationSession, ConfigurationState, Configurator, Preparation, StagedChange,
 };
+pub use store_client::{StoreClient, add_other_groups};
 pub use tls::Credentials;
 pub use wire::{LinkReport, NodeReport, PROTOCOL_VERSION};

@@ -83,11 +83,23 @@ impl OperatorClient {
         Ok(Self { config, rank, credentials })
     }
 
+    pub(super) fn with_credentials(config: ClusterConfig, credentials: Credentials) -> Self {
+        Self { rank: config.get_rank(&credentials.name).unwrap_or(0), config, credentials }
+    }
+
+    pub fn select_group(&self, name: &str) -> Result<Self> {
+        Ok(Self::with_credentials(self.config.select_group(name)?, self.credentials.clone()))
+    }
+
+    pub fn select_store(&self) -> Self {
+        Self::with_credentials(self.config.select_store(), self.credentials.clone())
+    }
+
     pub fn get_config(&self) -> &ClusterConfig {
         &self.config
     }
 
-    /// Returns the rank whose certificate this client uses.
+    /// Returns the rank whose certificate this client uses, or 0 if that node is not among those selected.
     pub fn get_rank(&self) -> usize {
         self.rank
     }

@@ -95,8 +95,13 @@ pub(super) async fn answer_relay(stream: impl AsyncRead + AsyncWrite, requests: 
     run_session(stream, |link| requests.serve_relay(link)).await.map(drop)
 }
 
+pub(super) async fn answer_group(stream: impl AsyncRead + AsyncWrite, requests: Option<RequestService>) -> Result<()> {
+    let requests = requests.context("the request store is not open")?;
+    run_session(stream, |link| requests.serve_group(link)).await.map(drop)
+}
+
 /// Carries the messages of `run_service` on `stream`, and returns why the session ended.
-async fn run_session<F: Future<Output = RelayEnd>>(
+pub(super) async fn run_session<F: Future<Output = RelayEnd>>(
     stream: impl AsyncRead + AsyncWrite,
     run_service: impl FnOnce(RelayLink) -> F,
 ) -> Result<Infallible> {

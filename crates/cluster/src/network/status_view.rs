@@ -86,6 +86,8 @@ impl Membership {
             links,
             scheduler,
             nodes,
+            groups: Vec::new(),
+            store: None,
         }
     }
 
@@ -131,6 +133,7 @@ impl Membership {
         statistics.iter_mut().for_each(|statistics| statistics.scheduler = None);
         NodeStatus {
             name: node.name.clone(),
+            group: node.get_group_name().to_owned(),
             rank,
             pid: report.map(|report| report.pid),
             state: node_state,

@@ -67,6 +67,12 @@ pub enum Purpose {
     Slices,
     /// Continues as `relay` defines.
     Relay,
+    /// `Relay` for a node without a store. Only a serving member accepts it.
+    StoreRelay,
+    /// Continues as `store_client::keys` defines. Only a node that may have current keys accepts it.
+    QueryApiKeys,
+    /// From a group's leader. It continues like `Relay`.
+    GroupSession,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.

@@ -17,6 +17,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(15);
 pub fn create_config(rank_count: usize) -> (ClusterConfig, TempDir) {
     let directory = TempDir::new().unwrap();
     let options = LocalClusterOptions {
+        group_count: 1,
         directory: directory.path().to_owned(),
         rank_count,
         first_api_port: 0,

@@ -133,7 +133,7 @@ impl Leader {
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
         entry.run_stage = RunStage::FirstWrite;
-        entry.state.release_limit = entry.compute_release_limit(self.scheduler.get_limits().kv_token_capacity);
+        entry.state.release_limit = entry.compute_release_limit(self.groups.get_kv_token_capacity());
         record.state = entry.state.clone();
         self.entries.insert(id, entry);
         record

@@ -33,7 +33,7 @@ impl Leader {
         // A purge skips the pages of a running generation.
         self.stop_generation(id);
         self.end_quarantine(id);
-        self.scheduler.purge_requests(vec![id.0]);
+        self.purge_request(id);
         Update::from_erasure(id, state)
     }
 

@@ -195,21 +195,12 @@ impl Entry {
         }
     }
 
+    pub fn list_token_ids(&self) -> Vec<u32> {
+        self.tokens.iter().map(|token| token.id).collect()
+    }
+
     pub fn create_generation(&self, id: GenerationId) -> Generation {
-        let request = &self.body.request;
-        Generation {
-            id,
-            request_tag: self.id.0,
-            owner: request.owner.0,
-            policy: request.policy,
-            cache_scope: request.get_cache_scope(),
-            prompt: request.prompt.as_slice().into(),
-            generated: self.tokens.iter().map(|token| token.id).collect(),
-            sampling: request.sampling.clone(),
-            max_token_count: request.max_token_count,
-            stop_token_ids: request.stop_token_ids.clone(),
-            constraint: None,
-        }
+        self.body.create_generation(id, self.id, self.list_token_ids())
     }
 }
 

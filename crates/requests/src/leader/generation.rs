@@ -2,12 +2,13 @@
 
 use caldera_engine::{FinishReason, Generation, GenerationEvent, Refusal};
 
+use super::Leader;
 use super::entry::{Entry, Isolation};
-use super::{Leader, Pending};
+use super::groups::LOCAL_SESSION_ID;
 use crate::api::{RequestError, RequestId, Token};
+use crate::group_session::{GroupCommand, GroupSessionId, get_generation_id};
 use crate::message::Event;
 use crate::record::Phase;
-use crate::store::StoreCommand;
 
 impl Leader {
     /// Returns the failure of an unfinished request that other arithmetic would continue.
@@ -19,9 +20,8 @@ impl Leader {
     }
 
     /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
-    fn register_generation(&mut self, id: RequestId) -> Generation {
+    fn start_generation(&mut self, id: RequestId, session_id: GroupSessionId) {
         let generation_id = self.allocate_sequence();
-        self.generations.insert(generation_id, id);
         let mut stop_detector =
             (self.settings.create_stop_detector)(&self.settings.get_output_options_json(&self.entries[&id].body));
         let entry = self.get_entry(id);
@@ -32,55 +32,47 @@ impl Leader {
         }
         entry.stop_detector = stop_detector;
         entry.generation_id = Some(generation_id);
-        let generation = entry.create_generation(generation_id);
-        let (body, grammars) = (&self.entries[&id].body, &self.settings.grammars);
-        let start_constraint = |json| match self.settings.find_earlier_stop_tokens(body) {
-            Some(stop_token_ids) => grammars.get_template_variant(stop_token_ids).start_constraint(json),
-            None => grammars.start_constraint(json),
-        };
-        Generation { constraint: body.request.constraint_json.as_deref().map(start_constraint), ..generation }
+        self.assign_generation(id, generation_id, session_id);
     }
 
     /// Admits all of `ids` or none.
     pub(super) fn admit_generations(&mut self, ids: &[RequestId]) -> Result<(), RequestError> {
-        let generations = Vec::from_iter(ids.iter().map(|id| self.entries[id].create_generation(0)));
-        self.scheduler.check_admission(&generations).map_err(RequestError::Refused)?;
-        drop(generations);
+        let session_id = self.choose_group(ids, true)?;
         self.check_request_memory(ids)?;
+        self.groups.require_sync(session_id);
         if self.get_isolated_id().is_none() && !self.resources.is_disk_exhausted {
-            for &id in ids {
-                let generation = self.register_generation(id);
-                self.scheduler.restore(generation);
-            }
+            ids.iter().for_each(|&id| self.start_generation(id, session_id));
         }
         Ok(())
     }
 
     /// Has the scheduler cache `token_ids` in spare time, for as long as the request is saved.
     pub(super) fn prefill_tokens(&mut self, id: RequestId, token_ids: &[u32]) {
-        if self.trial_id.is_none() {
-            let generation_id = self.allocate_sequence();
-            let Generation { request_tag, owner, cache_scope, .. } = self.entries[&id].create_generation(generation_id);
-            let prompt = token_ids.into();
-            self.scheduler.prefill_prompt(Generation {
-                id: generation_id,
-                request_tag,
+        if self.trial_id.is_none()
+            && let Some(session_id) = self.find_caching_group(id)
+        {
+            let Generation { owner, cache_scope, .. } = self.entries[&id].create_generation(0);
+            let command = GroupCommand::Prefill {
+                id: self.allocate_sequence(),
+                request_id: id,
                 owner,
                 cache_scope,
-                prompt,
-                ..Generation::default()
-            });
+                prompt: token_ids.into(),
+            };
+            self.send_group_command(session_id, command);
         }
     }
 
     pub(super) fn stop_generation(&mut self, id: RequestId) {
-        if let Some(generation_id) = self.get_entry(id).generation_id.take() {
-            self.generations.remove(&generation_id);
-            self.scheduler.cancel(generation_id);
+        if let Some(generation_id) = self.get_entry(id).generation_id.take()
+            && let Some(assignment) = self.generations.remove(&generation_id)
+        {
+            self.groups.remove_waiting_generation(assignment.session_id, generation_id);
+            self.send_group_command(assignment.session_id, GroupCommand::Cancel(generation_id));
         }
     }
 
-    /// Makes the scheduler hold exactly the running requests that isolation allows, in their order of admission.
+    /// Makes the groups hold exactly the running requests that isolation allows, in their order of admission.
     pub(super) fn update_generations(&mut self) {
         let isolated_id = self.get_isolated_id();
         let mut changes = Vec::new();
@@ -95,43 +87,32 @@ impl Leader {
         }
         changes.sort();
         for (may_run, _, id) in changes {
-            if may_run {
-                let generation = self.register_generation(id);
-                if self.entries[&id].isolation == Isolation::AwaitingStart {
-                    self.scheduler.restore_with_permit(generation);
-                } else {
-                    self.scheduler.restore(generation);
-                }
-            } else {
+            if !may_run {
                 self.stop_generation(id);
+            } else if let Ok(session_id) = self.choose_group(&[id], false) {
+                self.start_generation(id, session_id);
             }
-        }
-    }
-
-    /// Looks for cached pages whose request is deleted or was never saved, once the stores are merged. The reply
-    /// precedes the confirmation of formation's writes, so no restored request can share those pages.
-    pub(super) fn check_recovered_cache(&mut self) {
-        if let Some(ids) = self.cached_ids.take_if(|_| self.merge.is_none()) {
-            self.query_store(Pending::ListErased, StoreCommand::ListErased(ids));
         }
     }
 
     /// Handles the events of one step.
     pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
-        for event in events {
-            let generation_id = match event {
-                GenerationEvent::Progress { id, .. }
-                | GenerationEvent::Queued { id, .. }
-                | GenerationEvent::Token { id, .. }
-                | GenerationEvent::PermitRequest { id }
-                | GenerationEvent::Failed { id, .. } => id,
-                GenerationEvent::CacheRecovered { request_tags } => {
-                    self.cached_ids = Some(request_tags.into_iter().map(RequestId).collect());
-                    self.check_recovered_cache();
-                    continue;
-                }
-            };
-            let Some(&id) = self.generations.get(&generation_id) else { continue };
+        for mut event in events {
+            if let GenerationEvent::CacheRecovered { request_tags } = &event {
+                self.set_recovered_cache(LOCAL_SESSION_ID, request_tags.iter().copied().map(RequestId).collect());
+            }
+            let Some(&mut generation_id) = get_generation_id(&mut event) else { continue };
+            let Some(assignment) = self.generations.get_mut(&generation_id) else { continue };
+            let id = assignment.request_id;
+            if !matches!(event, GenerationEvent::Queued { .. }) {
+                self.groups.remove_waiting_generation(assignment.session_id, generation_id);
+            }
+            if let GenerationEvent::Progress { processed_token_count, .. } = event {
+                assignment.remaining_prefill_count =
+                    self.entries[&id].body.request.prompt.len().saturating_sub(processed_token_count as usize);
+            } else if let GenerationEvent::Token { .. } = event {
+                assignment.remaining_prefill_count = 0;
+            }
             match event {
                 GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {
                     let counter = self.epoch.counter;

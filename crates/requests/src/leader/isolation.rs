@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::Leader;
 use super::entry::{Entry, Isolation};
 use crate::api::{RequestError, RequestId};
+use crate::group_session::GroupCommand;
 use crate::record::{CrashHistory, Phase};
 
 const SUSPECT_EPOCH_COUNT: u8 = 3;
@@ -127,7 +128,10 @@ impl Leader {
         if entry.isolation == Isolation::Starting {
             entry.isolation = Isolation::None;
             if let Some(generation_id) = entry.generation_id {
-                self.scheduler.permit_start(generation_id);
+                self.send_group_command(
+                    self.generations[&generation_id].session_id,
+                    GroupCommand::PermitStart(generation_id),
+                );
             }
         }
     }

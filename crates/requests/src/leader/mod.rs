@@ -9,8 +9,10 @@ mod deletion;
 mod directory;
 mod entry;
 mod generation;
+mod groups;
 mod interruption;
 mod isolation;
+mod prefix_index;
 mod read_barrier;
 mod release;
 mod resources;
@@ -30,11 +32,13 @@ use self::damaged_files::{DamagedFiles, ERASURE_CORRELATION_ID};
 use self::deletion::TombstoneDeletion;
 use self::directory::Directory;
 use self::entry::Entry;
+use self::groups::{Assignment, GroupSessions};
 use self::read_barrier::ReadBarrier;
 use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
 use crate::api::RequestId;
 use crate::epoch::{GroupResources, LeaderLoad};
+use crate::group_session::GroupSessionId;
 use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
@@ -76,7 +80,8 @@ enum Pending {
     InspectMarkers,
     ListDeletionMarkers,
     ListExpired,
-    ListErased,
+    SessionBarrier { session_id: GroupSessionId, ids: Vec<RequestId>, awaited_count: usize },
+    ListErased(GroupSessionId),
     FindTombstones(TombstoneDeletion),
     DeleteTombstones { deletion: TombstoneDeletion, ids: Vec<RequestId>, awaited_count: usize },
     Directory,
@@ -101,7 +106,7 @@ pub(crate) struct Leader {
     settings: Arc<ServiceSettings>,
     epoch: EpochIdentity,
     node_names: Vec<String>,
-    scheduler: SchedulerHandle,
+    groups: GroupSessions,
     /// The time of the input that is being handled.
     pub now: Duration,
     /// Applies to the calls of every node, in addition to their own `Admission`.
@@ -122,7 +127,7 @@ pub(crate) struct Leader {
     formation: Formation,
     retentions: NodeRetentions,
     entries: BTreeMap<RequestId, Entry>,
-    generations: BTreeMap<GenerationId, RequestId>,
+    generations: BTreeMap<GenerationId, Assignment>,
     barrier: ReadBarrier,
     damaged_files: DamagedFiles,
     token_sync: TokenSync,
@@ -141,8 +146,6 @@ pub(crate) struct Leader {
     trial_id: Option<RequestId>,
     /// A node whose disk was nearly full in the latest check.
     full_rank: Option<usize>,
-    /// The requests that have cached pages from earlier epochs, until the store is asked about them.
-    cached_ids: Option<Vec<RequestId>>,
     next_backup_at: Duration,
     next_save_at: Duration,
     next_expiry_at: Duration,
@@ -153,7 +156,7 @@ impl Leader {
         settings: Arc<ServiceSettings>,
         epoch: EpochIdentity,
         node_names: Vec<String>,
-        scheduler: SchedulerHandle,
+        scheduler: Option<SchedulerHandle>,
         now: Duration,
     ) -> Self {
         let (merge, action) = Merge::start(node_names.len(), epoch.counter, epoch.get_expiry_kind());
@@ -167,7 +170,7 @@ impl Leader {
             formation: Formation::default(),
             retentions: NodeRetentions::default(),
             node_names,
-            scheduler,
+            groups: GroupSessions::new(scheduler, now),
             now,
             is_draining: false,
             resources: GroupResources::default(),
@@ -186,7 +189,6 @@ impl Leader {
             last_sequence: BACKGROUND_CORRELATION_ID,
             trial_id: None,
             full_rank: None,
-            cached_ids: None,
             next_backup_at: now,
             next_save_at: now,
             next_expiry_at: now,
@@ -256,6 +258,7 @@ impl Leader {
         self.continue_delayed_cancellations();
         self.advance_trials();
         self.interrupt_overdue_requests();
+        self.interrupt_streams_without_group();
         self.answer_cancel_calls();
         self.save_tokens_if_due();
         let entries = self.entries.values_mut().filter(|entry| !entry.is_backed_up());
@@ -372,9 +375,14 @@ impl Leader {
                     self.route_own_call(summary.id, Operation::Expire(summary.state.version));
                 }
             }
-            (Pending::ListErased, StoreReply::Ids(ids)) => {
-                self.scheduler.purge_requests(ids.into_iter().map(|id| id.0).collect());
+            (Pending::SessionBarrier { session_id, ids, awaited_count: 1 }, StoreReply::Done) => {
+                self.query_store(Pending::ListErased(session_id), StoreCommand::ListErased(ids));
             }
+            (Pending::SessionBarrier { session_id, ids, awaited_count }, StoreReply::Done) => {
+                let awaited_count = awaited_count - 1;
+                self.pending.insert(correlation_id, Pending::SessionBarrier { session_id, ids, awaited_count });
+            }
+            (Pending::ListErased(session_id), StoreReply::Ids(ids)) => self.purge_recovered_cache(session_id, ids),
             (Pending::Directory, reply) => self.continue_directory(reply)?,
             _ => return Err(ProtocolError),
         }
@@ -392,7 +400,7 @@ impl Leader {
                 self.merge = None;
                 self.load_merged_records(running_records);
                 self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::FinishMerge);
-                self.check_recovered_cache();
+                self.check_recovered_caches();
                 self.query_store(Pending::InspectMarkers, StoreCommand::InspectMarkers);
             }
         }
@@ -403,6 +411,7 @@ impl Leader {
         self.complete_upgrade();
         self.update_generations();
         self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::SetMerged);
+        self.announce_groups();
         self.broadcast_message(&Message::Serve);
         self.finish_stopped_requests();
     }
@@ -447,7 +456,8 @@ impl Leader {
             self.get_entry(id).unconfirmed_write_count += 1;
         }
         let correlation_id = self.allocate_sequence();
-        self.pending.insert(correlation_id, Pending::Write { ids, awaited_count: self.node_names.len() });
+        let awaited_count = self.node_names.len() + self.groups.send_syncs(correlation_id);
+        self.pending.insert(correlation_id, Pending::Write { ids, awaited_count });
         self.broadcast_command(correlation_id, StoreCommand::Write(updates));
     }
 
@@ -472,7 +482,7 @@ impl Leader {
 
     /// Returns the update with the new phase and all unsaved tokens, and stops a request that no longer runs.
     fn apply_phase(&mut self, id: RequestId, phase: Phase) -> Update {
-        let (counter, kv_token_capacity) = (self.epoch.counter, self.scheduler.get_limits().kv_token_capacity);
+        let (counter, kv_token_capacity) = (self.epoch.counter, self.groups.get_kv_token_capacity());
         let entry = self.get_entry(id);
         let was_stopped = !entry.state.is_running();
         entry.state.phase = phase;

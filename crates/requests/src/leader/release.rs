@@ -101,7 +101,7 @@ impl Leader {
             return;
         }
         let candidates = self.entries.values().filter(|entry| entry.can_raise_limit());
-        let is_near_limit = |entry: &Entry| entry.is_near_limit(self.scheduler.get_limits().kv_token_capacity);
+        let is_near_limit = |entry: &Entry| entry.is_near_limit(self.groups.get_kv_token_capacity());
         if candidates.clone().any(is_near_limit) {
             let entries = candidates.filter(|entry| is_near_limit(entry) || entry.tokens.len() > entry.saved_count);
             let phases = entries.map(|entry| (entry.id, entry.state.phase.clone())).collect();

@@ -16,7 +16,10 @@ impl Leader {
     /// the refusal that `entry` keeps from the scheduler.
     pub(super) fn check_kv_capacity(&self, entry: &Entry) -> Option<Refusal> {
         let length = entry.body.request.prompt.len() + entry.tokens.len();
-        self.scheduler.get_limits().check_kv_capacity(length).err().or_else(|| entry.shortage_refusal.clone())
+        let (token_count, kv_token_capacity) = (length + 1, self.groups.get_kv_token_capacity());
+        (token_count > kv_token_capacity)
+            .then_some(Refusal::KvCapacityExceeded { token_count, kv_token_capacity })
+            .or_else(|| entry.shortage_refusal.clone())
     }
 
     /// Returns whether the group lacks the memory for the lost tokens of an interrupted request that is being cancelled.
@@ -27,7 +30,14 @@ impl Leader {
     /// The scheduler has dropped the request for lack of KV memory.
     pub(super) fn handle_shortage(&mut self, id: RequestId, refusal: Refusal) {
         self.stop_generation(id);
-        let (now, kv_token_capacity) = (self.now, self.scheduler.get_limits().kv_token_capacity);
+        if let Refusal::KvCapacityExceeded { kv_token_capacity, .. } = refusal
+            && (kv_token_capacity..self.groups.get_kv_token_capacity())
+                .contains(&(self.entries[&id].body.request.prompt.len() + self.entries[&id].tokens.len()))
+        {
+            // A larger group continues the request.
+            return self.update_generations();
+        }
+        let (now, kv_token_capacity) = (self.now, self.groups.get_kv_token_capacity());
         let grace_period = self.settings.options.grace_period;
         let entry = self.get_entry(id);
         entry.shortage_refusal = Some(refusal);

@@ -1,6 +1,7 @@
 //! Drives a `RequestNode` with tokio and the store thread.
 
 mod backend;
+mod groups;
 mod open_call;
 mod relay;
 mod router;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use caldera_grammar::GrammarCompiler;
 use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 pub use self::relay::{RelayEnd, RelayLink};
@@ -24,8 +25,9 @@ use crate::clients::Clients;
 use crate::epoch::{
     GroupResources, LeaderLoad, LeaderScheduler, RequestEpoch, RequestEpochEnd, StoreProgress, StoreState,
 };
+use crate::group_session::GroupSessionId;
 use crate::leader::{EpochIdentity, Leader};
-use crate::message::Message;
+use crate::message::{LEADER_RANK, Message};
 use crate::node::{Output, RequestNode};
 use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contain_panics};
 use crate::record::{Fingerprint, encode_value};
@@ -54,6 +56,7 @@ struct Connections {
 struct Locked {
     node: RequestNode,
     connections: Option<Connections>,
+    group_senders: BTreeMap<GroupSessionId, tokio::sync::mpsc::UnboundedSender<Vec<u8>>>,
 }
 
 /// Each input is handled on the thread that has it, so a token passes no queue between the leader's event channel, the
@@ -81,6 +84,8 @@ struct Shared {
     last_epoch_counter: AtomicU64,
     /// Tells `run_epoch` that the node has failed, or that its deadline or `is_draining` has changed.
     epoch_changed: Notify,
+    /// `Some` while this node leads an epoch.
+    led_epoch_counter: watch::Sender<Option<u64>>,
 }
 
 impl Shared {
@@ -94,7 +99,7 @@ impl Shared {
     }
 
     fn update_locked_node<T>(&self, locked: &mut Locked, update: impl FnOnce(&mut RequestNode) -> T) -> T {
-        let Locked { node, connections } = locked;
+        let Locked { node, connections, group_senders } = locked;
         // Dropped before the lock, so that no other thread sees a partial update.
         let _guard = PanicGuard::new();
         let get_deadline = |node: &RequestNode| node.get_leader().and_then(Leader::get_deadline);
@@ -128,6 +133,9 @@ impl Shared {
                     }
                 }
             }
+        }
+        for (session_id, command) in node.get_leader_mut().map(Leader::take_group_commands).unwrap_or_default() {
+            group_senders.get(&session_id).inspect(|sender| groups::send_session_message(sender, &command));
         }
         *self.leader_load.lock().unwrap_or_else(PoisonError::into_inner) = node.get_leader().and_then(Leader::get_load);
         if node.failure.is_some() || get_deadline(node) != previous_deadline {
@@ -184,6 +192,7 @@ impl Drop for EpochGuard<'_> {
     fn drop(&mut self) {
         self.0.update_node(RequestNode::end_epoch);
         self.0.lock_node().connections = None;
+        self.0.led_epoch_counter.send_replace(None);
     }
 }
 
@@ -257,7 +266,7 @@ impl RequestService {
             node.handle_store_error(&StoreError::Corrupt("a salvage may have lost records".into()));
         }
         let shared = Arc::new(Shared {
-            locked: Mutex::new(Locked { node, connections: None }),
+            locked: Mutex::new(Locked { node, connections: None, group_senders: BTreeMap::new() }),
             router: Arc::new(CallRouter::new(clients)),
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
@@ -272,6 +281,7 @@ impl RequestService {
             direct_replies: Mutex::default(),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
             epoch_changed: Notify::new(),
+            led_epoch_counter: watch::Sender::default(),
         });
         // These two threads end when `shared` is dropped.
         let (token_log, weak_shared) = (Arc::clone(&worker.token_log), Arc::downgrade(&shared));
@@ -407,7 +417,7 @@ impl RequestService {
         self.shared.router.update_clients(|clients, _| clients.shut_down());
     }
 
-    /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0.
+    /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0 of a single group.
     /// Dropping the future also stops serving. Calls must not overlap.
     pub async fn run_epoch(&self, epoch: RequestEpoch, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
         let RequestEpoch { counter, rank, node_names, is_full, may_lack_writes, send, mut receiver, lease, ended } =
@@ -421,6 +431,7 @@ impl RequestService {
         shared.lock_node().connections = Some(Connections { counter, send, route_id: route.id });
         let identity = EpochIdentity { counter, id: rand::random(), is_full, may_lack_writes };
         shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
+        shared.led_epoch_counter.send_replace((rank == LEADER_RANK).then_some(counter));
         let mut yielded_at = Instant::now();
         loop {
             if yielded_at.elapsed() >= YIELD_INTERVAL {

@@ -34,10 +34,10 @@ struct SessionStart {
     may_lack_writes: bool,
 }
 
-/// Why a relay session has ended.
+/// Why a relay or group session has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RelayEnd {
-    #[error("the peer closed the relay session")]
+    #[error("the peer closed the session")]
     Closed,
     #[error("this node has joined or left an epoch")]
     EpochChanged,
@@ -45,6 +45,8 @@ pub enum RelayEnd {
     FingerprintMismatch,
     #[error("the peer sent a malformed or unexpected relay message")]
     Protocol,
+    #[error("the peer has version {0} of the messages between the store and a group")]
+    SessionVersion(u32),
 }
 
 impl RequestService {

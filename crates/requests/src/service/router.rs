@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::api::RequestError;
 use crate::clients::Clients;
 use crate::epoch::MAX_HOLD_DURATION;
+use crate::group_session::ClusterMembers;
 use crate::message::{Call, CallId, Message, Operation, SessionIndex, add_session_index, split_call_id};
 
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -58,6 +59,8 @@ struct RouterState {
     epoch_change_count: u64,
     /// Of the latest route.
     may_lack_writes: bool,
+    /// The latest `Message::Groups` of the latest route.
+    groups: ClusterMembers,
 }
 
 impl RouterState {
@@ -86,6 +89,7 @@ impl CallRouter {
             closed_at: Duration::ZERO,
             epoch_change_count: 0,
             may_lack_writes: false,
+            groups: ClusterMembers::default(),
         };
         Self { state: Mutex::new(state), started_at: Instant::now(), planned_change_probe: OnceLock::new() }
     }
@@ -126,6 +130,7 @@ impl CallRouter {
             state.open_route.is_none().then(|| {
                 let (id, session_senders) = (state.last_route_id + 1, BTreeMap::new());
                 (state.last_route_id, state.may_lack_writes) = (id, route.may_lack_writes);
+                state.groups = ClusterMembers::default();
                 state.epoch_change_count += u64::from(!route.is_relayed);
                 state.open_route = Some(OpenRoute {
                     id,
@@ -155,6 +160,10 @@ impl CallRouter {
             state.open_route.as_ref().filter(|_| state.clients.is_serving()).map(|open| open.route.clone())
         };
         self.update_state(get_route).filter(|route| (route.lease)())
+    }
+
+    pub fn get_cluster_members(&self) -> ClusterMembers {
+        self.update_state(|state, _| state.groups.clone())
     }
 
     pub fn may_lack_writes(&self) -> bool {
@@ -206,8 +215,10 @@ impl CallRouter {
     pub fn deliver_message(&self, route_id: RouteId, message: Message) {
         self.update_state(|state, now| {
             let route = state.open_route.as_ref().filter(|open| open.id == route_id);
-            if let Some(own_message) = route.and_then(|route| route.forward_to_sessions(message)) {
-                state.clients.handle_message(own_message, now);
+            match route.and_then(|route| route.forward_to_sessions(message)) {
+                Some(Message::Groups(groups)) => state.groups = groups,
+                Some(own_message) => state.clients.handle_message(own_message, now),
+                None => {}
             }
         });
     }
@@ -219,6 +230,9 @@ impl CallRouter {
             let open = state.open_route.as_mut().filter(|open| !open.route.is_relayed && state.clients.is_serving())?;
             open.last_session_index = open.last_session_index.checked_add(1)?;
             open.session_senders.insert(open.last_session_index, sender);
+            if !state.groups.store_node_names.is_empty() {
+                open.send_to_session(open.last_session_index, Message::Groups(state.groups.clone()));
+            }
             Some((open.id, open.last_session_index, open.route.may_lack_writes))
         })?;
         Some(SessionGuard { router: self, route_id, index, may_lack_writes, client_messages })
@@ -264,8 +278,8 @@ impl OpenRoute {
                     .into_iter()
                     .for_each(|(index, events)| self.send_to_session(index, Message::Events(events)));
             }
-            Message::Deleted(id) => {
-                self.session_senders.keys().for_each(|&index| self.send_to_session(index, Message::Deleted(*id)));
+            Message::Deleted(_) | Message::Groups(_) => {
+                self.session_senders.keys().for_each(|&index| self.send_to_session(index, message.clone()));
             }
             _ => {}
         }

@@ -62,6 +62,8 @@ pub struct Group {
     pub may_lack_writes: bool,
     /// Otherwise a restart loses the node's token log, as damage to it would.
     pub keeps_token_logs: bool,
+    /// The caller connects the leader to groups, so the epochs have no `engine`.
+    pub has_remote_groups: bool,
     pub now: Duration,
     /// By (source rank, destination rank).
     links: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
@@ -125,6 +127,8 @@ impl Group {
                     }
                     self.links.entry((rank, peer)).or_default().push_back(bytes);
                 }
+                // The router consumes it.
+                Output::Deliver(Message::Groups(_)) if self.has_remote_groups => {}
                 Output::Deliver(message) => machine.clients.handle_message(message, self.now),
                 Output::StopServing => machine.clients.stop_serving(self.now),
                 Output::Store(job) => {
@@ -205,9 +209,10 @@ impl Group {
         let (handle, port) = create_scheduler(GroupLimits { kv_token_capacity, ..LIMITS }, drop);
         let engine = self.engine.insert(ScriptedEngine::new(port));
         (engine.cached_ids, engine.kv_token_capacity) = (std::mem::take(&mut self.cached_ids), kv_token_capacity);
+        self.engine.take_if(|_| self.has_remote_groups);
         for rank in 0..self.machines.len() {
             self.machines[rank].is_in_epoch = true;
-            let scheduler = (rank == 0).then(|| handle.clone());
+            let scheduler = (rank == 0 && !self.has_remote_groups).then(|| handle.clone());
             self.update_node(rank, |node| node.start_epoch(epoch, rank, node_names.clone(), scheduler));
         }
     }

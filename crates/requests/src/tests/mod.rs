@@ -22,6 +22,7 @@ mod resubmission;
 mod retention;
 mod scenarios;
 mod service;
+mod several_groups;
 mod stalls;
 mod token_sync;
 mod tombstones;

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use caldera_cluster::network::Membership;
+use caldera_cluster::network::{Membership, StoreClient};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -24,6 +24,8 @@ pub struct KeyRing {
     is_stale: watch::Sender<bool>,
     /// Unset for a server without a node.
     membership: OnceLock<Arc<Membership>>,
+    /// Replaces `membership` on a node without a store.
+    store_client: OnceLock<Arc<StoreClient>>,
     peer_list_deadline: OnceLock<Instant>,
 }
 
@@ -45,6 +47,7 @@ impl KeyRing {
             keys: watch::Sender::new(Arc::new(keys.unwrap_or_default())),
             is_stale: watch::Sender::new(false),
             membership: OnceLock::new(),
+            store_client: OnceLock::new(),
             peer_list_deadline: OnceLock::new(),
         };
         if !ring.merge_unreadable_files() || is_file_damaged {
@@ -104,10 +107,14 @@ impl KeyRing {
     /// Returns whether a group may have revoked a key without this node learning of it.
     pub fn is_isolated(&self) -> bool {
         self.membership.get().is_some_and(|membership| membership.get_current().may_miss_api_keys())
+            || self.store_client.get().is_some_and(|client| client.may_miss_api_keys())
     }
 
     /// Returns false if a group may have confirmed a key or a revocation that this node still lacks.
     pub async fn wait_for_current_keys(&self) -> bool {
+        if let Some(client) = self.store_client.get() {
+            return client.wait_for_current_api_keys().await;
+        }
         match self.membership.get() {
             Some(membership) => membership.get_current().wait_for_current_api_keys().await,
             None => true,
@@ -117,6 +124,10 @@ impl KeyRing {
     pub fn set_membership(&self, membership: Arc<Membership>) {
         self.membership.get_or_init(|| membership);
         self.peer_list_deadline.get_or_init(|| Instant::now() + PEER_LIST_TIMEOUT);
+    }
+
+    pub fn set_store_client(&self, client: Arc<StoreClient>) {
+        self.store_client.get_or_init(|| client);
     }
 
     pub fn get_keys(&self) -> Arc<KeyList> {

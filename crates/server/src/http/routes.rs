@@ -84,6 +84,9 @@ pub type SharedState = State<Arc<ServerState>>;
 impl ServerState {
     /// Returns the nodes that a deletion has not reached. They erase their copies before they serve again.
     pub fn list_absent_nodes(&self) -> Vec<String> {
+        if let Some(client) = self.group.get_store_client() {
+            return client.list_absent_nodes();
+        }
         let status = self.group.get_status();
         // In these modes, the call has passed through a member.
         let is_relayed = matches!(self.group.get_node_mode(), NodeMode::Forwarding | NodeMode::Departing);
@@ -311,7 +314,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         }),
     )
     .route("/v1/models/{*name}", get(async |state: SharedState| state.describe_model().map(Json)))
-    .route("/v1/cluster", get(async |state: SharedState| Json(state.group.get_status())))
+    .route("/v1/cluster", get(get_cluster_status))
     .route("/metrics", get(get_metrics))
     .route(HEALTH_PATH, get(get_health))
     .fallback(create_refusal(not_found))
@@ -319,6 +322,13 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
     .layer(middleware::from_fn_with_state(Arc::clone(&state), guard_request))
     .layer(cors)
     .with_state(state)
+}
+
+async fn get_cluster_status(State(state): SharedState) -> impl IntoResponse {
+    Json(match state.group.get_store_client() {
+        Some(client) => client.gather_status().await,
+        None => state.group.get_status(),
+    })
 }
 
 /// Names what is missing only to a caller who may read `/v1/cluster`.
@@ -332,6 +342,9 @@ async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>
         Some(message) => ApiError { message, ..error },
         None => error,
     })?;
+    if state.group.get_store_client().is_some_and(|client| client.get_members().groups.is_empty()) {
+        return Err(RequestError::Unavailable.into());
+    }
     // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
     if let Some(node_name) = state.group.find_full_node() {
         let node_name = if is_authenticated { node_name } else { "(hidden without a key)".to_owned() };

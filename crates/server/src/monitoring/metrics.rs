@@ -101,6 +101,18 @@ pub fn encode_metrics(state: &ServerState) -> String {
     registry.add_group(&status);
     registry.add_nodes(&status);
     registry.add_links(&status.links);
+    if let Some(store) = &status.store {
+        let groups = status
+            .groups
+            .iter()
+            .map(|group| (vec![("group", group.name.clone())], Some(f64::from(group.is_computing))));
+        registry.add_gauges("group_computing", "1 if the group has a session with the store's leader", groups);
+        let nodes = store
+            .nodes
+            .iter()
+            .map(|name| (vec![("node", name.clone())], Some(f64::from(!store.absent_nodes.contains(name)))));
+        registry.add_gauges("store_member", "1 if the node is in the store's epoch", nodes);
+    }
     if let (Ok(services), Ok(model_name)) = (state.get_services(), state.get_model_name()) {
         let labels = vec![
             ("model", model_name.replace(['"', '\\', '\n'], "_")),

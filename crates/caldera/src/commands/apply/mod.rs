@@ -47,6 +47,10 @@ pub struct ApplyArguments {
 pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArguments) -> Result<()> {
     let path = file.as_deref().unwrap_or(cluster.get_path());
     let new = ClusterConfig::load(path)?;
+    anyhow::ensure!(
+        !new.has_several_groups(),
+        "`caldera apply` needs a cluster of one group; edit the cluster file on each node and restart them"
+    );
     ServerOptions::from_config(&new, 0).with_context(|| path.display().to_string())?;
     let local_paths = [cluster.get_path()].into_iter().chain(file.as_deref());
     let connector = Connector::new(&new, &Vec::from_iter(local_paths.flat_map(load_applied_config)))?;

@@ -62,7 +62,7 @@ impl Findings {
 }
 
 pub async fn run(arguments: DoctorArguments) -> Result<()> {
-    let (client, mut findings) = (arguments.cluster.create_client()?, Findings::default());
+    let (client, mut findings) = (OperatorClient::new(arguments.cluster.load_whole_config()?)?, Findings::default());
     if client.get_status(client.get_rank()).await.is_err() {
         check_local_machine(client.get_config(), client.get_rank(), &mut findings);
     } else if arguments.local {
@@ -74,11 +74,32 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
     let (config, rank) = (client.get_config(), client.get_rank());
     host::check_host(&config.nodes[rank].name, &config.get_data_directory(rank), &host::run_command, &mut findings);
     if !arguments.local {
-        check_group(&client, &arguments, &mut findings).await;
+        for name in config.list_group_names() {
+            if config.has_several_groups() {
+                println!("\n{name}:");
+            }
+            check_group(&client.select_group(name)?, &arguments, &mut findings).await;
+        }
+        if config.has_several_groups()
+            && let Ok(status) = client.get_any_status().await
+        {
+            check_store(&status, &mut findings);
+        }
     }
     println!("\nFailures: {}. Warnings: {}.", findings.failure_count, findings.warning_count);
     ensure!(findings.failure_count == 0, "a check failed");
     Ok(())
+}
+
+fn check_store(status: &ClusterStatus, findings: &mut Findings) {
+    const FIX: &str = "start the nodes, and check their model and the path to each store address";
+    match status.store.iter().flat_map(|store| store.absent_nodes.clone()).collect::<Vec<_>>().join(", ") {
+        names if names.is_empty() => findings.add_success("store", "it serves with all its nodes"),
+        names => findings.add_failure("store", format!("it does not serve on {names}"), FIX),
+    }
+    for group in status.groups.iter().filter(|group| !group.is_computing) {
+        findings.add_failure(&group.name, "it has no session with the store", FIX);
+    }
 }
 
 /// Checks what a node needs in order to start.
@@ -91,7 +112,9 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
             findings.add_failure(name, error, "copy this machine's bundle again, or correct [api] in the cluster file")
         }
     }
-    for address in config.list_listen_addresses(rank).into_iter().chain([config.nodes[rank].api]) {
+    for address in
+        config.list_listen_addresses(rank).into_iter().chain([config.nodes[rank].api]).chain(config.nodes[rank].store)
+    {
         match TcpListener::bind(address) {
             Ok(_) => findings.add_success(name, format_args!("can listen on {address}")),
             Err(error) => {

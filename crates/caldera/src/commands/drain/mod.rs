@@ -22,6 +22,9 @@ pub struct DrainArguments {
     /// Drain only this node: it hands its work to the others, and finishes its open responses
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
+    /// Drain only this group: its requests move to the other groups
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["node", "skip_unattended"])]
+    group: Option<String>,
     /// Do not wait for batch requests and those that no client reads. They continue after a restart, unless the model changes
     #[arg(long, conflicts_with_all = ["cancel", "node"])]
     skip_unattended: bool,
@@ -33,8 +36,12 @@ pub struct DrainArguments {
     timeout_s: u64,
 }
 
-pub async fn run(DrainArguments { cluster, node, skip_unattended, cancel, timeout_s }: DrainArguments) -> Result<()> {
-    let client = cluster.create_client()?;
+pub async fn run(
+    DrainArguments { cluster, node, group, skip_unattended, cancel, timeout_s }: DrainArguments,
+) -> Result<()> {
+    let config = cluster.load_whole_config()?;
+    ensure!(node.is_none() || !config.has_several_groups(), "--node needs a cluster of one group; use --group");
+    let client = cluster.create_group_client(group.as_deref())?;
     if let Some(name) = node {
         return node::drain_node(&client, &name, !cancel, timeout_s).await;
     }
@@ -57,6 +64,13 @@ pub async fn run(DrainArguments { cluster, node, skip_unattended, cancel, timeou
         round.describe_errors()
     );
     round.check_not_superseded(command)?;
+    if let Some(name) = group.filter(|_| config.has_several_groups()) {
+        if !cancel {
+            wait_for_idle_group(&client, timeout_s).await?;
+        }
+        println!("The group {name} {}.", if cancel { "takes requests" } else { "is drained" });
+        return Ok(());
+    }
     println!("All {} {state} new requests.", if round.errors.is_empty() { "nodes" } else { "members" });
     for (name, error) in &round.errors {
         println!("{name} did not get this command ({error}). It is outside the group, and follows it when it rejoins.");
@@ -66,6 +80,25 @@ pub async fn run(DrainArguments { cluster, node, skip_unattended, cancel, timeou
         println!("The group is drained.");
     }
     Ok(())
+}
+
+async fn wait_for_idle_group(client: &OperatorClient, timeout_s: u64) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let status = client.get_any_status().await?;
+        let has_other_group = status
+            .groups
+            .iter()
+            .any(|group| group.is_computing && !group.is_draining && group.name != status.nodes[0].group);
+        if has_other_group
+            && status.scheduler.is_none_or(|scheduler| scheduler.sessions.len() + scheduler.queued_count == 0)
+        {
+            return Ok(());
+        }
+        let cause = if has_other_group { "its requests fit in no other group" } else { "no other group can compute" };
+        ensure!(start.elapsed().as_secs() < timeout_s, "not drained after {timeout_s} s: {cause}");
+    }
 }
 
 /// Repeats `command` with each poll, so that a node that restarts holds it again.

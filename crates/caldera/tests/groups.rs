@@ -1,0 +1,109 @@
+//! Several groups behind one API, as processes of `caldera up`.
+
+mod support;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use support::{TestGroup, create_body, create_command, send_signal, wait_until};
+
+/// Returns three groups of two nodes. The nodes 1, 3 and 5 hold the store.
+fn start_cluster(options: &[&str]) -> TestGroup {
+    let cluster = TestGroup::start(2, &[&["--groups", "3"], options].concat());
+    wait_for_all_groups(&cluster);
+    cluster
+}
+
+fn wait_for_all_groups(cluster: &TestGroup) {
+    wait_until("every group computes, and the store has all its nodes", || {
+        (0..6).all(|rank| cluster.is_healthy(rank)) && {
+            let status = cluster.get_cluster_status(4);
+            (0..3).all(|index| status["groups"][index]["is_computing"] == true)
+                && status["store"]["absent_nodes"] == json!([])
+        }
+    });
+}
+
+fn run_command(cluster: &TestGroup, arguments: &[&str]) -> String {
+    let output = create_command().args(arguments).arg("--config").arg(cluster.get_data_directory()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn delete_request(cluster: &TestGroup, rank: usize, id: &str) -> Value {
+    let response = cluster.client.delete(format!("{}/v1/requests/{id}", cluster.get_url(rank))).send().unwrap();
+    response.error_for_status().unwrap().json().unwrap()
+}
+
+#[test]
+fn streams_continue_when_a_group_and_the_store_leader_are_killed_or_frozen() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let mut cluster = start_cluster(&["--no-restart"]);
+        let status = cluster.get_cluster_status(0);
+        let nodes = status["nodes"].as_array().unwrap();
+        let leader_rank = nodes.iter().position(|node| node["name"] == status["store"]["leader"]).unwrap();
+        let (victims, survivors): (Vec<_>, Vec<_>) =
+            (0..6).partition(|&rank| nodes[rank]["group"] == nodes[leader_rank]["group"]);
+        let signal_victims =
+            |signal| victims.iter().for_each(|&rank| send_signal(nodes[rank]["pid"].as_u64().unwrap() as u32, signal));
+        let mut records = Vec::from_iter((0..6).map(|seed| (create_body(seed, 20, 1000), Vec::new())));
+        let mut streams = Vec::from_iter(
+            records.iter().zip(survivors.iter().cycle()).map(|((body, _), &rank)| cluster.open_stream(rank, body)),
+        );
+        streams.iter_mut().zip(&mut records).for_each(|(stream, (_, ids))| stream.read_tokens(ids, 2));
+        signal_victims(signal);
+        streams.iter_mut().zip(&mut records).for_each(|(stream, (_, ids))| stream.read_tokens(ids, usize::MAX));
+        let deletion = delete_request(&cluster, survivors[0], &streams[0].request_id);
+        assert_eq!(deletion["absent_nodes"], Value::from_iter(victims.iter().map(|&rank| nodes[rank]["name"].clone())));
+        if signal == Signal::STOP {
+            signal_victims(Signal::CONT);
+        } else {
+            cluster.restart(2, &["--groups", "3"]);
+        }
+        assert!(records.iter().all(|(_, ids)| ids.len() == 1000));
+        cluster.assert_equals_reference(&records);
+        wait_for_all_groups(&cluster);
+        let path = format!("/v1/requests/{}", streams[0].request_id);
+        assert_eq!(cluster.send_get(victims[0], &path).unwrap().status(), 404);
+    }
+}
+
+#[test]
+fn store_serves_while_no_group_computes() {
+    let cluster = start_cluster(&["--no-restart", "--outage-grace-s", "1"]);
+    let process_ids = [0, 2, 4].map(|rank| cluster.get_process_id(rank));
+    let mut stream = cluster.open_stream(3, &create_body(0, 20, 2000));
+    process_ids.into_iter().for_each(|id| send_signal(id, Signal::KILL));
+    let last_event = stream.by_ref().last().unwrap();
+    let refusal = cluster.send_post(5, "/v1/completions", &create_body(1, 20, 5));
+    assert_eq!(refusal.status(), 503);
+    assert_eq!(last_event["error"]["code"], refusal.json::<Value>().unwrap()["error"]["code"]);
+    assert!(!cluster.is_healthy(5));
+    let get_status_code = || cluster.send_get(5, &format!("/v1/requests/{}", stream.request_id)).unwrap().status();
+    assert_eq!(get_status_code(), 200);
+    assert_eq!(delete_request(&cluster, 1, &stream.request_id)["absent_nodes"].as_array().unwrap().len(), 6);
+    assert_eq!(get_status_code(), 404);
+}
+
+#[test]
+fn operator_commands_reach_nodes_without_a_store() {
+    let cluster = start_cluster(&[]);
+    let (body, mut token_ids) = (create_body(1, 20, 1000), Vec::new());
+    let mut stream = cluster.open_stream(0, &body);
+    for name in ["group-0", "group-1"] {
+        assert!(run_command(&cluster, &["drain", "--group", name]).contains("is drained"));
+    }
+    stream.read_tokens(&mut token_ids, usize::MAX);
+    cluster.assert_equals_reference(&[(body, token_ids)]);
+    assert_eq!(cluster.get_cluster_status(4)["groups"][1]["is_draining"], true);
+    assert!(run_command(&cluster, &["status"]).contains("on 3 of 3 groups"));
+
+    let key = run_command(&cluster, &["keys", "create", "alice"]);
+    let list_status_codes = || {
+        [0, 2, 4].map(|rank| {
+            cluster.client.get(cluster.get_url(rank) + "/v1/requests").bearer_auth(key.trim()).send().unwrap().status()
+        })
+    };
+    assert_eq!(list_status_codes(), [200; 3]);
+    run_command(&cluster, &["keys", "revoke", "alice"]);
+    assert_eq!(list_status_codes(), [401; 3]);
+}

@@ -1,0 +1,127 @@
+//! Divides a cluster file with several groups into one configuration for each group, and one for the store.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use crate::config::{ClusterConfig, NodeConfig, normalize_name};
+use crate::settings::Settings;
+
+/// The group of a node whose table names none.
+const DEFAULT_GROUP_NAME: &str = "group-0";
+const MAX_CHOSEN_STORE_COUNT: usize = 7;
+
+/// Returns the cables of `node_count` nodes in consecutive groups, each of which has `cables`.
+pub fn repeat_cables(cables: &[(usize, usize)], group_size: usize, node_count: usize) -> Vec<(usize, usize)> {
+    (0..node_count)
+        .step_by(group_size)
+        .flat_map(|first| cables.iter().map(move |&(a, b)| (first + a, first + b)))
+        .collect()
+}
+
+impl NodeConfig {
+    pub fn get_group_name(&self) -> &str {
+        self.group.as_deref().unwrap_or(DEFAULT_GROUP_NAME)
+    }
+}
+
+impl ClusterConfig {
+    /// In the order of their first nodes.
+    pub fn list_group_names(&self) -> Vec<&str> {
+        let mut names = Vec::new();
+        for name in self.nodes.iter().map(NodeConfig::get_group_name) {
+            if !names.contains(&name) {
+                names.push(name);
+            }
+        }
+        names
+    }
+
+    pub fn has_several_groups(&self) -> bool {
+        self.whole_cluster.is_none() && self.list_group_names().len() > 1
+    }
+
+    /// Returns whether this is the result of `select_store` for several groups.
+    pub(crate) fn is_store(&self) -> bool {
+        self.whole_cluster.is_some() && self.nodes[0].store == Some(self.nodes[0].control)
+    }
+
+    /// Returns the noun for these nodes in the log.
+    pub(crate) fn get_subject(&self) -> &'static str {
+        if self.is_store() { "store" } else { "group" }
+    }
+
+    /// Returns the nodes and cables of one group.
+    pub fn select_group(&self, name: &str) -> Result<Self> {
+        let (name, names) = (normalize_name(name), self.list_group_names());
+        ensure!(
+            names.contains(&&*name),
+            "the cluster file has no group named \"{name}\"; use one of {}",
+            names.join(", ")
+        );
+        let mut group =
+            Self { whole_cluster: self.has_several_groups().then(|| Arc::new(self.clone())), ..self.clone() };
+        group.nodes.retain(|node| node.get_group_name() == name);
+        group.cables.retain(|cable| group.nodes.iter().any(|node| node.name == cable.a.node));
+        Ok(group)
+    }
+
+    /// Returns the nodes that hold a store. With several groups, they have no cables, and tolerate an absent minority.
+    pub fn select_store(&self) -> Self {
+        if !self.has_several_groups() {
+            return self.clone();
+        }
+        let select_node = |node: &NodeConfig| {
+            Some(NodeConfig { control: node.store?, control_dial: node.store_dial, ..node.clone() })
+        };
+        let nodes = Vec::from_iter(self.nodes.iter().filter_map(select_node));
+        let settings = Settings { max_missing_nodes: Some(nodes.len().saturating_sub(1) / 2), ..self.settings.clone() };
+        Self { nodes, settings, cables: Vec::new(), whole_cluster: Some(Arc::new(self.clone())), ..self.clone() }
+    }
+
+    /// Returns an odd number of ranks, spread over the groups. It takes each group's last nodes, since its first one leads.
+    pub fn choose_store_ranks(&self) -> Vec<usize> {
+        let count_later_nodes = |&rank: &usize| {
+            self.nodes[rank + 1..]
+                .iter()
+                .filter(|node| node.get_group_name() == self.nodes[rank].get_group_name())
+                .count()
+        };
+        let mut ranks = Vec::from_iter(0..self.nodes.len());
+        ranks.sort_by_cached_key(count_later_nodes);
+        let max_count = self.list_group_names().len().clamp(3, MAX_CHOSEN_STORE_COUNT).min(ranks.len());
+        ranks.truncate((max_count - 1) | 1);
+        ranks
+    }
+
+    /// Checks what is particular to a file with several groups, whose nodes and cables are valid by themselves.
+    pub(crate) fn validate_groups(&self) -> Result<()> {
+        for (a, b) in self.list_cable_ranks() {
+            let (a, b) = (&self.nodes[a], &self.nodes[b]);
+            ensure!(
+                a.get_group_name() == b.get_group_name(),
+                "{} and {} are in different groups; remove their cable",
+                a.name,
+                b.name
+            );
+        }
+        let store_count = self.select_store().nodes.len();
+        ensure!(
+            (1..=crate::MAX_NODE_COUNT).contains(&store_count),
+            "{store_count} nodes have a store; add store = \"IP:PORT\" to 3, 5 or 7 nodes in different groups"
+        );
+        for (node, address) in self.nodes.iter().filter_map(|node| Some((node, node.store?))) {
+            let is_used =
+                |rank: usize| self.nodes[rank].api == address || self.list_listen_addresses(rank).contains(&address);
+            ensure!(
+                !(0..self.nodes.len()).any(is_used),
+                "the store address of {} is {address}; give it a port of its own",
+                node.name
+            );
+        }
+        for name in self.list_group_names() {
+            self.select_group(name)?.validate().map_err(|error| anyhow::anyhow!("in the group {name}, {error}"))?;
+        }
+        Ok(())
+    }
+}

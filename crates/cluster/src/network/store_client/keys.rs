@@ -1,0 +1,104 @@
+//! Gives the API keys to a node without a store. Such a node takes no part in their confirmation, so it authenticates a
+//! call only after a query that it has sent since the call arrived. One query serves all calls that wait for it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{RECONNECT_INTERVAL, StoreClient};
+use crate::network::membership::Membership;
+use crate::network::wire::{ChannelMessage, Purpose, read_message, write_message};
+
+/// Without calls, so that a revocation also ends open streams.
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for one unanswered query and a new connection.
+const CALL_TIMEOUT: Duration = Duration::from_millis(1400);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+type KeyMerger = Arc<dyn Fn(&[u8]) + Send + Sync>;
+
+#[derive(Default)]
+pub(super) struct KeyRounds {
+    demand: Notify,
+    /// When the latest query whose answer is in effect was sent.
+    queried_at: watch::Sender<Option<Instant>>,
+}
+
+/// A query is the digest that the node knows. The answer is the current digest, and then the list if they differ.
+pub(in crate::network) async fn answer_key_queries(
+    membership: &Membership,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+) -> Result<()> {
+    loop {
+        let known_digest: Option<u64> = timeout(IDLE_TIMEOUT, read_message(&mut stream)).await??;
+        let is_complete = !membership.received_api_keys.borrow().is_incomplete(membership.get_peer_count());
+        ensure!(is_complete && membership.wait_for_current_api_keys().await, "this node may lack confirmed API keys");
+        let (digest, frames) = {
+            let mut state = membership.lock_state();
+            let Some(digest) = membership.get_own_report(&mut state).api_key_digest else {
+                bail!("the API keys are not loaded")
+            };
+            (digest, if known_digest == Some(digest) { Vec::new() } else { state.api_key_frames.concat() })
+        };
+        write_message(&mut stream, &digest).await?;
+        stream.write_all(&frames).await?;
+        stream.flush().await?;
+    }
+}
+
+impl StoreClient {
+    /// `merge_keys` puts a list into effect, and may block.
+    pub async fn follow_api_keys(&self, merge_keys: KeyMerger) -> Infallible {
+        loop {
+            let Err(error) = self.query_api_keys(&merge_keys).await;
+            tracing::debug!("a query of the API keys failed: {error:#}");
+            sleep(RECONNECT_INTERVAL).await;
+        }
+    }
+
+    async fn query_api_keys(&self, merge_keys: &KeyMerger) -> Result<Infallible> {
+        let (mut stream, mut known_digest) = (self.connect_to_any_store(Purpose::QueryApiKeys).await?, None);
+        loop {
+            let queried_at = Instant::now();
+            write_message(&mut stream, &known_digest).await?;
+            let digest: u64 = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
+            if known_digest.replace(digest) != Some(digest) {
+                let (mut list, mut is_whole, merge_keys) = (Vec::new(), false, Arc::clone(merge_keys));
+                while !is_whole {
+                    let ChannelMessage::ApiKeys { bytes, is_last } =
+                        timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??
+                    else {
+                        bail!("the store node sent another message than ApiKeys");
+                    };
+                    list.extend_from_slice(&bytes);
+                    is_whole = is_last;
+                }
+                spawn_blocking(move || merge_keys(&list)).await?;
+            }
+            self.key_rounds.queried_at.send_replace(Some(queried_at));
+            let _ = timeout(QUERY_INTERVAL, self.key_rounds.demand.notified()).await;
+        }
+    }
+
+    /// Like `Membership::wait_for_current_api_keys`.
+    pub async fn wait_for_current_api_keys(&self) -> bool {
+        let (start, mut rounds) = (Some(Instant::now()), self.key_rounds.queried_at.subscribe());
+        self.key_rounds.demand.notify_one();
+        !self.may_miss_api_keys()
+            && timeout(CALL_TIMEOUT, rounds.wait_for(|&queried_at| queried_at >= start)).await.is_ok()
+    }
+
+    pub fn may_miss_api_keys(&self) -> bool {
+        self.key_rounds
+            .queried_at
+            .borrow()
+            .is_none_or(|queried_at| queried_at.elapsed() > CALL_TIMEOUT + QUERY_INTERVAL)
+    }
+}

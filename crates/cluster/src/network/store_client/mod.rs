@@ -1,0 +1,118 @@
+//! What a node of one of several groups needs from the store: a relay, API keys and, as its group's leader, requests.
+
+mod keys;
+mod status;
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use caldera_requests::{ClusterMembers, GroupDescription, LeaderScheduler, RelayEnd, RelayLink, RequestService};
+use caldera_system::NodeSet;
+use futures_util::future::join_all;
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+
+use self::keys::KeyRounds;
+pub(super) use self::keys::answer_key_queries;
+pub use self::status::add_other_groups;
+use super::membership::Membership;
+use super::relay::run_session;
+use super::tls::{ClientStream, DialRoute};
+use super::wire::Purpose;
+use crate::config::ClusterConfig;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct StoreClient {
+    cluster: Arc<ClusterConfig>,
+    store_config: ClusterConfig,
+    group: Arc<Membership>,
+    /// `None` if this node holds no store.
+    pub store_membership: Option<Arc<Membership>>,
+    pub requests: OnceLock<RequestService>,
+    key_rounds: KeyRounds,
+}
+
+impl StoreClient {
+    pub fn new(cluster: Arc<ClusterConfig>, group: Arc<Membership>, store_membership: Option<Arc<Membership>>) -> Self {
+        let (store_config, (requests, key_rounds)) = (cluster.select_store(), Default::default());
+        Self { cluster, store_config, group, store_membership, requests, key_rounds }
+    }
+
+    /// Returns whether this node's calls reach the store's leader.
+    pub fn is_connected(&self) -> bool {
+        self.requests.get().is_some_and(|requests| requests.is_serving() || requests.is_relaying())
+    }
+
+    pub fn get_members(&self) -> ClusterMembers {
+        self.requests.get().map(RequestService::get_cluster_members).unwrap_or_default()
+    }
+
+    async fn connect_to_store(&self, index: usize, purpose: Purpose) -> Result<ClientStream> {
+        let (credentials, route) = (&self.group.credentials, DialRoute::for_control(&self.store_config.nodes[index]));
+        Ok(credentials.connect(route, &credentials.create_operator_hello(purpose)).await?.0)
+    }
+
+    /// Returns the first connection that succeeds, so that a store node that is cut off costs no timeout.
+    async fn connect_to_any_store(&self, purpose: Purpose) -> Result<ClientStream> {
+        let attempts = (0..self.store_config.nodes.len()).map(|index| Box::pin(self.connect_to_store(index, purpose)));
+        Ok(futures_util::future::select_ok(attempts).await?.0)
+    }
+
+    /// Carries the calls of a node without a store through a member of the store's epoch.
+    pub async fn relay_calls(&self, requests: &RequestService) -> Infallible {
+        loop {
+            let run_relay = async {
+                let stream = self.connect_to_any_store(Purpose::StoreRelay).await?;
+                run_session(stream, |link| requests.relay_calls(link)).await
+            };
+            let Err(error) = run_relay.await;
+            tracing::debug!("a relay session ended: {error:#}");
+            sleep(RECONNECT_INTERVAL).await;
+        }
+    }
+
+    /// Offers the scheduler of this group's epoch to whichever node leads the store. It returns when that epoch has ended.
+    pub async fn offer_scheduler(&self, requests: &RequestService, scheduler: LeaderScheduler, members: NodeSet) {
+        let nodes = &self.group.config.nodes;
+        let description = GroupDescription {
+            name: nodes[0].get_group_name().to_owned(),
+            node_names: members.iter().map(|node| nodes[node].name.clone()).collect(),
+            is_draining: self.group.is_draining(),
+        };
+        let ((link_sender, links), (drain_sender, drain_states)) =
+            (mpsc::unbounded_channel(), watch::channel(description.is_draining));
+        let pass_link = |link: RelayLink| {
+            // `run_session` ends when the link is dropped.
+            let _ = link_sender.send(link);
+            std::future::pending::<RelayEnd>()
+        };
+        let maintain_link = |index: usize| async move {
+            loop {
+                if let Ok(stream) = self.connect_to_store(index, Purpose::GroupSession).await {
+                    let Err(error) = run_session(stream, pass_link).await;
+                    tracing::debug!(
+                        store = self.store_config.nodes[index].name,
+                        "a link to the store ended: {error:#}"
+                    );
+                }
+                sleep(RECONNECT_INTERVAL).await;
+            }
+        };
+        let follow_drain = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                let is_draining = self.group.is_draining();
+                drain_sender.send_if_modified(|state| std::mem::replace(state, is_draining) != is_draining);
+            }
+        };
+        tokio::select! {
+            () = requests.compute_for_store(scheduler, description, drain_states, links) => {}
+            _ = join_all((0..self.store_config.nodes.len()).map(maintain_link)) => {}
+            never = follow_drain => never,
+        }
+    }
+}

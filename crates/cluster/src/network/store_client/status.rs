@@ -1,0 +1,103 @@
+//! Extends the status of one group to the whole cluster.
+
+use futures_util::future::{join_all, select_ok};
+
+use super::StoreClient;
+use crate::config::NodeConfig;
+use crate::network::operator::OperatorClient;
+use crate::status::{ClusterStatus, GroupStatus, NodeStatus, StoreStatus};
+
+impl StoreClient {
+    /// Returns the nodes whose store or KV a deletion has not reached.
+    pub fn list_absent_nodes(&self) -> Vec<String> {
+        let members = self.get_members();
+        let is_absent = |node: &&NodeConfig| {
+            node.store.is_some() && !members.store_node_names.contains(&node.name)
+                || !members.groups.iter().any(|group| group.node_names.contains(&node.name))
+        };
+        self.cluster.nodes.iter().filter(is_absent).map(|node| node.name.clone()).collect()
+    }
+
+    /// Returns the status of this node's group, with what the store's leader has reported about all groups.
+    pub fn get_status(&self) -> ClusterStatus {
+        let members = if self.is_connected() { self.get_members() } else { Default::default() };
+        let describe_group = |name: &str| {
+            let session = members.groups.iter().find(|group| group.name == name);
+            let is_draining = session.is_some_and(|group| group.is_draining);
+            GroupStatus {
+                name: name.to_owned(),
+                is_computing: session.is_some(),
+                is_draining,
+                ..GroupStatus::default()
+            }
+        };
+        let nodes = Vec::from_iter(self.store_config.nodes.iter().map(|node| node.name.clone()));
+        let absent_nodes = nodes.iter().filter(|name| !members.store_node_names.contains(name)).cloned().collect();
+        ClusterStatus {
+            groups: self.cluster.list_group_names().into_iter().map(describe_group).collect(),
+            store: Some(StoreStatus {
+                leader: members.store_node_names.first().cloned(),
+                nodes,
+                absent_nodes,
+                unreached_nodes: self.list_absent_nodes(),
+            }),
+            ..self.group.get_status()
+        }
+    }
+
+    /// `get_status`, followed by `add_other_groups`.
+    pub async fn gather_status(&self) -> ClusterStatus {
+        let client = OperatorClient::with_credentials((*self.cluster).clone(), self.group.credentials.clone());
+        add_other_groups(&client, self.get_status()).await
+    }
+}
+
+/// Takes a result of `StoreClient::get_status`, and asks the other groups for their nodes, cables and sessions. All ranks of
+/// the result are indexes into the whole cluster file, which `client` must have.
+pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> ClusterStatus {
+    let config = client.get_config();
+    let query_group = |name: &str| {
+        let ranks = Vec::from_iter((0..config.nodes.len()).filter(|&rank| config.nodes[rank].get_group_name() == name));
+        let own = (own.nodes[0].group == name).then(|| own.clone());
+        async move {
+            let status = match own {
+                Some(own) => own,
+                None => select_ok(ranks.iter().map(|&rank| Box::pin(client.get_status(rank)))).await.ok()?.0,
+            };
+            (status.nodes.len() == ranks.len()).then(|| map_ranks(status, &ranks))
+        }
+    };
+    let views = join_all(Vec::from_iter(own.groups.iter().map(|group| query_group(&group.name)))).await;
+    let mut status =
+        views.iter().flatten().find(|view| view.reporting_node == own.reporting_node).cloned().unwrap_or(own);
+    status.nodes =
+        config.nodes.iter().enumerate().map(|(rank, node)| NodeStatus::for_missing_node(node, rank)).collect();
+    (status.links, status.missing_ranks, status.covered_ranks) =
+        (Vec::new(), (0..config.nodes.len()).collect(), Vec::new());
+    for (group, view) in status.groups.iter_mut().zip(views) {
+        let Some(view) = view else {
+            group.problem = Some("none of its nodes answers".to_owned());
+            continue;
+        };
+        (group.epoch, group.leader_rank) = (view.epoch, view.leader_rank);
+        (group.problem, group.scheduler) = (view.problem.or(view.warning), view.scheduler);
+        status.links.extend(view.links);
+        status.covered_ranks.extend(view.covered_ranks);
+        for node in view.nodes {
+            let rank = node.rank;
+            status.missing_ranks.retain(|&other| other != rank || view.missing_ranks.contains(&rank));
+            status.nodes[rank] = node;
+        }
+    }
+    status
+}
+
+fn map_ranks(mut status: ClusterStatus, cluster_ranks: &[usize]) -> ClusterStatus {
+    let ranks = (status.nodes.iter_mut().map(|node| &mut node.rank))
+        .chain(status.links.iter_mut().flat_map(|link| &mut link.ranks))
+        .chain(status.missing_ranks.iter_mut().chain(&mut status.covered_ranks))
+        .chain(status.scheduler.iter_mut().flat_map(|scheduler| &mut scheduler.excluded_node))
+        .chain([&mut status.leader_rank, &mut status.excluded_rank, &mut status.straggler_rank].into_iter().flatten());
+    ranks.for_each(|rank| *rank = cluster_ranks[*rank]);
+    status
+}

@@ -1,0 +1,335 @@
+//! The leader's end of the group sessions, and the choice of a group for each request. See journal/several-groups.md.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use caldera_engine::{GenerationId, Refusal, SchedulerHandle, SchedulerPort, create_scheduler};
+
+use super::entry::Isolation;
+use super::prefix_index::{PrefixIndex, hash_prompt_blocks};
+use super::{Leader, Pending};
+use crate::api::{RequestError, RequestId};
+use crate::group_session::{ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId};
+use crate::message::{LEADER_RANK, Message, Operation, ProtocolError};
+use crate::record::Phase;
+use crate::store::{StoreCommand, StoreReply};
+
+pub(super) const LOCAL_SESSION_ID: GroupSessionId = 0;
+
+/// One more running request is predicted to delay a reply as much as the prefill of this many tokens does.
+const RUNNING_REQUEST_COST: usize = 512;
+
+pub(super) struct Assignment {
+    pub request_id: RequestId,
+    pub session_id: GroupSessionId,
+    /// Estimated until the first `GenerationEvent::Progress`.
+    pub remaining_prefill_count: usize,
+}
+
+struct GroupSession {
+    scheduler: SchedulerHandle,
+    /// `None` if the group shares the store's epoch. Otherwise `scheduler` only counts the waiting requests of this port.
+    remote: Option<(GroupDescription, SchedulerPort)>,
+    /// The requests that have KV from before the session, until the store is asked about them.
+    cached_ids: Option<Vec<RequestId>>,
+    /// The purge of the deleted ones among them precedes any generation.
+    is_ready: bool,
+    /// It has an admission or a purge for which the next write must wait.
+    needs_sync: bool,
+    /// The correlation ID of the write for each unanswered `GroupCommand::Sync`.
+    waiting_writes: VecDeque<u64>,
+    prefixes: PrefixIndex,
+}
+
+impl GroupSession {
+    fn new(scheduler: SchedulerHandle, remote: Option<(GroupDescription, SchedulerPort)>) -> Self {
+        let (cached_ids, waiting_writes, prefixes) = Default::default();
+        Self { is_ready: remote.is_none(), scheduler, remote, cached_ids, needs_sync: false, waiting_writes, prefixes }
+    }
+
+    fn is_draining(&self) -> bool {
+        self.remote.as_ref().is_some_and(|(group, _)| group.is_draining)
+    }
+}
+
+pub(super) struct GroupSessions {
+    sessions: BTreeMap<GroupSessionId, GroupSession>,
+    outbox: Vec<(GroupSessionId, GroupCommand)>,
+    /// The start of the epoch, or the end of the latest session that was ready.
+    last_loss_at: Duration,
+}
+
+impl GroupSessions {
+    pub fn new(local_scheduler: Option<SchedulerHandle>, now: Duration) -> Self {
+        let local_session = local_scheduler.map(|scheduler| (LOCAL_SESSION_ID, GroupSession::new(scheduler, None)));
+        Self { sessions: local_session.into_iter().collect(), outbox: Vec::new(), last_loss_at: now }
+    }
+
+    /// Returns that of the largest group. While there is none, no request counts as too long.
+    pub fn get_kv_token_capacity(&self) -> usize {
+        self.sessions
+            .values()
+            .map(|session| session.scheduler.get_limits().kv_token_capacity)
+            .max()
+            .unwrap_or(usize::MAX)
+    }
+
+    /// The generation has left the queue.
+    pub fn remove_waiting_generation(&self, session_id: GroupSessionId, id: GenerationId) {
+        if let Some((_, port)) = self.sessions.get(&session_id).and_then(|session| session.remote.as_ref()) {
+            port.waiting_set.remove_generation(id);
+        }
+    }
+
+    pub fn require_sync(&mut self, session_id: GroupSessionId) {
+        self.sessions.entry(session_id).and_modify(|session| session.needs_sync = session.remote.is_some());
+    }
+
+    /// Returns the number of groups for which the write `correlation_id` must wait.
+    pub fn send_syncs(&mut self, correlation_id: u64) -> usize {
+        let previous_count = self.outbox.len();
+        for (&id, session) in &mut self.sessions {
+            if std::mem::take(&mut session.needs_sync) {
+                session.waiting_writes.push_back(correlation_id);
+                self.outbox.push((id, GroupCommand::Sync));
+            }
+        }
+        self.outbox.len() - previous_count
+    }
+}
+
+impl Leader {
+    pub fn take_group_commands(&mut self) -> Vec<(GroupSessionId, GroupCommand)> {
+        std::mem::take(&mut self.groups.outbox)
+    }
+
+    /// After an error, the caller must close the session.
+    pub fn handle_group_report(
+        &mut self,
+        session_id: GroupSessionId,
+        report: GroupReport,
+    ) -> Result<(), ProtocolError> {
+        match (report, self.groups.sessions.get_mut(&session_id)) {
+            (GroupReport::Opened { group, fingerprint, limits, cached_ids }, None)
+                if fingerprint == self.settings.fingerprint =>
+            {
+                let has_same_name =
+                    |session: &GroupSession| session.remote.iter().any(|(other, _)| other.name == group.name);
+                if let Some((&previous_id, _)) = self.groups.sessions.iter().find(|(_, session)| has_same_name(session))
+                {
+                    self.close_group_session(previous_id);
+                }
+                let (scheduler, port) = create_scheduler(limits, drop);
+                self.groups.sessions.insert(session_id, GroupSession::new(scheduler, Some((group, port))));
+                self.set_recovered_cache(session_id, cached_ids);
+            }
+            (GroupReport::Events(events), Some(_)) => self.handle_generation_events(events),
+            (GroupReport::Synced, Some(session)) => {
+                let correlation_id = session.waiting_writes.pop_front().ok_or(ProtocolError)?;
+                self.handle_store_reply(LEADER_RANK, correlation_id, StoreReply::Done)?;
+            }
+            (GroupReport::Draining(is_draining), Some(GroupSession { remote: Some((group, _)), .. })) => {
+                group.is_draining = is_draining;
+                self.handle_group_change();
+            }
+            _ => return Err(ProtocolError),
+        }
+        Ok(())
+    }
+
+    pub fn has_group_session(&self, session_id: GroupSessionId) -> bool {
+        self.groups.sessions.contains_key(&session_id)
+    }
+
+    /// Reassigns the session's requests. An unknown `session_id` is ignored.
+    pub fn close_group_session(&mut self, session_id: GroupSessionId) {
+        let Some(session) = self.groups.sessions.remove(&session_id) else { return };
+        if session.is_ready {
+            self.groups.last_loss_at = self.now;
+        }
+        self.handle_group_change();
+        for correlation_id in session.waiting_writes {
+            if !self.repeat_admission(correlation_id) {
+                let result = self.handle_store_reply(LEADER_RANK, correlation_id, StoreReply::Done);
+                result.expect("a write stays pending until every group has answered");
+            }
+        }
+    }
+
+    /// Returns whether the write `correlation_id` now waits for another group. Without one, its submission is refused.
+    fn repeat_admission(&mut self, correlation_id: u64) -> bool {
+        let Some(Pending::Write { ids, .. }) = self.pending.get(&correlation_id) else { return false };
+        let ids = Vec::from_iter(ids.iter().copied().filter(|id| self.entries[id].state.is_running()));
+        if let Some(generation_id) = ids.iter().find_map(|id| self.entries[id].generation_id) {
+            self.groups.require_sync(self.generations[&generation_id].session_id);
+            return self.groups.send_syncs(correlation_id) > 0;
+        }
+        for id in ids {
+            let calls = &mut self.get_entry(id).deferred_calls;
+            let submissions =
+                Vec::from_iter(calls.extract_if(.., |call| matches!(call.call.operation, Operation::Submit(..))));
+            submissions.iter().for_each(|call| self.send_reply(call, Err(RequestError::Unavailable)));
+            if self.entries[&id].tokens.is_empty() {
+                self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 });
+            }
+        }
+        false
+    }
+
+    pub(super) fn announce_groups(&mut self) {
+        if !self.has_group_session(LOCAL_SESSION_ID) {
+            let ready_sessions = self.groups.sessions.values().filter(|session| session.is_ready);
+            let groups = Vec::from_iter(ready_sessions.filter_map(|session| Some(session.remote.as_ref()?.0.clone())));
+            self.broadcast_message(&Message::Groups(ClusterMembers {
+                store_node_names: self.node_names.clone(),
+                groups,
+            }));
+        }
+    }
+
+    /// Tells every node which groups compute, and moves the requests of those that have ended or drain.
+    fn handle_group_change(&mut self) {
+        let sessions = &self.groups.sessions;
+        let must_move = |assignment: &&Assignment| {
+            let can_move =
+                || self.choose_group(&[assignment.request_id], false).is_ok_and(|id| !sessions[&id].is_draining());
+            sessions.get(&assignment.session_id).is_none_or(|session| session.is_draining() && can_move())
+        };
+        let ids = Vec::from_iter(self.generations.values().filter(must_move).map(|assignment| assignment.request_id));
+        ids.into_iter().for_each(|id| self.stop_generation(id));
+        self.announce_groups();
+        if self.serving_since.is_some() {
+            self.update_generations();
+        }
+    }
+
+    pub(super) fn send_group_command(&mut self, session_id: GroupSessionId, command: GroupCommand) {
+        match self.groups.sessions.get(&session_id) {
+            Some(GroupSession { remote: None, scheduler, .. }) => command.apply_to_scheduler(scheduler, &self.settings),
+            Some(_) => self.groups.outbox.push((session_id, command)),
+            None => {}
+        }
+    }
+
+    /// The next write waits until each session has answered or ended.
+    pub(super) fn purge_request(&mut self, id: RequestId) {
+        self.groups.sessions.values_mut().for_each(|session| session.prefixes.remove_request(id));
+        for session_id in Vec::from_iter(self.groups.sessions.keys().copied()) {
+            self.send_group_command(session_id, GroupCommand::Purge(vec![id]));
+            // No client waits for an erasure of the formation.
+            if self.serving_since.is_some() {
+                self.groups.require_sync(session_id);
+            }
+        }
+    }
+
+    pub(super) fn set_recovered_cache(&mut self, session_id: GroupSessionId, ids: Vec<RequestId>) {
+        self.groups.sessions.entry(session_id).and_modify(|session| session.cached_ids = Some(ids));
+        self.check_recovered_caches();
+    }
+
+    /// Looks for cached pages whose request is deleted or was never saved, once the stores are merged. For the local
+    /// group, the reply precedes the confirmation of formation's writes, so no restored request can share those pages.
+    pub(super) fn check_recovered_caches(&mut self) {
+        let sessions = self.groups.sessions.iter_mut().filter(|_| self.merge.is_none());
+        for (session_id, ids) in
+            Vec::from_iter(sessions.filter_map(|(&id, session)| Some((id, session.cached_ids.take()?))))
+        {
+            if session_id == LOCAL_SESSION_ID {
+                self.query_store(Pending::ListErased(session_id), StoreCommand::ListErased(ids));
+            } else {
+                let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
+                self.pending.insert(correlation_id, Pending::SessionBarrier { session_id, ids, awaited_count });
+                self.broadcast_command(correlation_id, StoreCommand::Write(Vec::new()));
+            }
+        }
+    }
+
+    pub(super) fn purge_recovered_cache(&mut self, session_id: GroupSessionId, erased_ids: Vec<RequestId>) {
+        self.send_group_command(session_id, GroupCommand::Purge(erased_ids));
+        if self
+            .groups
+            .sessions
+            .get_mut(&session_id)
+            .is_some_and(|session| !std::mem::replace(&mut session.is_ready, true))
+        {
+            self.handle_group_change();
+        }
+    }
+
+    /// Returns the group that is predicted to finish the choices `ids` of one call first. Without `needs_admission`, a
+    /// full queue is no obstacle, and a group that will fail the request is returned if there is no other.
+    pub(super) fn choose_group(
+        &self,
+        ids: &[RequestId],
+        needs_admission: bool,
+    ) -> Result<GroupSessionId, RequestError> {
+        let mut candidates = Vec::from_iter(self.groups.sessions.iter().filter(|(_, session)| session.is_ready));
+        if candidates.len() > 1 {
+            let entry = &self.entries[&ids[0]];
+            let (length, block_hashes) =
+                (entry.body.request.prompt.len() + entry.tokens.len(), hash_prompt_blocks(&entry.body.request));
+            candidates.sort_by_cached_key(|&(&id, session)| {
+                let assignments = self.generations.values().filter(|assignment| assignment.session_id == id);
+                let load: usize =
+                    assignments.map(|assignment| RUNNING_REQUEST_COST + assignment.remaining_prefill_count).sum();
+                let cost = load + length - session.prefixes.count_cached_tokens(&block_hashes);
+                (session.scheduler.get_limits().check_kv_capacity(length).is_err(), session.is_draining(), cost)
+            });
+            let allows_draining = candidates[0].1.is_draining();
+            candidates.retain(|(_, session)| allows_draining || !session.is_draining());
+        }
+        let checked_ids = ids.iter().filter(|_| needs_admission);
+        let generations = Vec::from_iter(checked_ids.map(|id| self.entries[id].create_generation(0)));
+        let mut first_refusal = None::<Refusal>;
+        for (&id, session) in candidates {
+            match session.scheduler.check_admission(&generations) {
+                Ok(()) => return Ok(id),
+                Err(refusal) => first_refusal = first_refusal.or(Some(refusal)),
+            }
+        }
+        Err(first_refusal.map_or(RequestError::Unavailable, RequestError::Refused))
+    }
+
+    /// Returns the group that has cached most of the prompt of `id`.
+    pub(super) fn find_caching_group(&self, id: RequestId) -> Option<GroupSessionId> {
+        let block_hashes = hash_prompt_blocks(&self.entries[&id].body.request);
+        let sessions =
+            self.groups.sessions.iter().rev().filter(|(_, session)| session.is_ready && !session.is_draining());
+        sessions.max_by_key(|(_, session)| session.prefixes.count_cached_tokens(&block_hashes)).map(|(&id, _)| id)
+    }
+
+    pub(super) fn assign_generation(&mut self, request_id: RequestId, id: GenerationId, session_id: GroupSessionId) {
+        let entry = &self.entries[&request_id];
+        let session = self.groups.sessions.get_mut(&session_id).expect("choose_group returns an open session");
+        let mut remaining_prefill_count = entry.body.request.prompt.len();
+        if let Some((_, port)) = &session.remote {
+            let block_hashes = hash_prompt_blocks(&entry.body.request);
+            remaining_prefill_count -= session.prefixes.count_cached_tokens(&block_hashes);
+            session.prefixes.insert_request(request_id, block_hashes, session.scheduler.get_limits().kv_token_capacity);
+            port.waiting_set.insert_generation(&entry.create_generation(id));
+        }
+        self.generations.insert(id, Assignment { request_id, session_id, remaining_prefill_count });
+        let (body, generated) = (Arc::clone(&entry.body), entry.list_token_ids());
+        let needs_permit = entry.isolation == Isolation::AwaitingStart;
+        self.send_group_command(session_id, GroupCommand::Start { id, request_id, body, generated, needs_permit });
+    }
+
+    /// Ends the streams that have waited `RequestOptions::grace_period` for a group. A resume continues their requests.
+    pub(super) fn interrupt_streams_without_group(&mut self) {
+        let deadline = self.groups.last_loss_at.saturating_add(self.settings.options.grace_period);
+        if self.now < deadline || self.groups.sessions.values().any(|session| session.is_ready) {
+            return;
+        }
+        let entries = self.entries.values().filter(|entry| {
+            entry.state.is_running()
+                && !entry.state.is_cancelling
+                && !entry.is_background()
+                && !entry.is_running_without_stream()
+        });
+        for (id, token_count) in Vec::from_iter(entries.map(|entry| (entry.id, entry.tokens.len()))) {
+            self.write_phase(id, Phase::Interrupted { last_delivered_index: token_count as i64 - 1 });
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Drives both ends of the group sessions.
+//!
+//! A group's leader keeps a link to every store node, and the one that leads opens a session on it. So a new leader of
+//! the store needs no handshake.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::{RelayEnd, RelayLink, RequestService, Shared};
+use crate::epoch::LeaderScheduler;
+use crate::group_session::{
+    ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker, SESSION_VERSION,
+};
+use crate::record::encode_value;
+
+/// How often a link checks that another session of its group has not replaced its own.
+const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The receiver of the link reports that it is closed.
+pub(super) fn send_session_message(sender: &UnboundedSender<Vec<u8>>, message: &impl Serialize) {
+    let _ = sender.send(encode_value(&(SESSION_VERSION, message)));
+}
+
+async fn receive_session_message<T: DeserializeOwned>(link: &mut RelayLink) -> Result<T, RelayEnd> {
+    let bytes = link.receiver.recv().await.ok_or(RelayEnd::Closed)?;
+    match postcard::take_from_bytes(&bytes).map_err(|_| RelayEnd::Protocol)? {
+        (SESSION_VERSION, body) => postcard::from_bytes_exact(body).map_err(|_| RelayEnd::Protocol),
+        (version, _) => Err(RelayEnd::SessionVersion(version)),
+    }
+}
+
+/// Closes its session when it is dropped.
+struct GroupSessionGuard<'a>(&'a Shared, GroupSessionId);
+
+impl Drop for GroupSessionGuard<'_> {
+    fn drop(&mut self) {
+        self.0.lock_node().group_senders.remove(&self.1);
+        self.0.update_node(|node| node.get_leader_mut().map(|leader| leader.close_group_session(self.1)));
+    }
+}
+
+impl RequestService {
+    pub fn get_cluster_members(&self) -> ClusterMembers {
+        self.shared.router.get_cluster_members()
+    }
+
+    /// Runs the store's end of `link`. It waits until this node leads, and returns at the end of that epoch at the latest.
+    pub async fn serve_group(&self, mut link: RelayLink) -> RelayEnd {
+        let (shared, mut counters) = (&*self.shared, self.shared.led_epoch_counter.subscribe());
+        let Ok(Some(epoch_counter)) = counters.wait_for(Option::is_some).await.map(|counter| *counter) else {
+            return RelayEnd::EpochChanged;
+        };
+        let session_id = rand::random_range(1..GroupSessionId::MAX);
+        let _guard = GroupSessionGuard(shared, session_id);
+        shared.lock_node().group_senders.insert(session_id, link.sender.clone());
+        send_session_message(&link.sender, &GroupCommand::Open { epoch_counter });
+        let mut is_open = false;
+        loop {
+            let report = tokio::select! {
+                _ = counters.changed() => Err(RelayEnd::EpochChanged),
+                report = receive_session_message(&mut link) => report,
+                () = sleep(REPLACEMENT_CHECK_INTERVAL), if is_open => {
+                    match shared.lock_node().node.get_leader().is_some_and(|leader| leader.has_group_session(session_id)) {
+                        true => continue,
+                        false => Err(RelayEnd::Closed),
+                    }
+                }
+            };
+            let handle_report = |report| match report {
+                GroupReport::Opened { fingerprint, .. } if fingerprint != self.fingerprint => {
+                    Err(RelayEnd::FingerprintMismatch)
+                }
+                report => shared.update_node(|node| {
+                    // The counter is cleared before the next epoch starts.
+                    let leader = node.get_leader_mut().filter(|_| *counters.borrow() == Some(epoch_counter));
+                    leader
+                        .ok_or(RelayEnd::EpochChanged)?
+                        .handle_group_report(session_id, report)
+                        .map_err(|_| RelayEnd::Protocol)
+                }),
+            };
+            if let Err(end) = report.and_then(handle_report) {
+                return end;
+            }
+            is_open = true;
+        }
+    }
+
+    /// Runs the group's end of each of `links`, until the scheduler's epoch ends. `drain_states` has the values of
+    /// `GroupDescription::is_draining`.
+    pub async fn compute_for_store(
+        &self,
+        LeaderScheduler { handle, mut events }: LeaderScheduler,
+        description: GroupDescription,
+        mut drain_states: watch::Receiver<bool>,
+        mut links: UnboundedReceiver<RelayLink>,
+    ) {
+        let mut worker = GroupWorker::new(self.shared.lock_node().node.get_settings(), handle, description);
+        let Some(recovered_cache) = events.recv().await else { return };
+        worker.handle_events(recovered_cache);
+        let mut idle_links = FuturesUnordered::new();
+        // With the counter of the store's epoch.
+        let mut session = None::<(RelayLink, u64)>;
+        loop {
+            let report = tokio::select! {
+                step_events = events.recv() => match step_events {
+                    Some(step_events) => worker.handle_events(step_events),
+                    None => return,
+                },
+                Ok(()) = drain_states.changed() => {
+                    worker.description.is_draining = *drain_states.borrow_and_update();
+                    Some(GroupReport::Draining(worker.description.is_draining))
+                }
+                Some(mut link) = links.recv() => {
+                    idle_links.push(async move { (receive_session_message(&mut link).await, link) });
+                    None
+                }
+                Some((command, link)) = idle_links.next() => match command {
+                    Ok(command @ GroupCommand::Open { epoch_counter })
+                        if session.as_ref().is_none_or(|&(_, counter)| counter <= epoch_counter) =>
+                    {
+                        session = Some((link, epoch_counter));
+                        worker.handle_command(command)
+                    }
+                    _ => None,
+                },
+                Some(command) = async { Some(receive_session_message(&mut session.as_mut()?.0).await) } => match command {
+                    Ok(command) => worker.handle_command(command),
+                    Err(end) => {
+                        tracing::warn!("the session with the store's leader ended: {end}");
+                        session = None;
+                        worker.end_session();
+                        None
+                    }
+                },
+            };
+            if let Some((report, (link, _))) = report.zip(session.as_ref()) {
+                send_session_message(&link.sender, &report);
+            }
+        }
+    }
+}
