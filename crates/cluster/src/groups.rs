@@ -1,5 +1,6 @@
 //! Divides a cluster file with several groups into one configuration for each group, and one for the store.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -9,7 +10,8 @@ use crate::settings::Settings;
 
 /// The group of a node whose table names none.
 const DEFAULT_GROUP_NAME: &str = "group-0";
-const MAX_CHOSEN_STORE_COUNT: usize = 7;
+/// An even count would tolerate no more absent nodes than the odd one below it.
+const STORE_COUNTS: [usize; 4] = [1, 3, 5, 7];
 
 /// Returns the cables of `node_count` nodes in consecutive groups, each of which has `cables`.
 pub fn repeat_cables(cables: &[(usize, usize)], group_size: usize, node_count: usize) -> Vec<(usize, usize)> {
@@ -17,6 +19,16 @@ pub fn repeat_cables(cables: &[(usize, usize)], group_size: usize, node_count: u
         .step_by(group_size)
         .flat_map(|first| cables.iter().map(move |&(a, b)| (first + a, first + b)))
         .collect()
+}
+
+/// Takes the group of each node, and returns the ranks for the store, spread over the groups. It prefers each group's last
+/// nodes, since its first one leads.
+pub(crate) fn choose_store_ranks<T: Ord>(groups: &[T]) -> Vec<usize> {
+    let mut ranks = Vec::from_iter(0..groups.len());
+    ranks.sort_by_cached_key(|&rank| groups[rank + 1..].iter().filter(|&group| *group == groups[rank]).count());
+    let max_count = std::collections::BTreeSet::from_iter(groups).len().max(3).min(groups.len());
+    ranks.truncate(STORE_COUNTS.into_iter().rfind(|&count| count <= max_count).unwrap_or(0));
+    ranks
 }
 
 impl NodeConfig {
@@ -79,19 +91,12 @@ impl ClusterConfig {
         Self { nodes, settings, cables: Vec::new(), whole_cluster: Some(Arc::new(self.clone())), ..self.clone() }
     }
 
-    /// Returns an odd number of ranks, spread over the groups. It takes each group's last nodes, since its first one leads.
-    pub fn choose_store_ranks(&self) -> Vec<usize> {
-        let count_later_nodes = |&rank: &usize| {
-            self.nodes[rank + 1..]
-                .iter()
-                .filter(|node| node.get_group_name() == self.nodes[rank].get_group_name())
-                .count()
-        };
-        let mut ranks = Vec::from_iter(0..self.nodes.len());
-        ranks.sort_by_cached_key(count_later_nodes);
-        let max_count = self.list_group_names().len().clamp(3, MAX_CHOSEN_STORE_COUNT).min(ranks.len());
-        ranks.truncate((max_count - 1) | 1);
-        ranks
+    /// Puts the store on the nodes of `choose_store_ranks`, each with the port after that of its control address.
+    pub fn assign_store_addresses(&mut self) {
+        for rank in choose_store_ranks(&Vec::from_iter(self.nodes.iter().map(NodeConfig::get_group_name))) {
+            let NodeConfig { control, store, .. } = &mut self.nodes[rank];
+            *store = Some(SocketAddr::new(control.ip(), control.port().wrapping_add(1)));
+        }
     }
 
     /// Checks what is particular to a file with several groups, whose nodes and cables are valid by themselves.
@@ -107,12 +112,18 @@ impl ClusterConfig {
         }
         let store_count = self.select_store().nodes.len();
         ensure!(
-            (1..=crate::MAX_NODE_COUNT).contains(&store_count),
-            "{store_count} nodes have a store; add store = \"IP:PORT\" to 3, 5 or 7 nodes in different groups"
+            STORE_COUNTS.contains(&store_count),
+            "{store_count} nodes have a store; give store = \"IP:PORT\" to 1, 3, 5 or 7 nodes, spread over the groups"
         );
         for (node, address) in self.nodes.iter().filter_map(|node| Some((node, node.store?))) {
-            let is_used =
-                |rank: usize| self.nodes[rank].api == address || self.list_listen_addresses(rank).contains(&address);
+            let is_used = |rank: usize| {
+                let NodeConfig { name, api, store, .. } = &self.nodes[rank];
+                let has_own_api_port = *name == node.name && api.port() == address.port();
+                *api == address
+                    || has_own_api_port && api.ip().is_unspecified()
+                    || *name != node.name && *store == Some(address)
+                    || self.list_listen_addresses(rank).contains(&address)
+            };
             ensure!(
                 !(0..self.nodes.len()).any(is_used),
                 "the store address of {} is {address}; give it a port of its own",

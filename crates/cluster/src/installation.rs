@@ -133,13 +133,27 @@ pub(crate) fn has_saved_data(data_directory: &Path) -> bool {
     [STORE_FILE_NAME, crate::network::API_KEY_FILE_NAME].iter().any(|name| data_directory.join(name).exists())
 }
 
+/// Removes the store and the API keys. The database is last, so that `has_saved_data` holds after an interruption.
+pub(crate) fn remove_saved_data(data_directory: &Path) -> Result<()> {
+    for entry in std::fs::read_dir(data_directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|name| name.starts_with("requests.") && name != STORE_FILE_NAME) {
+            remove_optional_file(&entry.path())?;
+        }
+    }
+    let names = [caldera_requests::MERGED_EPOCH_FILE_NAME, crate::network::API_KEY_FILE_NAME, STORE_FILE_NAME];
+    names.iter().try_for_each(|name| remove_optional_file(&data_directory.join(name)))
+}
+
 /// Returns an error if the node `rank` must not start on its data directory.
 pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
     let (history, directory) = (InstallationHistory::load_bundle(config, rank)?, config.get_data_directory(rank));
     let lacks_store = config.whole_cluster.is_some() && config.nodes[rank].store.is_none();
     ensure!(
         !lacks_store || !has_saved_data(&directory),
-        "{} has saved requests or API keys, which no deletion or revocation would reach; add store = \"IP:PORT\" to the node {}",
+        "{} has saved requests or API keys, which no deletion or revocation would reach, since {} has no store address. Once \
+         `caldera requests list` and `caldera keys list` show them on a node with a store, delete requests.*, api-keys.* \
+         and merged-epoch in that directory",
         directory.display(),
         config.nodes[rank].name
     );

@@ -14,7 +14,9 @@ use caldera_system::WaitPolicy;
 use crate::certificates::{Authority, CertificateUse};
 use crate::config::{CLUSTER_FILE_NAME, CableConfig, CableEnd, ClusterConfig, MAX_NODE_COUNT, NodeConfig};
 use crate::configuration::SavedConfiguration;
-use crate::installation::{describe_legacy_directory, has_saved_data, remove_authority_ids};
+use crate::create_private_directory;
+use crate::groups::choose_store_ranks;
+use crate::installation::{describe_legacy_directory, has_saved_data, remove_authority_ids, remove_saved_data};
 use crate::port::PortReservation;
 use crate::resources::{
     check_directory_unlocked, get_available_memory, get_core_count, get_default_kv_disk, get_default_thread_count,
@@ -79,7 +81,7 @@ fn check_legacy_directories(directory: &Path, names: &[String], retention: Durat
 }
 
 /// Replaces the cluster file and the certificates in `options.directory`, and keeps the data directories. The first node
-/// gets the saved requests of the nodes that the group no longer has. `import_keys` is called with the source and target
+/// with a store gets the saved requests of the nodes that no longer have one. `import_keys` is called with the source and target
 /// data directory of each such import. The cluster file is replaced last, so a crash repeats the imports.
 pub fn write_local_cluster(
     options: LocalClusterOptions,
@@ -112,13 +114,23 @@ pub fn write_local_cluster(
     }
     let retention = settings.get_request_retention();
     check_legacy_directories(&directory, &names[..previous_rank_count.max(rank_count)], retention)?;
-    let target = directory.join(&names[0]);
+    let store_ranks = match group_count {
+        1 => Vec::from_iter(0..rank_count),
+        _ => choose_store_ranks(&Vec::from_iter((0..rank_count).map(|rank| rank / group_size))),
+    };
+    let target_name = &names[store_ranks[0]];
+    let target = directory.join(target_name);
     // A remaining node may have been absent when a removed one confirmed a request or a deletion.
-    for source in names.iter().take(previous_rank_count).skip(rank_count).map(|name| directory.join(name)) {
-        if source.is_dir() {
+    for rank in (0..previous_rank_count.max(rank_count)).filter(|rank| !store_ranks.contains(rank)) {
+        let source = directory.join(&names[rank]);
+        if has_saved_data(&source) || rank >= rank_count && source.is_dir() {
+            create_private_directory(&target)?;
             import_keys(&source, &target)?;
             import_store(&source, &target, retention)
-                .with_context(|| format!("cannot copy the saved requests of {} to {}", source.display(), names[0]))?;
+                .with_context(|| format!("cannot copy the saved requests of {} to {target_name}", source.display()))?;
+            if rank < rank_count {
+                remove_saved_data(&source)?;
+            }
         }
     }
     let mut ports = Vec::new();
@@ -139,11 +151,13 @@ pub fn write_local_cluster(
         let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
         let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         let group = (group_count > 1).then(|| format!("group-{}", rank / group_size));
+        let store_port = (group_count > 1 && store_ranks.contains(&rank)).then(&mut reserve_port).transpose()?;
+        let store = store_port.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         nodes.push(NodeConfig {
             name,
             id: None,
             group,
-            store: None,
+            store,
             store_dial: None,
             control,
             control_dial: None,
@@ -168,13 +182,6 @@ pub fn write_local_cluster(
     for path in models.filter(|model| !is_generated_model(model)).chain(other_paths) {
         *path = std::path::absolute(&path)?;
     }
-    let mut config = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() };
-    let store_ranks = config.choose_store_ranks();
-    for (rank, node) in config.nodes.iter_mut().enumerate() {
-        if group_count > 1 && (store_ranks.contains(&rank) || has_saved_data(&directory.join(&node.name))) {
-            node.store = Some(SocketAddr::from((Ipv4Addr::LOCALHOST, reserve_port()?)));
-        }
-    }
-    let config_path = config.save(&directory)?;
+    let config_path = ClusterConfig { settings, api, nodes, cables, ..ClusterConfig::default() }.save(&directory)?;
     Ok(LocalCluster { config: ClusterConfig::load(&config_path)?, config_path, lock, ports })
 }

@@ -78,6 +78,10 @@ pub enum NodeMode {
 pub trait GroupView: Send + Sync {
     fn get_status(&self) -> ClusterStatus;
     fn is_serving(&self) -> bool;
+    /// Unlike `is_serving`, it is false while a node of several groups relays its calls.
+    fn is_store_member(&self) -> bool {
+        self.is_serving()
+    }
     /// Returns `None` in a single group.
     fn get_store_client(&self) -> Option<Arc<StoreClient>> {
         None

@@ -45,6 +45,10 @@ impl GroupView for NodeView {
         self.node.get().is_some_and(Node::is_serving)
     }
 
+    fn is_store_member(&self) -> bool {
+        self.is_serving() && self.node.get().is_some_and(|node| node.get_requests().is_serving())
+    }
+
     fn get_node_mode(&self) -> NodeMode {
         if self.membership.get_current().is_departing() {
             NodeMode::Departing
@@ -89,13 +93,15 @@ impl Server {
         self.open_responses = membership.get_open_responses();
         let (view, services) = (Arc::new(NodeView { membership, node: OnceLock::new() }), Arc::new(OnceLock::new()));
         let keys = Arc::clone(&self.keys);
-        let replication = if let Some(membership) = view.get_store_membership() {
+        let store_client = view.get_store_client().inspect(|client| keys.set_store_client(Arc::clone(client)));
+        let replication = if let Some(client) = store_client.filter(|client| client.store_membership.is_none()) {
+            keys.set_stale(true);
+            tokio::spawn(follow_keys(client, keys))
+        } else {
+            let membership = view.membership.get_store_membership().unwrap_or_else(|| view.membership.get_current());
             keys.set_membership(Arc::clone(&membership));
             keys.set_stale(membership.get_peer_count() > 0);
             tokio::spawn(replicate_keys(membership, keys))
-        } else {
-            keys.set_stale(true);
-            tokio::spawn(follow_keys(view.get_store_client(), keys))
         };
         let (update_sender, updates) = mpsc::unbounded_channel();
         self.updates = updates;
@@ -156,10 +162,7 @@ fn create_services(node: &Node, view: &NodeView) -> Services {
     }
 }
 
-/// `client` is `None` if the node has failed to start.
-async fn follow_keys(client: Option<Arc<StoreClient>>, ring: Arc<KeyRing>) {
-    let Some(client) = client else { return };
-    ring.set_store_client(Arc::clone(&client));
+async fn follow_keys(client: Arc<StoreClient>, ring: Arc<KeyRing>) {
     let merge_keys = move |json: &[u8]| {
         ring.merge_peer_keys(json);
         ring.set_stale(false);

@@ -81,9 +81,12 @@ pub struct InitArguments {
     /// the names, unless they give others
     #[arg(long = "api-name", value_name = "HOST", value_parser = parse_host_name)]
     api_names: Vec<String>,
-    /// Add a machine to the cluster file. Without --cable, it gets a cable to every other machine
+    /// Add a machine to the cluster file. Without --cable, it gets a cable to every other machine of its group
     #[arg(long, value_name = "NAME=IP", value_parser = parse_assignment::<IpAddr>)]
     add: Vec<(String, IpAddr)>,
+    /// The group of the added machines, which may be a new one [default: that of the last machine]
+    #[arg(long, value_name = "NAME", requires = "add")]
+    group: Option<String>,
     /// Give a machine's name to a new machine. Once that is applied, the nodes refuse the old one
     #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
     replace: Vec<String>,
@@ -136,6 +139,7 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     let mut config = ClusterConfig::load(&config_path)?;
     ServerOptions::from_config(&config, 0).with_context(|| config_path.display().to_string())?;
     check_nodes_stopped(&config)?;
+    let had_several_groups = config.has_several_groups();
     let max_missing_nodes = arguments.max_missing_nodes.or(config.settings.max_missing_nodes);
     if add.len() + replace.len() + remove.len() > 0 || max_missing_nodes != config.settings.max_missing_nodes {
         config.settings.max_missing_nodes = max_missing_nodes;
@@ -151,6 +155,9 @@ pub fn run(arguments: InitArguments) -> Result<()> {
         for [a, b] in arguments.cables.iter().filter(|_| !add.is_empty()) {
             config.cables.push(CableConfig { a: create_cable_end(&config, a)?, b: create_cable_end(&config, b)? });
         }
+        if config.has_several_groups() && !had_several_groups {
+            config.assign_store_addresses();
+        }
         config.save(output)?;
     }
     let authority_directory = output.join(AUTHORITY_DIRECTORY_NAME);
@@ -165,7 +172,13 @@ pub fn run(arguments: InitArguments) -> Result<()> {
 
     println!("{}", format_cabling_list(&config));
     println!("Copy {}/NAME/ to {BUNDLE_DIRECTORY}/ on each machine.", output.join("bundles").display());
-    if arguments.nodes.is_empty() {
+    if config.has_several_groups() {
+        let names = Vec::from_iter(config.select_store().nodes.into_iter().map(|node| node.name));
+        println!("The store is on {}. Put the model on one machine of each group.", names.join(", "));
+    }
+    if arguments.nodes.is_empty() && (had_several_groups || config.has_several_groups()) {
+        println!("If nodes run, restart them with their new bundles, as docs/groups.md describes.");
+    } else if arguments.nodes.is_empty() {
         println!(
             "If the group runs, do that only on new machines, start them, and run `caldera apply {}`.",
             config_path.display()
@@ -194,7 +207,7 @@ fn add_node(config: &mut ClusterConfig, (name, ip): &(String, IpAddr), arguments
         id: Some(rand::random()),
         control: SocketAddr::new(*ip, last.control.port()),
         control_dial: None,
-        group: last.group.clone(),
+        group: arguments.group.as_deref().map(normalize_name).or(last.group.clone()),
         store: None,
         store_dial: None,
         api: if last.api.ip().is_unspecified() { last.api } else { SocketAddr::new(*ip, last.api.port()) },
@@ -208,7 +221,8 @@ fn add_node(config: &mut ClusterConfig, (name, ip): &(String, IpAddr), arguments
         .collect();
     let mut free_subnets =
         (get_subnet(arguments.cable_network)..1 << CABLE_PREFIX_LENGTH).filter(|subnet| !used_subnets.contains(subnet));
-    for peer in peers.iter().filter(|_| arguments.cables.is_empty()) {
+    let group_name = config.nodes[peers.len()].get_group_name().to_owned();
+    for peer in peers.iter().filter(|peer| arguments.cables.is_empty() && peer.get_group_name() == group_name) {
         let subnet = free_subnets.next().context("--cable-network has too few free subnets")?;
         let [peer_ip, own_ip] = match is_network_shared {
             true => [peer.control.ip(), *ip],
@@ -301,9 +315,7 @@ fn create_config(arguments: &InitArguments) -> Result<ClusterConfig> {
         for (rank, node) in config.nodes.iter_mut().enumerate() {
             node.group = Some(format!("group-{}", rank * group_count / nodes.len()));
         }
-        for rank in config.choose_store_ranks() {
-            config.nodes[rank].store = Some(SocketAddr::new(nodes[rank].1, cluster_port.wrapping_add(1)));
-        }
+        config.assign_store_addresses();
     }
     Ok(config)
 }

@@ -119,6 +119,17 @@ impl fmt::Display for Scope {
 
 pub fn run(arguments: KeysArguments) -> Result<()> {
     let config = arguments.cluster.load_config()?;
+    if let Some(cluster) = &config.whole_cluster {
+        let names = Vec::from_iter(config.nodes.iter().map(|node| node.name.as_str())).join(", ");
+        let named_rank = arguments.name.as_deref().map(|name| cluster.get_rank(name)).transpose()?;
+        ensure!(
+            named_rank.map_or_else(
+                || (0..config.nodes.len()).any(|rank| config.has_node_key(rank)),
+                |rank| cluster.nodes[rank].store.is_some()
+            ),
+            "only nodes with a store save API keys; run this on one of {names}, as a user who can read its bundle"
+        );
+    }
     let ranks = match &arguments.name {
         Some(name) => config.get_rank(name).map(|rank| rank..rank + 1)?,
         // A machine may still have the directory of an earlier node beside its own.

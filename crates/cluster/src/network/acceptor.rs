@@ -129,7 +129,8 @@ async fn handle_connection(
         }
     };
     ensure!(hello.purpose != Purpose::StoreRelay || membership.is_serving(), "this node does not serve");
-    ensure!(hello.purpose != Purpose::QueryApiKeys || !membership.may_miss_api_keys(), "this node may miss API keys");
+    let may_miss_api_keys = || !membership.received_api_keys.borrow().has_agreed || membership.may_miss_api_keys();
+    ensure!(hello.purpose != Purpose::QueryApiKeys || !may_miss_api_keys(), "this node may miss API keys");
     let welcome: Welcome = validate_hello(&membership, address, peer_rank, &hello).map(|()| membership.incarnation);
     write_message(&mut stream, &welcome).await?;
     if let Err(reason) = welcome {

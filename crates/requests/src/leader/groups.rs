@@ -56,14 +56,19 @@ impl GroupSession {
 pub(super) struct GroupSessions {
     sessions: BTreeMap<GroupSessionId, GroupSession>,
     outbox: Vec<(GroupSessionId, GroupCommand)>,
-    /// The start of the epoch, or the end of the latest session that was ready.
-    last_loss_at: Duration,
+    /// The start of the epoch, or the latest time at which the set of ready sessions changed.
+    changed_at: Duration,
 }
 
 impl GroupSessions {
     pub fn new(local_scheduler: Option<SchedulerHandle>, now: Duration) -> Self {
         let local_session = local_scheduler.map(|scheduler| (LOCAL_SESSION_ID, GroupSession::new(scheduler, None)));
-        Self { sessions: local_session.into_iter().collect(), outbox: Vec::new(), last_loss_at: now }
+        Self { sessions: local_session.into_iter().collect(), outbox: Vec::new(), changed_at: now }
+    }
+
+    /// Returns `None` while no group can compute.
+    pub fn get_stable_since(&self) -> Option<Duration> {
+        self.sessions.values().any(|session| session.is_ready).then_some(self.changed_at)
     }
 
     /// Returns that of the largest group. While there is none, no request counts as too long.
@@ -146,7 +151,13 @@ impl Leader {
     pub fn close_group_session(&mut self, session_id: GroupSessionId) {
         let Some(session) = self.groups.sessions.remove(&session_id) else { return };
         if session.is_ready {
-            self.groups.last_loss_at = self.now;
+            self.groups.changed_at = self.now;
+            let assignments = self.generations.values().filter(|assignment| assignment.session_id == session_id);
+            let ids = Vec::from_iter(assignments.map(|assignment| assignment.request_id));
+            ids.iter().for_each(|&id| self.stop_generation(id));
+            if self.serving_since.is_some() {
+                self.assess_lost_requests(ids);
+            }
         }
         self.handle_group_change();
         for correlation_id in session.waiting_writes {
@@ -188,13 +199,12 @@ impl Leader {
         }
     }
 
-    /// Tells every node which groups compute, and moves the requests of those that have ended or drain.
+    /// Tells every node which groups compute, moves the requests of those that drain, and assigns those without one.
     fn handle_group_change(&mut self) {
         let sessions = &self.groups.sessions;
         let must_move = |assignment: &&Assignment| {
-            let can_move =
-                || self.choose_group(&[assignment.request_id], false).is_ok_and(|id| !sessions[&id].is_draining());
-            sessions.get(&assignment.session_id).is_none_or(|session| session.is_draining() && can_move())
+            sessions[&assignment.session_id].is_draining()
+                && self.choose_group(&[assignment.request_id], false).is_ok_and(|id| !sessions[&id].is_draining())
         };
         let ids = Vec::from_iter(self.generations.values().filter(must_move).map(|assignment| assignment.request_id));
         ids.into_iter().for_each(|id| self.stop_generation(id));
@@ -254,6 +264,7 @@ impl Leader {
             .get_mut(&session_id)
             .is_some_and(|session| !std::mem::replace(&mut session.is_ready, true))
         {
+            self.groups.changed_at = self.now;
             self.handle_group_change();
         }
     }
@@ -318,8 +329,8 @@ impl Leader {
 
     /// Ends the streams that have waited `RequestOptions::grace_period` for a group. A resume continues their requests.
     pub(super) fn interrupt_streams_without_group(&mut self) {
-        let deadline = self.groups.last_loss_at.saturating_add(self.settings.options.grace_period);
-        if self.now < deadline || self.groups.sessions.values().any(|session| session.is_ready) {
+        let deadline = self.groups.changed_at.saturating_add(self.settings.options.grace_period);
+        if self.now < deadline || self.groups.get_stable_since().is_some() {
             return;
         }
         let entries = self.entries.values().filter(|entry| {

@@ -5,12 +5,13 @@
 //! for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
 //! count. If no epoch outlasts the control period, a suspect runs beside the others in every fifth one.
-//! See journal/crashing-requests.md.
+//! With several groups, the end of a group's session counts as the end of an epoch. See journal/crashing-requests.md.
 
 use std::time::Duration;
 
 use super::Leader;
 use super::entry::{Entry, Isolation};
+use super::groups::LOCAL_SESSION_ID;
 use crate::api::{RequestError, RequestId};
 use crate::group_session::GroupCommand;
 use crate::record::{CrashHistory, Phase};
@@ -62,10 +63,40 @@ impl Entry {
 impl Leader {
     /// Returns the phase of each merged running request, given that the previous epoch has ended.
     pub(super) fn assess_running_requests(&mut self) -> Vec<(RequestId, Phase)> {
+        // The crash of one group can end several epochs of a separate store, as its nodes leave and return.
+        self.assess_requests(&Vec::from_iter(self.entries.keys().copied()), self.has_group_session(LOCAL_SESSION_ID))
+    }
+
+    /// Counts the end of a group's session against `assigned_ids`, which it was computing, and starts a control period.
+    pub(super) fn assess_lost_requests(&mut self, mut assigned_ids: Vec<RequestId>) {
+        if let Some(id) = self.trial_id.filter(|id| self.entries[id].isolation == Isolation::AwaitingTrial)
+            && let Phase::Running(history) = &mut self.get_entry(id).state.phase
+        {
+            // The trial has not started, so it has not failed.
+            history.is_on_trial = false;
+            self.trial_id = None;
+        }
+        self.trial_id.take_if(|id| assigned_ids.contains(id));
+        let is_held = |entry: &&Entry| entry.isolation == Isolation::AwaitingTrial && entry.held_phase.is_none();
+        assigned_ids.extend(self.entries.values().filter(is_held).map(|entry| entry.id));
+        assigned_ids.iter().for_each(|&id| self.get_entry(id).isolation = Isolation::None);
+        let (running_phases, final_phases): (Vec<_>, Vec<_>) = (self.assess_requests(&assigned_ids, true).into_iter())
+            .partition(|(_, phase)| matches!(phase, Phase::Running(_)));
+        if !running_phases.is_empty() {
+            self.write_phases(running_phases);
+        }
+        for (id, phase) in final_phases {
+            self.write_phase(id, phase);
+        }
+    }
+
+    /// Returns the next phase of each of `ids`, and sets its isolation. With `has_group_failed`, a fault outside a
+    /// trial is evidence for the suspects.
+    fn assess_requests(&mut self, ids: &[RequestId], has_group_failed: bool) -> Vec<(RequestId, Phase)> {
+        let entries = ids.iter().map(|id| &self.entries[id]);
         // A failed trial explains the end of the epoch, so it says nothing about the other quarantined requests.
-        let has_failed_trial =
-            self.entries.values().filter_map(Entry::get_crash_history).any(|history| history.is_on_trial);
-        let has_suspect_run = (self.entries.values().filter_map(Entry::get_crash_history))
+        let has_failed_trial = entries.clone().filter_map(Entry::get_crash_history).any(|history| history.is_on_trial);
+        let has_suspect_run = (entries.clone().filter_map(Entry::get_crash_history))
             .any(|history| history.is_on_trial || history.stalled_epoch_count > SUSPECT_EPOCH_COUNT);
         let assess_entry = |entry: &Entry| {
             if entry.is_ready_to_cancel() {
@@ -77,13 +108,13 @@ impl Leader {
             let earlier_held_count = if has_suspect_run { 0 } else { history.held_epoch_count };
             let is_suspect = history.stalled_epoch_count == SUSPECT_EPOCH_COUNT;
             history.held_epoch_count = earlier_held_count.saturating_add(is_suspect.into());
-            if !has_suspect_run {
+            if has_group_failed && !has_suspect_run {
                 // The group fails without any suspect, so a long control period might never elapse.
                 history.window_exponent = history.window_exponent.saturating_sub(1);
             }
             if std::mem::take(&mut history.is_on_trial) {
                 history.failed_trial_count += 1;
-            } else if !has_failed_trial {
+            } else if has_group_failed && !has_failed_trial {
                 history.failed_trial_count = 0;
             }
             if history.failed_trial_count < MAX_FAILED_TRIAL_COUNT {
@@ -92,7 +123,7 @@ impl Leader {
             tracing::error!(request_id = %entry.id, "failing a request that crashes the group when it runs alone");
             Phase::Failed(RequestError::CrashedGroup { trial_count: history.failed_trial_count })
         };
-        let phases: Vec<_> = (self.entries.values())
+        let phases: Vec<_> = entries
             .map(|entry| {
                 (
                     entry.id,
@@ -164,10 +195,11 @@ impl Leader {
 
     fn select_quarantined_request(&mut self) {
         let (Some(serving_since), None) = (self.serving_since, self.trial_id) else { return };
+        let Some(stable_since) = self.groups.get_stable_since() else { return };
         let next = (self.entries.values())
             .filter(|entry| entry.isolation == Isolation::AwaitingTrial)
             .filter_map(|entry| Some((entry, entry.get_crash_history()?)))
-            .filter(|(_, history)| self.now >= serving_since + history.get_control_period())
+            .filter(|(_, history)| self.now >= serving_since.max(stable_since) + history.get_control_period())
             .min_by_key(|(entry, history)| (history.failed_trial_count, entry.body.order));
         if let Some((&Entry { id, .. }, history)) = next {
             self.trial_id = Some(id);

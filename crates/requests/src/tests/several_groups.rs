@@ -1,6 +1,7 @@
 //! Random schedules of the production store together with the production workers of three groups.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use caldera_engine::create_scheduler;
@@ -9,7 +10,7 @@ use rand::prelude::*;
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_request, create_settings};
 use super::group::{CallHandle, Group, STEP_DURATION};
-use crate::api::{RequestError, RequestId, RequestStatus, StreamEvent, Token};
+use crate::api::{NewRequest, RequestError, RequestId, RequestStatus, StreamEvent, Token};
 use crate::group_session::{GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker};
 use crate::leader::Leader;
 use crate::message::Operation;
@@ -17,6 +18,8 @@ use crate::options::RequestOptions;
 
 const GROUP_COUNT: usize = 3;
 const TOKEN_COUNT: u32 = 30;
+/// The earlier actions of `Cluster::run_random_action` are faults and calls.
+const FIRST_DELIVERY_ACTION: i32 = 39;
 
 /// Each end learns of its closure at its own time.
 struct Connection {
@@ -91,6 +94,12 @@ impl Cluster {
     fn close_at_group(&mut self, index: usize) {
         self.groups[index].worker.end_session();
         self.groups[index].connections.iter_mut().for_each(|connection| connection.is_open_at_group = false);
+    }
+
+    fn restart_group(&mut self, index: usize) {
+        self.close_at_group(index);
+        let group = &mut self.groups[index];
+        (group.worker, group.engine) = start_group(index, std::mem::take(&mut group.engine.cached_ids));
     }
 
     fn connect_group(&mut self, index: usize) {
@@ -192,22 +201,18 @@ impl Cluster {
         });
     }
 
-    fn run_random_action(&mut self, random: &mut StdRng) {
+    fn run_random_action(&mut self, random: &mut StdRng, first_action: i32) {
         let (index, rank) = (random.random_range(0..GROUP_COUNT), random.random_range(0..3));
         let target_id = self
             .submissions
             .choose(random)
             .filter(|submission| submission.is_acknowledged)
             .map(|submission| submission.id);
-        match (random.random_range(0..1000), target_id) {
+        match (random.random_range(first_action..1000), target_id) {
             (0, _) => self.start_store_epoch(),
             // The leader continues, although it is deposed.
             (1, _) if random.random_ratio(1, 4) => self.store.end_epoch_on(1),
-            (2..4, _) => {
-                self.close_at_group(index);
-                let group = &mut self.groups[index];
-                (group.worker, group.engine) = start_group(index, std::mem::take(&mut group.engine.cached_ids));
-            }
+            (2..4, _) => self.restart_group(index),
             (4..6, _) => self.close_at_group(index),
             (6..12, _) => {
                 let id = self.groups[index].connections.last().map(|connection| connection.id);
@@ -250,6 +255,18 @@ impl Cluster {
         self.poll_clients();
     }
 
+    /// Runs one step of every group without a fault or a delay.
+    fn run_step(&mut self) {
+        self.store.run_steps(1);
+        for index in 0..GROUP_COUNT {
+            while self.deliver_command(index).is_some() {
+                self.deliver_reports(index);
+            }
+            self.run_engine_step(index);
+            self.deliver_reports(index);
+        }
+    }
+
     fn heal_and_check(&mut self) {
         if self.store.machines.iter().any(|machine| !machine.is_in_epoch) {
             self.start_store_epoch();
@@ -282,19 +299,113 @@ impl Cluster {
     }
 }
 
-#[test]
-fn random_faults_of_groups_and_the_store_keep_every_promise() {
+/// Runs `delivery_count` further actions without a fault or a call after each random action. Returns the numbers of
+/// continuations and of confirmed deletions.
+fn run_random_schedules(seeds: Range<u64>, delivery_count: usize) -> (usize, usize) {
     let (mut continuation_count, mut deletion_count) = (0, 0);
-    for seed in 0..1000 {
+    for seed in seeds {
         let (mut cluster, mut random) = (Cluster::start(), StdRng::seed_from_u64(seed));
         println!("seed {seed}");
-        (0..4000).for_each(|_| cluster.run_random_action(&mut random));
+        for _ in 0..4000 {
+            cluster.run_random_action(&mut random, 0);
+            (0..delivery_count).for_each(|_| cluster.run_random_action(&mut random, FIRST_DELIVERY_ACTION));
+        }
         cluster.heal_and_check();
         continuation_count += cluster.continuation_count;
         deletion_count += cluster.deleted_ids.len();
     }
+    println!("{continuation_count} continuations, {deletion_count} deletions");
+    (continuation_count, deletion_count)
+}
+
+#[test]
+fn random_faults_of_groups_and_the_store_keep_every_promise() {
+    // Without further deliveries, most faults hit a formation or a submission, and few requests are acknowledged.
+    let counts = [run_random_schedules(0..1000, 0), run_random_schedules(1000..1300, 7)];
+    let (continuation_count, deletion_count) = (counts[0].0 + counts[1].0, counts[0].1 + counts[1].1);
     assert!(
         continuation_count > 1000 && deletion_count > 1000,
         "{continuation_count} continuations, {deletion_count} deletions"
     );
+}
+
+/// A request crashes its group after `crash_step_count` steps. Each crash also ends `store_epoch_count` epochs of the
+/// store, the first of them before the leader sees the session end if `ends_store_first`. Returns the number of crashes.
+fn run_crashing_request(crash_step_count: u32, store_epoch_count: u32, ends_store_first: bool) -> u32 {
+    const CRASHING_TAG: u32 = 100;
+    let mut cluster = Cluster::start();
+    (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
+    (0..3).for_each(|_| cluster.run_step());
+    let ids = [(CRASHING_TAG, 10_000), (1, 1), (2, 5), (3, 400), (4, 400), (5, 4000)].map(|(tag, length)| {
+        let request = NewRequest { prompt: vec![tag; length], ..create_request(tag, 50) };
+        cluster.store.start_submission(1, request).unwrap();
+        create_id(cluster.store.submission_count)
+    });
+    let (mut crash_count, mut remaining_epoch_count) = (0, 0);
+    for step_index in 0.. {
+        assert!(crash_count < 100 && step_index < 100_000, "requests still run after {crash_count} crashes");
+        cluster.run_step();
+        let has_crashed = |group: &ComputeGroup| {
+            let mut generations = group.engine.generations.iter();
+            generations.any(|(generation, count)| generation.prompt[0] == CRASHING_TAG && *count >= crash_step_count)
+        };
+        let crashed_index = cluster.groups.iter().position(has_crashed);
+        if let Some(index) = crashed_index {
+            (crash_count, remaining_epoch_count) = (crash_count + 1, store_epoch_count);
+            let session_id = cluster.groups[index].connections.last().unwrap().id;
+            cluster.restart_group(index);
+            if !ends_store_first {
+                cluster.update_leader(|leader| leader.close_group_session(session_id));
+                cluster.store.deliver_all();
+                cluster.connect_group(index);
+            }
+        }
+        if remaining_epoch_count > 0 && (crashed_index.is_some() || step_index % 20 == 0) {
+            remaining_epoch_count -= 1;
+            cluster.start_store_epoch();
+            (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
+        }
+        cluster.store.deliver_all();
+        if cluster.update_leader(|leader| leader.get_running_count()) == Some(0) {
+            break;
+        }
+    }
+    let statuses = ids.map(|id| cluster.store.get_snapshot(id).unwrap().status);
+    assert_eq!(statuses[0], RequestStatus::Failed(RequestError::CrashedGroup { trial_count: 4 }));
+    assert!(statuses[1..].iter().all(|status| matches!(status, RequestStatus::Completed(_))), "{statuses:?}");
+    crash_count
+}
+
+#[test]
+fn crashing_request_fails_and_the_others_complete() {
+    for (store_epoch_count, ends_store_first) in [(0, false), (1, false), (3, false), (1, true), (3, true)] {
+        // After 30 steps, the first trial window has elapsed.
+        for crash_step_count in [1, 30, 200] {
+            let crash_count = run_crashing_request(crash_step_count, store_epoch_count, ends_store_first);
+            println!("step {crash_step_count}, {store_epoch_count} epochs, {ends_store_first}: {crash_count} crashes");
+            assert!((7..=12).contains(&crash_count), "{crash_count} crashes");
+        }
+    }
+}
+
+#[test]
+fn unrelated_losses_of_groups_fail_no_request() {
+    for (seed, mean_step_count) in [2, 20, 85, 95, 170, 330].into_iter().enumerate() {
+        let (mut cluster, mut random) = (Cluster::start(), StdRng::seed_from_u64(seed as u64));
+        (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
+        (0..3).for_each(|_| cluster.run_step());
+        let request = NewRequest { prompt: vec![1; 3000], ..create_request(1, 5) };
+        cluster.store.start_submission(1, request).unwrap();
+        for step_index in 0..30_000 {
+            if (5..20_000).contains(&step_index) && random.random_ratio(1, mean_step_count) {
+                let index = cluster.groups.iter().position(|group| !group.engine.generations.is_empty());
+                let index = index.unwrap_or_else(|| random.random_range(0..GROUP_COUNT));
+                cluster.restart_group(index);
+                cluster.connect_group(index);
+            }
+            cluster.run_step();
+        }
+        let status = cluster.store.get_snapshot(create_id(1)).unwrap().status;
+        assert!(matches!(status, RequestStatus::Completed(_)), "{status:?} with a mean of {mean_step_count} steps");
+    }
 }

@@ -56,12 +56,15 @@ async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap
     let caller = access.authenticate(headers);
     if route == HEALTH_PATH || is_public_page(route) {
         // A health check never waits. A key only adds the cause to its 503.
-        return Ok(caller.ok().filter(|caller| {
-            caller.0.is_none() || caller.get_limits().is_monitoring_only || !access.keys.is_isolated()
+        return Ok(caller.ok().filter(|caller| match caller.0 {
+            None => access.keys.is_on_store_node() || route != HEALTH_PATH,
+            Some(_) => caller.get_limits().is_monitoring_only || !access.keys.is_isolated(),
         }));
     }
     let needs_no_key = matches!(caller, Ok(Caller(None)));
-    if needs_no_key || extract_key(headers).is_none() {
+    let may_lack_first_key =
+        needs_no_key && (!access.keys.is_on_store_node() || access.keys.has_separate_store() && !is_status_route);
+    if !may_lack_first_key && (needs_no_key || extract_key(headers).is_none()) {
         return if are_keys_stale && !is_status_route {
             Err(RequestError::Unavailable.into())
         } else {

@@ -24,7 +24,7 @@ pub struct KeyRing {
     is_stale: watch::Sender<bool>,
     /// Unset for a server without a node.
     membership: OnceLock<Arc<Membership>>,
-    /// Replaces `membership` on a node without a store.
+    /// Set with several groups. It replaces `membership` on a node without a store.
     store_client: OnceLock<Arc<StoreClient>>,
     peer_list_deadline: OnceLock<Instant>,
 }
@@ -107,12 +107,26 @@ impl KeyRing {
     /// Returns whether a group may have revoked a key without this node learning of it.
     pub fn is_isolated(&self) -> bool {
         self.membership.get().is_some_and(|membership| membership.get_current().may_miss_api_keys())
-            || self.store_client.get().is_some_and(|client| client.may_miss_api_keys())
+            || self.get_key_source().is_some_and(|client| client.may_miss_api_keys())
+    }
+
+    /// Returns `Some` on a node without a store, which saves no keys and takes no part in their confirmation.
+    fn get_key_source(&self) -> Option<&Arc<StoreClient>> {
+        self.store_client.get().filter(|client| client.store_membership.is_none())
+    }
+
+    pub fn is_on_store_node(&self) -> bool {
+        self.get_key_source().is_none()
+    }
+
+    /// Returns whether this node can pass calls to the store although the first key was confirmed without it.
+    pub fn has_separate_store(&self) -> bool {
+        self.store_client.get().is_some()
     }
 
     /// Returns false if a group may have confirmed a key or a revocation that this node still lacks.
     pub async fn wait_for_current_keys(&self) -> bool {
-        if let Some(client) = self.store_client.get() {
+        if let Some(client) = self.get_key_source() {
             return client.wait_for_current_api_keys().await;
         }
         match self.membership.get() {

@@ -33,10 +33,13 @@ pub fn start_key_file_poller(keys: Arc<KeyRing>) -> io::Result<mpsc::Sender<Infa
     Ok(sender)
 }
 
-/// Every node does this, also when it starts, so no failure can leave such a request running.
+/// Every node with a store does this, also when it starts, so no failure can leave such a request running.
 pub async fn enforce_revocations(state: Arc<ServerState>) {
     let (mut generation_limits, mut remaining_pass_count) = (BTreeMap::new(), 0);
     let keys = &state.access.keys;
+    if !keys.is_on_store_node() {
+        return;
+    }
     let mut key_changes = keys.subscribe_keys();
     key_changes.mark_changed();
     loop {
@@ -50,7 +53,11 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
             (generation_limits, remaining_pass_count) = (limits, PASS_COUNT);
         }
         // A stale list may lack an owner's new key, and so may that of a node that relays.
-        if remaining_pass_count == 0 || generation_limits.is_empty() || keys.is_stale() || !state.group.is_serving() {
+        if remaining_pass_count == 0
+            || generation_limits.is_empty()
+            || keys.is_stale()
+            || !state.group.is_store_member()
+        {
             continue;
         }
         let Ok(services) = state.get_services() else { continue };

@@ -47,8 +47,9 @@ pub struct ApplyArguments {
 pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArguments) -> Result<()> {
     let path = file.as_deref().unwrap_or(cluster.get_path());
     let new = ClusterConfig::load(path)?;
+    let runs_several_groups = ClusterConfig::load(cluster.get_path()).is_ok_and(|config| config.has_several_groups());
     anyhow::ensure!(
-        !new.has_several_groups(),
+        !new.has_several_groups() && !runs_several_groups,
         "`caldera apply` needs a cluster of one group; edit the cluster file on each node and restart them"
     );
     ServerOptions::from_config(&new, 0).with_context(|| path.display().to_string())?;

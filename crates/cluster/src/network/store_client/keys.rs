@@ -38,8 +38,9 @@ pub(in crate::network) async fn answer_key_queries(
 ) -> Result<()> {
     loop {
         let known_digest: Option<u64> = timeout(IDLE_TIMEOUT, read_message(&mut stream)).await??;
-        let is_complete = !membership.received_api_keys.borrow().is_incomplete(membership.get_peer_count());
-        ensure!(is_complete && membership.wait_for_current_api_keys().await, "this node may lack confirmed API keys");
+        // Before an agreement, this node may have received a peer's list without having merged it.
+        let has_agreed = membership.received_api_keys.borrow().has_agreed;
+        ensure!(has_agreed && membership.wait_for_current_api_keys().await, "this node may lack confirmed API keys");
         let (digest, frames) = {
             let mut state = membership.lock_state();
             let Some(digest) = membership.get_own_report(&mut state).api_key_digest else {
