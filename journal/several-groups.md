@@ -31,5 +31,16 @@ group keeps one formation. Its scheduler is the leader's session 0, whose comman
 A group's leader keeps a link to every store node, and the one that leads opens the session. A node without a store could
 have held a lease on the API keys, but each revocation would then wait for it. It queries a store node for each batch of calls.
 
+A call without a key needs that query too. Otherwise a node that was frozen or restarted would accept it after the first key.
+
+## Crashing requests
+
+The end of a session runs the assessment of [a new epoch](crashing-requests.md) for its requests and for the held suspects.
+One crash can also end three epochs of the store, as a store node leaves and returns. If those counted as unrelated faults,
+each would reset the failed trials, so they only count toward the held epochs. The probability of failing a request
+because of faults of the store alone is therefore higher than in one group. It was not computed.
+
+## The simulation
+
 `crates/requests/src/tests/several_groups.rs` runs the production leader, stores and workers together. It omits formation,
 API keys, a change of the store's members, and two leaders that run at once.

@@ -2,9 +2,11 @@
 
 mod support;
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use support::{TestGroup, create_body, create_command, send_signal, wait_until};
+use support::{TestGroup, create_body, create_command, is_running, send_signal, wait_until};
 
 /// Returns three groups of two nodes. The nodes 1, 3 and 5 hold the store.
 fn start_cluster(options: &[&str]) -> TestGroup {
@@ -106,4 +108,73 @@ fn operator_commands_reach_nodes_without_a_store() {
     assert_eq!(list_status_codes(), [200; 3]);
     run_command(&cluster, &["keys", "revoke", "alice"]);
     assert_eq!(list_status_codes(), [401; 3]);
+}
+
+#[test]
+fn node_without_a_store_accepts_no_call_that_the_store_would_refuse() {
+    let cluster = start_cluster(&[]);
+    let process_ids = Vec::from_iter((0..6).map(|rank| cluster.get_process_id(rank)));
+    // The node 0 is frozen while the keys change, so the calls are waiting when it wakes with its earlier list.
+    let check_refusals = |key: Option<&str>, arguments: &[&str]| {
+        send_signal(process_ids[0], Signal::STOP);
+        let output = run_command(&cluster, arguments);
+        std::thread::scope(|scope| {
+            let calls = ["/v1/requests", "/v1/cluster", "/metrics"].map(|path| {
+                let request = cluster.client.get(cluster.get_url(0) + path);
+                let request = key.into_iter().fold(request, |request, key| request.bearer_auth(key));
+                scope.spawn(|| request.send().unwrap().status().as_u16())
+            });
+            std::thread::sleep(Duration::from_millis(50));
+            send_signal(process_ids[0], Signal::CONT);
+            let status_codes = calls.map(|call| call.join().unwrap());
+            assert!(status_codes.iter().all(|code| [401, 503].contains(code)), "{status_codes:?}");
+        });
+        output
+    };
+    let key = check_refusals(None, &["keys", "create", "alice"]);
+    let send_with_key = || cluster.client.get(cluster.get_url(0) + "/v1/requests").bearer_auth(key.trim()).send();
+    wait_until("the key is valid", || send_with_key().is_ok_and(|response| response.status() == 200));
+    check_refusals(Some(key.trim()), &["keys", "revoke", "alice"]);
+
+    // After a restart it has no list, and no store answers.
+    [1, 3, 5].into_iter().for_each(|rank| send_signal(process_ids[rank], Signal::STOP));
+    send_signal(process_ids[0], Signal::KILL);
+    wait_until("the node has exited", || !is_running(process_ids[0]));
+    wait_until("the node has restarted", || cluster.send_get(0, "/health").is_ok());
+    let status_codes =
+        ["/v1/requests", "/v1/cluster", "/metrics"].map(|path| cluster.send_get(0, path).unwrap().status());
+    [1, 3, 5].into_iter().for_each(|rank| send_signal(process_ids[rank], Signal::CONT));
+    assert_eq!(status_codes, [503; 3]);
+    wait_until("the node has the keys", || cluster.send_get(0, "/v1/cluster").unwrap().status() == 401);
+}
+
+#[test]
+fn killed_group_returns_and_saved_requests_survive_changes_of_the_group_count() {
+    let mut cluster = TestGroup::start(3, &[]);
+    let (body, mut token_ids) = (create_body(1, 20, 20), Vec::new());
+    let mut stream = cluster.open_stream(0, &body);
+    stream.read_tokens(&mut token_ids, usize::MAX);
+    let check_saved_request = |cluster: &TestGroup| {
+        let mut resumed_ids = Vec::new();
+        cluster.resume_stream(0, &stream.request_id, -1).read_tokens(&mut resumed_ids, usize::MAX);
+        assert_eq!(resumed_ids, token_ids);
+    };
+    cluster.restart(2, &["--groups", "3"]);
+    wait_for_all_groups(&cluster);
+    check_saved_request(&cluster);
+    assert_eq!(cluster.get_cluster_status(0)["store"]["nodes"], json!(["node-1", "node-3", "node-5"]));
+
+    let process_ids = [0, 1].map(|rank| cluster.get_process_id(rank));
+    process_ids.into_iter().for_each(|id| send_signal(id, Signal::KILL));
+    wait_until("the group has exited", || !process_ids.into_iter().any(is_running));
+    wait_for_all_groups(&cluster);
+    for name in ["group-1", "group-2"] {
+        run_command(&cluster, &["drain", "--group", name]);
+    }
+    let mut repeated_ids = Vec::new();
+    cluster.open_stream(0, &body).read_tokens(&mut repeated_ids, usize::MAX);
+    assert_eq!(repeated_ids, token_ids);
+
+    cluster.restart(1, &[]);
+    check_saved_request(&cluster);
 }
