@@ -320,7 +320,7 @@ fn run_random_schedules(seeds: Range<u64>, delivery_count: usize) -> (usize, usi
 
 #[test]
 fn random_faults_of_groups_and_the_store_keep_every_promise() {
-    // Without further deliveries, most faults hit a formation or a submission, and few requests are acknowledged.
+    // Without further deliveries, few calls complete between two faults.
     let counts = [run_random_schedules(0..1000, 0), run_random_schedules(1000..1300, 7)];
     let (continuation_count, deletion_count) = (counts[0].0 + counts[1].0, counts[0].1 + counts[1].1);
     assert!(
@@ -383,7 +383,9 @@ fn crashing_request_fails_and_the_others_complete() {
         for crash_step_count in [1, 30, 200] {
             let crash_count = run_crashing_request(crash_step_count, store_epoch_count, ends_store_first);
             println!("step {crash_step_count}, {store_epoch_count} epochs, {ends_store_first}: {crash_count} crashes");
-            assert!((7..=12).contains(&crash_count), "{crash_count} crashes");
+            // An epoch of the store that ends before the crash also counts toward the quarantine.
+            let min_count = if store_epoch_count == 0 { 7 } else { 5 };
+            assert!((min_count..=12).contains(&crash_count), "{crash_count} crashes");
         }
     }
 }
