@@ -178,3 +178,26 @@ fn killed_group_returns_and_saved_requests_survive_changes_of_the_group_count() 
     cluster.restart(1, &[]);
     check_saved_request(&cluster);
 }
+
+#[test]
+fn reduced_group_computes_and_readmits_its_node() {
+    let cluster = TestGroup::start(3, &["--groups", "2", "--max-missing-nodes", "1"]);
+    let has_all_nodes = || {
+        (0..6).all(|rank| cluster.is_healthy(rank)) && {
+            let status = cluster.get_cluster_status(4);
+            status["store"]["unreached_nodes"] == json!([]) && status["covered_ranks"] == json!([0, 1, 2, 3, 4, 5])
+        }
+    };
+    wait_until("every node is a covered member", has_all_nodes);
+    run_command(&cluster, &["drain", "--group", "group-1"]);
+    // The node 0 leads its group, and the node 1 holds a store.
+    for rank in [0, 1] {
+        let (body, mut token_ids) = (create_body(rank as u32, 20, 500), Vec::new());
+        let mut stream = cluster.open_stream(3, &body);
+        stream.read_tokens(&mut token_ids, 2);
+        cluster.kill_node(rank);
+        stream.read_tokens(&mut token_ids, usize::MAX);
+        cluster.assert_equals_reference(&[(body, token_ids)]);
+        wait_until("the node has returned", has_all_nodes);
+    }
+}

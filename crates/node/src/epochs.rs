@@ -124,7 +124,7 @@ impl EpochRunner {
     async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {
         tokio::select! {
             output = event => output,
-            never = self.membership.copy_store_while_excluded(&self.requests), if self.store_client.is_none() => match never {},
+            never = self.membership.copy_store_while_excluded(&self.requests) => match never {},
         }
     }
 

@@ -74,6 +74,10 @@ impl Membership {
     }
 
     async fn copy_store(&self, requests: &RequestService, source: NodeId, epoch_counter: u64) -> Result<()> {
+        // The epochs of one of several groups have no store, but its leader still awaits the report of a copy.
+        if self.config.whole_cluster.is_some() && !self.config.is_store() {
+            return Ok(());
+        }
         let (route, hello) = (self.get_route(ChannelId::for_control(source)), self.create_hello(Purpose::CopyStore));
         let mut connection = CopyConnection(self.credentials.connect(route, &hello).await?.0);
         for _ in 0..MAX_PASS_COUNT {
