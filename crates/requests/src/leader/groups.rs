@@ -9,7 +9,7 @@ use caldera_engine::{GenerationId, Refusal, SchedulerHandle, SchedulerPort, crea
 use super::entry::Isolation;
 use super::prefix_index::{PrefixIndex, hash_prompt_blocks};
 use super::{Leader, Pending};
-use crate::api::{RequestError, RequestId};
+use crate::api::{NewRequest, RequestError, RequestId};
 use crate::group_session::{ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId};
 use crate::message::{LEADER_RANK, Message, Operation, ProtocolError};
 use crate::record::Phase;
@@ -290,6 +290,13 @@ impl Leader {
             });
             let allows_draining = candidates[0].1.is_draining();
             candidates.retain(|(_, session)| allows_draining || !session.is_draining());
+            let has_room = |session: &GroupSession| session.scheduler.get_limits().check_kv_capacity(length).is_ok();
+            let limiting_ids = self.list_limiting_groups(ids);
+            if let Some(&candidate) =
+                candidates.iter().find(|(id, session)| limiting_ids.contains(id) && has_room(session))
+            {
+                candidates = vec![candidate];
+            }
         }
         let checked_ids = ids.iter().filter(|_| needs_admission);
         let generations = Vec::from_iter(checked_ids.map(|id| self.entries[id].create_generation(0)));
@@ -301,6 +308,19 @@ impl Leader {
             }
         }
         Err(first_refusal.map_or(RequestError::Unavailable, RequestError::Refused))
+    }
+
+    /// Each scheduler enforces a key's limits on its own requests, so an owner with limits uses one group at a time.
+    /// Returns the groups that have other requests of the owner of `ids`, if its key has limits.
+    fn list_limiting_groups(&self, ids: &[RequestId]) -> Vec<GroupSessionId> {
+        let NewRequest { owner, policy, .. } = &*self.entries[&ids[0]].body.request;
+        if policy.max_running_count.is_none() && policy.max_waiting_count.is_none() {
+            return Vec::new();
+        }
+        let has_same_owner = |assignment: &&Assignment| {
+            !ids.contains(&assignment.request_id) && self.entries[&assignment.request_id].body.request.owner == *owner
+        };
+        self.generations.values().filter(has_same_owner).map(|assignment| assignment.session_id).collect()
     }
 
     /// Returns the group that has cached most of the prompt of `id`.

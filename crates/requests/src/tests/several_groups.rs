@@ -4,13 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use caldera_engine::create_scheduler;
+use caldera_engine::{SchedulingPolicy, create_scheduler};
 use rand::prelude::*;
 
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_request, create_settings};
 use super::group::{CallHandle, Group, STEP_DURATION};
-use crate::api::{NewRequest, RequestError, RequestId, RequestStatus, StreamEvent, Token};
+use crate::api::{NewRequest, Owner, RequestError, RequestId, RequestStatus, StreamEvent, Token};
 use crate::group_session::{GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker};
 use crate::leader::Leader;
 use crate::message::Operation;
@@ -85,6 +85,13 @@ impl Cluster {
             admitted_ids,
             continuation_count: 0,
         }
+    }
+
+    fn start_serving() -> Self {
+        let mut cluster = Self::start();
+        (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
+        (0..3).for_each(|_| cluster.run_step());
+        cluster
     }
 
     fn update_leader<T>(&mut self, update: impl FnOnce(&mut Leader) -> T) -> Option<T> {
@@ -333,9 +340,7 @@ fn random_faults_of_groups_and_the_store_keep_every_promise() {
 /// store, the first of them before the leader sees the session end if `ends_store_first`. Returns the number of crashes.
 fn run_crashing_request(crash_step_count: u32, store_epoch_count: u32, ends_store_first: bool) -> u32 {
     const CRASHING_TAG: u32 = 100;
-    let mut cluster = Cluster::start();
-    (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
-    (0..3).for_each(|_| cluster.run_step());
+    let mut cluster = Cluster::start_serving();
     let ids = [(CRASHING_TAG, 10_000), (1, 1), (2, 5), (3, 400), (4, 400), (5, 4000)].map(|(tag, length)| {
         let request = NewRequest { prompt: vec![tag; length], ..create_request(tag, 50) };
         cluster.store.start_submission(1, request).unwrap();
@@ -393,9 +398,7 @@ fn crashing_request_fails_and_the_others_complete() {
 #[test]
 fn unrelated_losses_of_groups_fail_no_request() {
     for (seed, mean_step_count) in [2, 20, 85, 95, 170, 330].into_iter().enumerate() {
-        let (mut cluster, mut random) = (Cluster::start(), StdRng::seed_from_u64(seed as u64));
-        (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
-        (0..3).for_each(|_| cluster.run_step());
+        let (mut cluster, mut random) = (Cluster::start_serving(), StdRng::seed_from_u64(seed as u64));
         let request = NewRequest { prompt: vec![1; 3000], ..create_request(1, 5) };
         cluster.store.start_submission(1, request).unwrap();
         for step_index in 0..30_000 {
@@ -410,4 +413,31 @@ fn unrelated_losses_of_groups_fail_no_request() {
         let status = cluster.store.get_snapshot(create_id(1)).unwrap().status;
         assert!(matches!(status, RequestStatus::Completed(_)), "{status:?} with a mean of {mean_step_count} steps");
     }
+}
+
+#[test]
+fn limits_of_a_key_hold_across_groups() {
+    let mut cluster = Cluster::start_serving();
+    cluster.groups.iter_mut().for_each(|group| group.engine.max_running_count = 1);
+    let policy = SchedulingPolicy { max_waiting_count: Some(2), ..SchedulingPolicy::default() };
+    let count_accepted_requests = |cluster: &mut Cluster, owner: Owner, policy: SchedulingPolicy| {
+        let is_accepted = |&tag: &u32| {
+            let call = cluster.store.start_submission(1, NewRequest { owner, policy, ..create_request(tag, 1000) });
+            (0..3).for_each(|_| cluster.run_step());
+            cluster.store.poll_reply(call.unwrap()).unwrap().is_ok()
+        };
+        (0..9).filter(is_accepted).count()
+    };
+    let list_busy_groups = |cluster: &Cluster| {
+        Vec::from_iter((0..GROUP_COUNT).filter(|&index| !cluster.groups[index].engine.generations.is_empty()))
+    };
+    // One runs, and two wait.
+    assert_eq!(count_accepted_requests(&mut cluster, OWNER, policy), 3);
+    let [index] = list_busy_groups(&cluster)[..] else { panic!("the owner uses several groups") };
+    cluster.restart_group(index);
+    cluster.connect_group(index);
+    (0..5).for_each(|_| cluster.run_step());
+    assert_eq!(list_busy_groups(&cluster).len(), 1);
+    assert_eq!(count_accepted_requests(&mut cluster, Owner([2; 32]), SchedulingPolicy::default()), 9);
+    assert_eq!(list_busy_groups(&cluster).len(), GROUP_COUNT);
 }
