@@ -99,6 +99,12 @@ fn operator_commands_reach_nodes_without_a_store() {
     assert_eq!(cluster.get_cluster_status(4)["groups"][1]["is_draining"], true);
     assert!(run_command(&cluster, &["status"]).contains("on 3 of 3 groups"));
 
+    run_command(&cluster, &["drain"]);
+    wait_until("every node reports the drain", || (0..6).all(|rank| !cluster.is_healthy(rank)));
+    assert!(cluster.send_get(0, "/metrics").unwrap().text().unwrap().contains("caldera_store_draining 1"));
+    run_command(&cluster, &["drain", "--cancel"]);
+    wait_for_all_groups(&cluster);
+
     let key = run_command(&cluster, &["keys", "create", "alice"]);
     let list_status_codes = || {
         [0, 2, 4].map(|rank| {

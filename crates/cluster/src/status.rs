@@ -157,6 +157,11 @@ pub struct StoreStatus {
     pub absent_nodes: Vec<String>,
     /// The nodes whose store or KV a deletion would not reach now.
     pub unreached_nodes: Vec<String>,
+    /// `caldera drain` is in effect.
+    #[serde(default)]
+    pub is_draining: bool,
+    /// A store node whose disk is too full for new requests.
+    pub full_node: Option<String>,
 }
 
 impl NodeStatus {

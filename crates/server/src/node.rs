@@ -74,11 +74,17 @@ impl GroupView for NodeView {
     }
 
     fn is_draining(&self) -> bool {
-        self.get_store_membership().is_some_and(|membership| membership.is_draining())
+        match self.get_store_client() {
+            Some(client) => client.get_admission().is_draining,
+            None => self.membership.get_current().is_draining(),
+        }
     }
 
     fn find_full_node(&self) -> Option<String> {
-        self.get_store_membership()?.find_full_node()
+        match self.get_store_client() {
+            Some(client) => client.get_admission().full_node,
+            None => self.membership.get_current().find_full_node(),
+        }
     }
 }
 

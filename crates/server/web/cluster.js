@@ -10,7 +10,7 @@ const GRAPH_RADIUS = 165;
 // With more cables the labels overlap, and only the tooltips show the latency.
 const MAX_LABELLED_LINK_COUNT = 28;
 const MAX_SHOWN_DRAFT_DEPTH = 6;
-const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad" };
+const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad", unavailable: "bad" };
 
 const getSeverity = (state) => SEVERITIES[state] ?? "warning";
 
@@ -31,10 +31,10 @@ function createBar(fraction, className = "") {
   return createElement("span", `bar ${className}`, fill);
 }
 
-function renderTiles({ state, nodes, scheduler, straggler_rank }) {
+function renderTiles({ state, nodes, scheduler, straggler_rank, store }) {
   const rates = scheduler?.sessions.map((session) => session.tokens_per_s).filter((rate) => rate > 0) ?? [];
   const tiles = [
-    ["Group", createElement("span", `state ${getSeverity(state)}`, state)],
+    [store ? "Cluster" : "Group", createElement("span", `state ${getSeverity(state)}`, state)],
     ["Ranks serving", `${nodes.filter((node) => node.state === "serving").length} of ${nodes.length}`],
     ["Sessions / queued", scheduler && state !== "forming" ? `${scheduler.sessions.length} / ${scheduler.queued_count}` : "–"],
     ["KV reserved", scheduler?.kv_page_count ? `${formatNumber((100 * scheduler.reserved_page_count) / scheduler.kv_page_count)}%` : "–"],
@@ -133,7 +133,40 @@ function markFullDisks(status) {
   for (const node of status.nodes) if (node.is_disk_nearly_full && node.state === "serving") node.state = "disk full";
 }
 
+function createGroupRow(group, nodes) {
+  const state = group.is_computing ? (group.is_draining ? "draining" : "serving") : "unavailable";
+  const names = nodes.filter((node) => node.group === group.name).map((node) => node.name);
+  const load = group.scheduler ? `${group.scheduler.sessions.length} / ${group.scheduler.queued_count}` : "–";
+  const cells = [group.name, createElement("span", `state ${getSeverity(state)}`, state), names.join(", "), load, group.problem ?? ""];
+  return createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+}
+
+function renderGroups({ groups, store, nodes }) {
+  getElement("groups-card").hidden = !store;
+  if (!store) return;
+  getElement("store-summary").textContent = `the store is on ${store.nodes.join(", ")}${store.leader ? `, led by ${store.leader}` : ""}`;
+  getElement("groups").replaceChildren(...groups.map((group) => createGroupRow(group, nodes)));
+}
+
+/** Replaces the values that describe the reporting node's group with those of all groups. */
+function combineGroups(status) {
+  const { groups, store } = status;
+  const schedulers = groups.map((group) => group.scheduler).filter(Boolean);
+  const sumField = (name) => schedulers.reduce((sum, scheduler) => sum + scheduler[name], 0);
+  const counts = ["queued_count", "kv_page_count", "reserved_page_count"].map((name) => [name, sumField(name)]);
+  status.scheduler = { ...Object.fromEntries(counts), sessions: schedulers.flatMap((scheduler) => scheduler.sessions) };
+  const absentNames = [...groups.filter((group) => !group.is_computing).map((group) => group.name), ...store.absent_nodes.map((name) => `the store of ${name}`)];
+  Object.assign(status, { epoch: null, last_epoch_end: null, problem: null, warning: null, state: "serving" });
+  if (!store.leader) Object.assign(status, { state: "forming", problem: "This node cannot reach the store." });
+  else if (!groups.some((group) => group.is_computing)) Object.assign(status, { state: "forming", problem: "No group can compute." });
+  else if (store.full_node) Object.assign(status, { state: "disk_full", problem: `The disk of ${store.full_node} is nearly full.` });
+  else if (store.is_draining) status.state = "draining";
+  else if (absentNames.length) Object.assign(status, { state: "reduced", warning: `The cluster serves without ${absentNames.join(", ")}.` });
+}
+
 function renderStatus(status) {
+  if (status.store) combineGroups(status);
+  renderGroups(status);
   markFullDisks(status);
   const epochEnd = status.last_epoch_end;
   getElement("summary").textContent = [status.model, status.epoch && `epoch ${status.epoch}`, `seen from ${status.reporting_node}`].filter(Boolean).join(" · ");

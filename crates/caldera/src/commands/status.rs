@@ -91,8 +91,9 @@ pub async fn run(arguments: StatusArguments) -> Result<()> {
         print_nodes(&status);
         print_cables(&status.links, arguments.cables);
     }
-    if status.store.is_some() {
+    if let Some(store) = &status.store {
         ensure!(status.groups.iter().any(|group| group.is_computing), "no group can compute");
+        ensure!(store.full_node.is_none(), "the cluster refuses new requests, because a store's disk is nearly full");
         return Ok(());
     }
     ensure!(status.state != GroupState::Forming, "the node is in no serving group");
@@ -111,6 +112,9 @@ fn print_groups(status: &ClusterStatus, store: &StoreStatus) {
     println!("store: on {}, led by {}", store.nodes.join(", "), store.leader.as_deref().unwrap_or("no reachable node"));
     if store.leader.is_some() && !store.absent_nodes.is_empty() {
         println!("warning: the store serves without {}", store.absent_nodes.join(", "));
+    }
+    if store.is_draining {
+        println!("warning: the cluster refuses new requests until `caldera drain --cancel`");
     }
     let create_row = |group: &GroupStatus| {
         let state = match (group.is_computing, group.is_draining) {

@@ -3,7 +3,9 @@
 
 use std::sync::atomic::AtomicU64;
 
-use caldera_cluster::{ClusterStatus, GroupState, LinkState, LinkStatus, NodeState, NodeStatus};
+use caldera_cluster::{
+    ClusterStatus, GroupState, GroupStatus, LinkState, LinkStatus, NodeState, NodeStatus, StoreStatus,
+};
 use caldera_engine::{RankStatistics, SchedulerStatistics};
 pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 use prometheus_client::encoding::prometheus_text::encode;
@@ -101,18 +103,7 @@ pub fn encode_metrics(state: &ServerState) -> String {
     registry.add_group(&status);
     registry.add_nodes(&status);
     registry.add_links(&status.links);
-    if let Some(store) = &status.store {
-        let groups = status
-            .groups
-            .iter()
-            .map(|group| (vec![("group", group.name.clone())], Some(f64::from(group.is_computing))));
-        registry.add_gauges("group_computing", "1 if the group has a session with the store's leader", groups);
-        let nodes = store
-            .nodes
-            .iter()
-            .map(|name| (vec![("node", name.clone())], Some(f64::from(!store.absent_nodes.contains(name)))));
-        registry.add_gauges("store_member", "1 if the node is in the store's epoch", nodes);
-    }
+    status.store.iter().for_each(|store| registry.add_store(store, &status.groups));
     if let (Ok(services), Ok(model_name)) = (state.get_services(), state.get_model_name()) {
         let labels = vec![
             ("model", model_name.replace(['"', '\\', '\n'], "_")),
@@ -169,6 +160,21 @@ impl SnapshotRegistry {
         self.add_gauges("group_state", "1 for the state of the group, as this node sees it", samples.into_iter());
         self.add_gauge("max_missing_nodes", "The setting of that name", status.max_missing_nodes as f64);
         self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
+    }
+
+    fn add_store(&mut self, store: &StoreStatus, groups: &[GroupStatus]) {
+        let mut add = |name, help, get_value: fn(&GroupStatus) -> bool| {
+            let samples =
+                groups.iter().map(|group| (vec![("group", group.name.clone())], Some(get_value(group).into())));
+            self.add_gauges(name, help, samples);
+        };
+        add("group_computing", "1 if the group has a session with the store's leader", |group| group.is_computing);
+        add("group_draining", "1 if the group computes only what no other can", |group| group.is_draining);
+        let is_member = |name| Some((!store.absent_nodes.contains(name)).into());
+        let samples = store.nodes.iter().map(|name| (vec![("node", name.clone())], is_member(name)));
+        self.add_gauges("store_member", "1 if the node is in the store's epoch", samples);
+        self.add_gauge("store_serving", "1 while this node reaches the store's leader", store.leader.is_some().into());
+        self.add_gauge("store_draining", "1 while `caldera drain` refuses new requests", store.is_draining.into());
     }
 
     fn add_nodes(&mut self, status: &ClusterStatus) {

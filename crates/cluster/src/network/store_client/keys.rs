@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{RECONNECT_INTERVAL, StoreClient};
+use super::{RECONNECT_INTERVAL, StoreAdmission, StoreClient};
 use crate::network::membership::Membership;
 use crate::network::wire::{ChannelMessage, Purpose, read_message, write_message};
 
@@ -29,9 +29,12 @@ pub(super) struct KeyRounds {
     demand: Notify,
     /// When the latest query whose answer is in effect was sent.
     queried_at: watch::Sender<Option<Instant>>,
+    /// From the latest answer.
+    pub admission: watch::Sender<StoreAdmission>,
 }
 
-/// A query is the digest that the node knows. The answer is the current digest, and then the list if they differ.
+/// A query is the digest that the node knows. The answer is the current digest with a `StoreAdmission`, and then the
+/// list if the digests differ.
 pub(in crate::network) async fn answer_key_queries(
     membership: &Membership,
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
@@ -48,7 +51,7 @@ pub(in crate::network) async fn answer_key_queries(
             };
             (digest, if known_digest == Some(digest) { Vec::new() } else { state.api_key_frames.concat() })
         };
-        write_message(&mut stream, &digest).await?;
+        write_message(&mut stream, &(digest, StoreAdmission::from_membership(membership))).await?;
         stream.write_all(&frames).await?;
         stream.flush().await?;
     }
@@ -69,7 +72,8 @@ impl StoreClient {
         loop {
             let queried_at = Instant::now();
             write_message(&mut stream, &known_digest).await?;
-            let digest: u64 = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
+            let (digest, admission): (u64, _) = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
+            self.key_rounds.admission.send_replace(admission);
             if known_digest.replace(digest) != Some(digest) {
                 let (mut list, mut is_whole, merge_keys) = (Vec::new(), false, Arc::clone(merge_keys));
                 while !is_whole {

@@ -11,6 +11,7 @@ use anyhow::Result;
 use caldera_requests::{ClusterMembers, GroupDescription, LeaderScheduler, RelayEnd, RelayLink, RequestService};
 use caldera_system::NodeSet;
 use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
@@ -25,6 +26,19 @@ use crate::config::ClusterConfig;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The reasons for which the store refuses new requests.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StoreAdmission {
+    pub is_draining: bool,
+    pub full_node: Option<String>,
+}
+
+impl StoreAdmission {
+    fn from_membership(membership: &Membership) -> Self {
+        Self { is_draining: membership.is_draining(), full_node: membership.find_full_node() }
+    }
+}
 
 pub struct StoreClient {
     cluster: Arc<ClusterConfig>,
@@ -45,6 +59,11 @@ impl StoreClient {
     /// Returns whether this node's calls reach the store's leader.
     pub fn is_connected(&self) -> bool {
         self.requests.get().is_some_and(|requests| requests.is_serving() || requests.is_relaying())
+    }
+
+    pub fn get_admission(&self) -> StoreAdmission {
+        let get_latest_answer = || self.key_rounds.admission.borrow().clone();
+        self.store_membership.as_deref().map_or_else(get_latest_answer, StoreAdmission::from_membership)
     }
 
     pub fn get_members(&self) -> ClusterMembers {

@@ -2,7 +2,7 @@
 
 use futures_util::future::{join_all, select_ok};
 
-use super::StoreClient;
+use super::{StoreAdmission, StoreClient};
 use crate::config::NodeConfig;
 use crate::network::operator::OperatorClient;
 use crate::status::{ClusterStatus, GroupStatus, NodeStatus, StoreStatus};
@@ -33,6 +33,7 @@ impl StoreClient {
         };
         let nodes = Vec::from_iter(self.store_config.nodes.iter().map(|node| node.name.clone()));
         let absent_nodes = nodes.iter().filter(|name| !members.store_node_names.contains(name)).cloned().collect();
+        let StoreAdmission { is_draining, full_node } = self.get_admission();
         ClusterStatus {
             groups: self.cluster.list_group_names().into_iter().map(describe_group).collect(),
             store: Some(StoreStatus {
@@ -40,6 +41,8 @@ impl StoreClient {
                 nodes,
                 absent_nodes,
                 unreached_nodes: self.list_absent_nodes(),
+                is_draining,
+                full_node,
             }),
             ..self.group.get_status()
         }
