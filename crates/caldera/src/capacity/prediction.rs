@@ -134,6 +134,8 @@ pub struct Prediction {
     pub recovery: RecoveryTimes,
     /// Entry `i` is for `i + 1` sessions.
     pub capacity: Vec<Capacity>,
+    /// How many such groups hold the target's sessions at its rate. `None` if a group cannot hold one of them.
+    pub group_count: Option<usize>,
 }
 
 pub struct Planner<'a> {
@@ -177,7 +179,8 @@ impl<'a> Planner<'a> {
         };
         let recovery = self.predict_recovery(&memory, first_token.uncached_idle_s);
         let session_counts = 1..=MIN_CAPACITY_ROW_COUNT.max(2 * session_count);
-        let capacity = session_counts.map(|count| self.predict_capacity(&memory, count)).collect();
+        let capacity = Vec::from_iter(session_counts.map(|count| self.predict_capacity(&memory, count)));
+        let holding_count = capacity.iter().take_while(|row| row.max_context_length >= context_length).count();
         Ok(Prediction {
             target: self.target,
             hardware: self.steps.hardware,
@@ -186,6 +189,7 @@ impl<'a> Planner<'a> {
             first_token,
             recovery,
             capacity,
+            group_count: (holding_count > 0).then(|| session_count.div_ceil(holding_count)),
         })
     }
 

@@ -161,3 +161,16 @@ fn drafts_are_fewer_with_more_sessions_or_a_slower_drafter() {
     assert_eq!([1, 2, 4, 16, 32].map(|session_count| predict_decode(session_count, 0).draft_count), [3, 2, 1, 1, 2]);
     assert_eq!(predict_decode(1, 1 << 30).draft_count, 0);
 }
+
+#[test]
+fn group_count_is_the_least_that_holds_the_rate() {
+    let checkpoint = create_checkpoint("narrow-96");
+    let predict_load = |session_count, tokens_per_s| {
+        let case = Case::new(session_count, 1024);
+        Case { target: Target { tokens_per_s, ..case.target }, ..case }.predict(&checkpoint)
+    };
+    let [rate_of_5, rate_of_6] = [5, 6].map(|count| predict_load(count, 1.0).decode.get_tokens_per_s());
+    let group_counts = [5, 6, 10, 11, 64].map(|count| predict_load(count, rate_of_5.midpoint(rate_of_6)).group_count);
+    assert_eq!(group_counts, [1, 2, 2, 3, 13].map(Some));
+    assert_eq!(predict_load(4, 1e9).group_count, None);
+}

@@ -315,6 +315,15 @@ fn print_prediction(prediction: &Prediction) {
         decode.get_tokens_per_s()
     );
 
+    match prediction.group_count {
+        Some(1) => {}
+        Some(count) => println!(
+            "They need {count} such groups, with up to {} sessions each. One more keeps that rate while a group is down.\n",
+            session_count.div_ceil(count)
+        ),
+        None => println!("More groups would not help, because a group cannot hold one such session.\n"),
+    }
+
     let memory_rows = memory.iter().enumerate().map(|(rank, memory)| {
         let sizes = [
             memory.weight_byte_count,
