@@ -258,15 +258,22 @@ impl Leader {
 
     pub(super) fn purge_recovered_cache(&mut self, session_id: GroupSessionId, erased_ids: Vec<RequestId>) {
         self.send_group_command(session_id, GroupCommand::Purge(erased_ids));
-        if self
-            .groups
-            .sessions
-            .get_mut(&session_id)
-            .is_some_and(|session| !std::mem::replace(&mut session.is_ready, true))
-        {
-            self.groups.changed_at = self.now;
+        if let Some(session) = self.groups.sessions.get_mut(&session_id).filter(|session| !session.is_ready) {
+            (session.is_ready, self.groups.changed_at) = (true, self.now);
+            let kv_token_capacity = session.scheduler.get_limits().kv_token_capacity;
+            self.end_shortages(kv_token_capacity);
             self.handle_group_change();
         }
+    }
+
+    /// Returns whether `id` has outgrown the announced KV capacity of its group, and fits in that of another.
+    pub(super) fn needs_larger_group(&self, id: RequestId) -> bool {
+        let entry = &self.entries[&id];
+        let length = entry.body.request.prompt.len() + entry.tokens.len();
+        let has_room = |session: &GroupSession| session.scheduler.get_limits().check_kv_capacity(length).is_ok();
+        let sessions = &self.groups.sessions;
+        entry.generation_id.is_some_and(|id| !has_room(&sessions[&self.generations[&id].session_id]))
+            && sessions.values().any(|session| session.is_ready && has_room(session))
     }
 
     /// Returns the group that is predicted to finish the choices `ids` of one call first. Without `needs_admission`, a

@@ -29,12 +29,9 @@ impl Leader {
 
     /// The scheduler has dropped the request for lack of KV memory.
     pub(super) fn handle_shortage(&mut self, id: RequestId, refusal: Refusal) {
+        let needs_larger_group = self.needs_larger_group(id);
         self.stop_generation(id);
-        if let Refusal::KvCapacityExceeded { kv_token_capacity, .. } = refusal
-            && (kv_token_capacity..self.groups.get_kv_token_capacity())
-                .contains(&(self.entries[&id].body.request.prompt.len() + self.entries[&id].tokens.len()))
-        {
-            // A larger group continues the request.
+        if needs_larger_group {
             return self.update_generations();
         }
         let (now, kv_token_capacity) = (self.now, self.groups.get_kv_token_capacity());
@@ -45,6 +42,15 @@ impl Leader {
         let had_more_memory = entry.body.request.prompt.len() + entry.tokens.len() > kv_token_capacity;
         entry.shortage_deadline = Some(if had_more_memory { now.saturating_add(grace_period) } else { now });
         self.interrupt_overdue_requests();
+    }
+
+    /// Does for a group that has started to compute what a new epoch does for a single one.
+    pub(super) fn end_shortages(&mut self, kv_token_capacity: usize) {
+        for entry in self.entries.values_mut() {
+            if entry.body.request.prompt.len() + entry.tokens.len() < kv_token_capacity {
+                (entry.shortage_deadline, entry.shortage_refusal) = (None, None);
+            }
+        }
     }
 
     pub(super) fn interrupt_overdue_requests(&mut self) {
