@@ -74,6 +74,10 @@ impl ConfigurationRecord {
         if self.version == 0 {
             return Ok(file.clone());
         }
+        // Several groups exchange no records, so a new group could not follow this one.
+        if file.has_several_groups() {
+            return self.check_no_fenced_node(file).map(|()| file.clone());
+        }
         let mut config = self.parse_config()?;
         if !self.texts.contains(&file.format_text()?) {
             let first_index = self.texts.iter().position(|text| Some(text) == previous_text).unwrap_or(0);

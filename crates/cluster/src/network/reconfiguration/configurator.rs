@@ -81,6 +81,8 @@ impl Configurator {
             let (version, differences) = (saved.record.version, differences.join("; "));
             tracing::warn!("the applied configuration {version} supersedes the cluster file: {differences}");
         }
+        // See `ConfigurationRecord::resolve_file`.
+        let saved = if file.has_several_groups() { SavedConfiguration::default() } else { saved };
         let (saved, staged) = (watch::Sender::new(saved), watch::Sender::default());
         Ok(Arc::new(Self { file, name, data_directory, validate_config, saved, write_lock: Mutex::default(), staged }))
     }
