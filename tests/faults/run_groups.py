@@ -32,6 +32,7 @@ class Turn:
     refusal_count: int = 0
     max_gap_s: float = 0.0
     duration_s: float = 0.0
+    decode_s: float = 0.0
 
 
 def run_turn(url: str, turn: Turn, has_token: threading.Event) -> None:
@@ -55,6 +56,7 @@ def run_turn(url: str, turn: Turn, has_token: threading.Event) -> None:
             assert choice["token_index"] == len(turn.token_ids)
             if turn.token_ids:
                 turn.max_gap_s = max(turn.max_gap_s, time.monotonic() - token_time)
+                turn.decode_s += time.monotonic() - token_time
             token_time = time.monotonic()
             turn.token_ids.append(choice["token_id"])
             has_token.set()
@@ -107,7 +109,8 @@ def main() -> None:
     directory = arguments.output_directory
     directory.mkdir(parents=True)
     command = [arguments.binary, "up", "--threads=1", "--wait=park", "--kv-memory=64MiB", "--kv-disk=0", "--no-restart"]
-    command += [f"--{name}={getattr(arguments, name)}" for name in ("model", "groups", "ranks", "port")]
+    command += [f"--{name}={getattr(arguments, name)}" for name in ("model", "ranks", "port")]
+    command += [f"--groups={arguments.groups}"] if arguments.groups > 1 else []
     with (
         (directory / "up.log").open("w") as log,
         subprocess.Popen([*command, "--data-dir", directory / "data"], stdout=subprocess.PIPE, stderr=log) as process,
@@ -123,6 +126,8 @@ def main() -> None:
     summary = {
         "cached_fraction": sum(turn.cached_token_count for turn in later_turns) / prompt_token_count,
         "mean_turn_s": statistics.mean(turn.duration_s for turn in turns),
+        "slowest_tokens_per_s": (REPLY_TOKEN_COUNT - 1) / max(turn.decode_s for turn in turns),
+        "median_tokens_per_s": (REPLY_TOKEN_COUNT - 1) / statistics.median(turn.decode_s for turn in turns),
         "max_gap_s": max(turn.max_gap_s for turn in turns),
         "refusal_count": sum(turn.refusal_count for turn in turns),
     }
