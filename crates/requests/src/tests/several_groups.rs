@@ -441,3 +441,55 @@ fn limits_of_a_key_hold_across_groups() {
     assert_eq!(count_accepted_requests(&mut cluster, Owner([2; 32]), SchedulingPolicy::default()), 9);
     assert_eq!(list_busy_groups(&cluster).len(), GROUP_COUNT);
 }
+
+#[test]
+fn events_of_an_earlier_session_are_dropped_although_its_assignment_id_recurs() {
+    let mut cluster = Cluster::start_serving();
+    cluster.store.start_submission(1, create_request(1, 30)).unwrap();
+    cluster.store.deliver_all();
+    let commands = cluster.update_leader(Leader::take_group_commands).unwrap();
+    let (_, start) = commands.into_iter().find(|(_, command)| matches!(command, GroupCommand::Start { .. })).unwrap();
+    let ComputeGroup { worker, engine, .. } = &mut cluster.groups[0];
+    worker.handle_command(start.clone());
+    let earlier_events = engine.run_step();
+    assert!(!earlier_events.is_empty());
+    worker.handle_command(GroupCommand::Open { epoch_counter: 9 });
+    worker.handle_command(start);
+    assert!(worker.handle_events(earlier_events).is_none());
+    assert!(worker.handle_events(engine.run_step()).is_some());
+}
+
+#[test]
+fn deposed_leader_approves_no_cache() {
+    for is_deposed in [false, true] {
+        let mut cluster = Cluster::start();
+        if is_deposed {
+            cluster.store.end_epoch_on(1);
+        }
+        cluster.connect_group(0);
+        cluster.deliver_command(0);
+        cluster.deliver_reports(0);
+        cluster.store.deliver_all();
+        let commands = cluster.update_leader(Leader::take_group_commands).unwrap();
+        assert_eq!(commands.iter().any(|(_, command)| matches!(command, GroupCommand::Purge(_))), !is_deposed);
+    }
+}
+
+#[test]
+fn deletion_waits_until_each_group_has_purged_or_lost_its_session() {
+    let mut cluster = Cluster::start_serving();
+    cluster.store.start_submission(1, create_request(1, 2)).unwrap();
+    (0..9).for_each(|_| cluster.run_step());
+    let call = cluster.store.start_call(1, create_id(1), OWNER, Operation::Delete, None).unwrap();
+    for index in 0..2 {
+        cluster.store.deliver_all();
+        while cluster.deliver_command(index).is_some() {
+            cluster.deliver_reports(index);
+        }
+    }
+    cluster.store.deliver_all();
+    assert!(cluster.store.poll_reply(call).is_none());
+    let session_id = cluster.groups[2].connections[0].id;
+    cluster.update_leader(|leader| leader.close_group_session(session_id));
+    assert!(cluster.store.wait_for_reply(call).is_ok());
+}
