@@ -156,7 +156,7 @@ pub fn prefetch_into_l1(bytes: &[u8]) {
 
 /// Like `prefetch_into_l1`, for the fields of `value`.
 #[inline]
-pub fn prefetch_value<T>(value: &T) {
+pub fn prefetch_value<T: ?Sized>(value: &T) {
     let Range { start, end } = get_addresses(value);
     prefetch_addresses::<true>(start - start % CACHE_LINE_BYTE_COUNT..end);
 }

@@ -1,6 +1,7 @@
 //! The product of one packed block (32 inputs by 32 outputs) and a tile of input rows, for each weight type.
 
 use std::ops::Range;
+use std::sync::atomic::{Ordering, compiler_fence};
 
 use crate::activations::{Activations, BLOCK_WIDTH, FloatBlock, QuantizedBlock};
 use crate::matrix::Line;
@@ -150,8 +151,9 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
         inputs: [&QuantizedBlock; R],
         groups: Range<usize>,
     ) -> Tile<S::I32, R> {
-        let mut dots = Self::load_offsets(simd, inputs, groups.start / 4);
-        let mut pairs = [[simd.splat_i32(0); 2]; R];
+        let zeros = [[simd.splat_i32(0); 2]; R];
+        let mut dots = if S::HAS_BYTE_DOT { Self::load_offsets(simd, inputs, groups.start / 4) } else { zeros };
+        let mut pairs = zeros;
         unroll!(group in [0, 1, 2, 3, 4, 5, 6, 7] {
             if groups.contains(&group) {
                 let quants = [Self::load_quants(simd, block, group, 0), Self::load_quants(simd, block, group, 1)];
@@ -174,6 +176,14 @@ impl<const TYPE_INDEX: usize> Quantized<TYPE_INDEX> {
                 }
             }
         });
+        if !S::HAS_BYTE_DOT {
+            // Offsets that are loaded before the products would be spilled.
+            compiler_fence(Ordering::SeqCst);
+            let offsets = Self::load_offsets(simd, inputs, groups.start / 4);
+            for (dot, &offset) in dots.as_flattened_mut().iter_mut().zip(offsets.as_flattened()) {
+                *dot = simd.add_i32(*dot, offset);
+            }
+        }
         dots
     }
 
@@ -273,7 +283,8 @@ impl<const TYPE_INDEX: usize> Format for Quantized<TYPE_INDEX> {
         // The dot products of only one vector fit in registers. Without the fence, both passes would share their
         // broadcasts of the inputs, and spill them.
         Self::accumulate_vectors::<S, R, 0, 1>(simd, block, inputs, sums);
-        Self::accumulate_vectors::<S, R, 1, 2>(simd, block, std::hint::black_box(inputs), sums);
+        compiler_fence(Ordering::SeqCst);
+        Self::accumulate_vectors::<S, R, 1, 2>(simd, block, inputs, sums);
     }
 }
 

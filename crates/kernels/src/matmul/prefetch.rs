@@ -58,6 +58,7 @@ impl PanelPrefetcher {
     }
 
     /// `R` is the height of the calling tile. High tiles have no register to spare for the choice of the hint.
+    /// Unrolling the loop makes products of few rows up to 30% slower. See journal/expert-roofline.md.
     #[inline(always)]
     pub(super) fn advance<const R: usize>(&mut self) {
         let end_address = self.end_address.min(self.address + self.step_byte_count);

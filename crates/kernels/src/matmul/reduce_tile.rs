@@ -8,11 +8,10 @@ use std::sync::{Mutex, MutexGuard};
 use caldera_system::{Backoff, SharedSlice, WaitPolicy, prefetch_into_l1};
 
 use super::block::{Format, Tile};
-use super::prefetch::{
-    MAX_STREAMED_ROW_COUNT, PanelPrefetcher, STREAMED_LINE_COUNT, Section, list_section_runs, prefetch_line,
-};
+use super::prefetch::{PanelPrefetcher, STREAMED_LINE_COUNT, Section, list_section_runs, prefetch_line};
 use super::tile::{
-    MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, run_tile, split_into_tiles,
+    MAX_TILE_HEIGHT, PanelProduct, PanelRow, TileInputs, TileKernel, get_tile_height, has_sums_in_memory, run_tile,
+    split_into_tiles,
 };
 use super::verify::PanelVerifier;
 use crate::activations::Activations;
@@ -68,12 +67,13 @@ impl<'a> ReducedJob<'a> {
     /// Returns the weights that the preceding product prefetches. They are whole panels.
     #[inline(always)]
     fn get_first_section(&self, is_streaming: bool) -> Section<'a> {
-        let (lines, is_streamed) = (self.panels.lines, is_streaming && self.input_rows.len() <= MAX_STREAMED_ROW_COUNT);
+        let lines = self.panels.lines;
         // The hint of a streamed panel that exceeds the L1 cache would discard its lines before their use.
         match self.panels.panel_line_count as usize {
-            count @ ..=STREAMED_LINE_COUNT if is_streamed => {
-                Section { lines: &lines[..lines.len().min(STREAMED_LINE_COUNT.next_multiple_of(count))], is_streamed }
-            }
+            count @ ..=STREAMED_LINE_COUNT if is_streaming => Section {
+                lines: &lines[..lines.len().min(STREAMED_LINE_COUNT.next_multiple_of(count))],
+                is_streamed: true,
+            },
             _ => Section { lines, is_streamed: false },
         }
     }
@@ -289,7 +289,7 @@ impl<S: Simd, const R: usize> Rounder<S, R> {
     }
 
     #[inline(always)]
-    fn add_slice(&mut self, simd: S, dots: Tile<S::F32, R>, multipliers: &[f32]) {
+    fn add_slice(&mut self, simd: S, dots: &Tile<S::F32, R>, multipliers: &[f32]) {
         let bias = simd.splat_f32(ROUNDING_BIAS);
         for row in 0..R {
             for ((total, dot), changed_bits) in
@@ -345,17 +345,20 @@ impl TileKernel for ReducedTile<'_, '_> {
                 // Slices of one block need no inner loop, and no accumulator between blocks.
                 if const { F::TYPE.is_quantized() } && slice_block_count == 1 {
                     for block_index in blocks.clone() {
-                        let cursors = (&mut prefetcher, verifier.as_deref_mut());
+                        let (mut dots, cursors) = (zeros, (&mut prefetcher, verifier.as_deref_mut()));
                         // SAFETY: the type is checked above, and the panel and `inputs` have `block_count` blocks.
-                        let dots = unsafe { inputs.multiply(simd, panels, panel, [block_index], zeros, cursors) };
-                        rounder.add_slice(simd, dots, multipliers);
+                        unsafe { inputs.accumulate_blocks(simd, panels, panel, [block_index], &mut dots, cursors) };
+                        rounder.add_slice(simd, &dots, multipliers);
                     }
                 } else {
                     for slice in split_blocks(blocks.clone(), slice_block_count) {
-                        let cursors = (&mut prefetcher, verifier.as_deref_mut());
+                        let (mut dots, cursors) = (zeros, (&mut prefetcher, verifier.as_deref_mut()));
+                        if const { has_sums_in_memory::<S>(F::TYPE, R) } {
+                            std::hint::black_box(&mut dots);
+                        }
                         // SAFETY: as above.
-                        let dots = unsafe { inputs.multiply(simd, panels, panel, slice, zeros, cursors) };
-                        rounder.add_slice(simd, dots, multipliers);
+                        unsafe { inputs.accumulate_blocks(simd, panels, panel, slice, &mut dots, cursors) };
+                        rounder.add_slice(simd, &dots, multipliers);
                     }
                 }
                 let Some(totals) = rounder.get_totals(simd) else {

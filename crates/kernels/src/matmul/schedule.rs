@@ -128,11 +128,13 @@ impl JobSizes {
         self.cost >= MIN_COLUMN_SPLIT_COST
     }
 
-    /// Returns whether jobs of at most `MAX_STREAMED_ROW_COUNT` rows should stream their weights. Among larger jobs they
-    /// should not, because the long prefetch distance then hides their memory time behind the others' arithmetic.
-    pub(super) fn is_streaming(&self, max_mean_row_count: f32) -> bool {
+    /// Returns whether the jobs should stream their weights. With a greater mean row count they should not, because the
+    /// long prefetch distance then hides the memory time of small jobs behind the arithmetic of large ones.
+    pub(super) fn is_streaming(&self) -> bool {
         let is_uncached = self.job_count >= MIN_STREAMED_JOB_COUNT || self.weight_line_count >= MIN_STREAMED_LINE_COUNT;
-        is_uncached && self.is_parallel() && self.job_row_count as f32 <= max_mean_row_count * self.job_count as f32
+        is_uncached
+            && self.is_parallel()
+            && self.job_row_count as f32 <= MAX_STREAMED_MEAN_ROW_COUNT * self.job_count as f32
     }
 
     fn choose_split(&self, thread_count: usize) -> Split {
@@ -162,7 +164,7 @@ impl JobSizes {
             thread_index,
             share_end: items.end,
             items,
-            is_streaming: rows.is_none() && self.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT),
+            is_streaming: rows.is_none() && self.is_streaming(),
             rows,
             is_prefetching,
         }

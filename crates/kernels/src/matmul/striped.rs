@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use caldera_system::{SharedSlice, ThreadPool, split_evenly};
+use caldera_system::{SharedSlice, ThreadPool, prefetch_value, split_evenly};
 use crossbeam_utils::CachePadded;
 
 use super::prefetch::prefetch_line;
@@ -33,8 +33,6 @@ const LINK_INTERVAL_COST: usize = 40_000;
 const MAX_BUFFER_BYTE_COUNT: usize = 256 << 10;
 /// Up to this many blocks of a small product stay on the calling thread.
 const MAX_SERIAL_BLOCK_COUNT: usize = 64;
-/// See `JobSizes::is_streaming`. A row takes more arithmetic here than in a plain product.
-const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 1.75;
 /// How many rows ahead the 64-bit sums are prefetched.
 const PREFETCH_ROW_COUNT: usize = 2;
 
@@ -132,7 +130,7 @@ impl<'a> StripedProduct<'a> {
         let ReducedPlan { panel_count, workload, ref jobs, .. } = plan;
         let is_parallel = workload.is_parallel() || workload.row_count * panel_count > MAX_SERIAL_BLOCK_COUNT;
         let thread_count = if is_parallel { pool.get_thread_count() } else { 1 };
-        let is_streaming = workload.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT);
+        let is_streaming = workload.is_streaming();
         let max_unit_line_count = if is_streaming { STREAMED_UNIT_LINE_COUNT } else { UNIT_LINE_COUNT };
         let panel_line_count = jobs.first().map_or(1, |job| job.panels.panel_line_count as usize);
         let max_panel_count = MAX_BUFFER_BYTE_COUNT / size_of::<NarrowSums>() / workload.row_count.max(1);
@@ -203,7 +201,10 @@ impl<'a> StripedProduct<'a> {
     fn find_job(&self, Unit { stripe_index, unit_index }: Unit) -> Option<(ReducedJob<'a>, usize)> {
         let group_index = stripe_index * self.group_count + unit_index % self.group_count;
         let panels = split_evenly(self.plan.panel_count, self.stripes.len() * self.group_count, group_index);
-        Some((self.plan.jobs.get(unit_index / self.group_count)?.select_panels(panels.clone()), panels.start))
+        let job_index = unit_index / self.group_count;
+        // The jobs are in the cache of the thread that planned them.
+        self.plan.jobs.get(job_index + 1).map(prefetch_value);
+        Some((self.plan.jobs.get(job_index)?.select_panels(panels.clone()), panels.start))
     }
 
     /// Claims a unit of `stripe_index`, or else of a new stripe, or else of the stripe with the most unclaimed units.

@@ -41,6 +41,12 @@ const fn get_max_tile_height<S: Simd>(weight_type: WeightType) -> usize {
     }
 }
 
+/// Returns whether the float sums of a tile of `height` rows do not fit in registers beside its dot products. They then need
+/// a fixed address, because the compiler would store a spilled copy twice for each block.
+pub(super) const fn has_sums_in_memory<S: Simd>(weight_type: WeightType, height: usize) -> bool {
+    !S::HAS_BYTE_DOT && weight_type.is_quantized() && height > 1
+}
+
 /// Splits `0..row_count` into tiles of the heights that `run_tile` supports.
 #[inline(always)]
 pub(super) fn split_into_tiles(row_count: usize, max_height: usize) -> impl Iterator<Item = Range<usize>> {
@@ -129,23 +135,20 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
     /// # Safety
     /// `panels` must be of type `F::TYPE`, `panel` must be a whole panel, and `blocks` must be within it and the rows.
     #[inline(always)]
-    pub(super) unsafe fn multiply<S: Simd>(
+    pub(super) unsafe fn accumulate_blocks<S: Simd>(
         &self,
         simd: S,
         panels: Panels<'_>,
         panel: &[Line],
         blocks: impl IntoIterator<Item = usize>,
-        mut sums: Tile<S::F32, R>,
+        sums: &mut Tile<S::F32, R>,
         (prefetcher, mut verifier): (&mut PanelPrefetcher, Option<&mut PanelVerifier<'_>>),
-    ) -> Tile<S::F32, R> {
+    ) {
         let (block_line_count, header_line_count) = (F::TYPE.get_block_line_count(), F::TYPE.get_header_line_count());
         for block_index in blocks {
             prefetcher.advance::<R>();
             // After `accumulate_block`, this branch makes the high tiles of AVX-512 up to 70% slower.
-            // Those of AVX2 leave all lines to `verify_panels`, which is no slower.
-            if const { S::HAS_BYTE_DOT || R <= 2 }
-                && let Some(verifier) = &mut verifier
-            {
+            if let Some(verifier) = &mut verifier {
                 verifier.advance(simd, block_line_count);
             }
             let header_start = (usize::from(panels.phase) + block_index) / SUPER_BLOCK_LENGTH * header_line_count;
@@ -168,9 +171,8 @@ impl<'a, F: Format, const R: usize> TileInputs<'a, F, R> {
                 };
                 (block, inputs)
             };
-            F::accumulate_block(simd, block, inputs, &mut sums);
+            F::accumulate_block(simd, block, inputs, sums);
         }
-        sums
     }
 }
 
@@ -206,14 +208,26 @@ impl TileKernel for PanelProduct<'_, '_> {
         let lines = &self.panel.lines[..self.panel.panel_line_count as usize];
         assert!(self.panel.weight_type == F::TYPE && self.blocks.end <= self.panel.block_count as usize);
         let (outputs, mut sums) = (&mut self.outputs[..R], [[simd.splat_f32(0.0); 2]; R]);
+        let (blocks, cursors) = (self.blocks.clone(), (&mut prefetcher, self.verifier.as_deref_mut()));
+        if const { has_sums_in_memory::<S>(F::TYPE, R) } {
+            if !self.is_continued {
+                outputs.fill(PanelRow::default());
+            }
+            // SAFETY: a `PanelRow` has the bytes and at least the alignment of two vectors, and `outputs` has `R` of them.
+            // The lines above check the conditions of the call.
+            unsafe {
+                inputs.accumulate_blocks(simd, self.panel, lines, blocks, &mut *outputs.as_mut_ptr().cast(), cursors)
+            };
+            *self.prefetcher = prefetcher;
+            return;
+        }
         if self.is_continued {
             for (sums, output) in sums.iter_mut().zip(&*outputs) {
                 *sums = output.load(simd);
             }
         }
-        let cursors = (&mut prefetcher, self.verifier.as_deref_mut());
         // SAFETY: the lines above check every condition.
-        let sums = unsafe { inputs.multiply(simd, self.panel, lines, self.blocks.clone(), sums, cursors) };
+        unsafe { inputs.accumulate_blocks(simd, self.panel, lines, blocks, &mut sums, cursors) };
         *self.prefetcher = prefetcher;
         for (output, [low, high]) in outputs.iter_mut().zip(sums) {
             simd.store_f32(low, &mut output.0);

@@ -1,6 +1,7 @@
 //! Verifies panels against their checksums while a kernel multiplies them.
 
-use super::prefetch::prefetch_line;
+use caldera_system::prefetch_value;
+
 use crate::checksum::LineSum;
 use crate::matrix::{Line, Panels};
 use crate::simd::Simd;
@@ -14,7 +15,7 @@ pub(super) struct PanelVerifier<'a> {
 impl<'a> PanelVerifier<'a> {
     #[inline(always)]
     pub(super) fn new(panels: Panels<'a>) -> Self {
-        prefetch_line(panels.checksums.as_ptr().addr());
+        prefetch_value(panels.checksums);
         Self { sum: LineSum::default(), unread_lines: panels.lines }
     }
 

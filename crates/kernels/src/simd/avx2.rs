@@ -154,7 +154,8 @@ unsafe impl Simd for Avx2 {
             let values = map_parts!(_mm256_xor_si256; biased; _mm256_set1_epi8(i8::MIN));
             let magnitudes = map_parts!(_mm256_abs_epi8; values);
             let factors = map_parts!(_mm256_sign_epi8; signed, values);
-            map_parts!(add_byte_products; sums, magnitudes, factors)
+            let sums = map_parts!(add_byte_products; sums, magnitudes, factors);
+            map_parts!(pin_register; sums)
         }
         dot_i16(sums: Self::I32, left: Self::I32, right: Self::I32) -> Self::I32 {
             map_parts!(add_pair_products; sums, left, right)
