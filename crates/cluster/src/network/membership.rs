@@ -203,6 +203,7 @@ impl Membership {
         rank: usize,
         credentials: Credentials,
     ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<EpochSession>)> {
+        self.wait_for_released_addresses().await;
         Self::start_after(Some(self), config, rank, credentials, self.model_name.clone(), Arc::clone(&self.local)).await
     }
 

@@ -195,3 +195,14 @@ async fn member_takes_over_a_drain_from_a_holder_that_stops_before_the_next_tick
     wait_until(TIMEOUT, "the epoch ends", || nodes[0].get_status().epoch.is_none()).await;
     assert!(nodes[0].membership.is_draining());
 }
+
+#[tokio::test]
+async fn new_configuration_waits_until_a_copy_of_the_previous_listener_is_closed() {
+    let (config, _directory) = create_config(1);
+    let node = TestNode::start(&config, 0).await;
+    node.membership.stop_for_successor().await;
+    let listener = std::net::TcpListener::bind(config.nodes[0].control).unwrap();
+    let close_listener = tokio::time::sleep(HEARTBEAT_INTERVAL).map(|()| drop(listener));
+    let start = node.membership.start_successor(config.clone(), 0, load_credentials(&config, 0));
+    tokio::join!(start, close_listener).0.unwrap();
+}

@@ -1,11 +1,16 @@
 //! A `Membership` has one configuration. At a change, the process stops it and starts its successor.
 
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use caldera_system::{NodeSet, get_monotonic_ns};
+use tokio::net::TcpSocket;
 use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
 
 use super::configurator::{Configurator, compute_certificate_digest};
 use crate::config::ClusterConfig;
@@ -13,6 +18,16 @@ use crate::configuration::{check_availability, list_kept_nodes};
 use crate::formation::EndCause;
 use crate::network::membership::Membership;
 use crate::network::wire::NodeReport;
+
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The socket of this check never listens, so a copy of it would not block the address.
+fn is_listening(address: SocketAddr) -> bool {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+    let result = socket.and_then(|socket| socket.set_reuseaddr(true).and_then(|()| socket.bind(address)));
+    result.is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
+}
 
 pub struct Reconfiguration {
     /// Of the certificates in effect.
@@ -80,6 +95,16 @@ impl Membership {
     pub async fn stop_for_successor(&self) {
         self.reconfiguration.is_superseded.store(true, Ordering::SeqCst);
         self.stop_tasks(EndCause::Reconfigured).await;
+    }
+
+    /// A child process, such as a grammar's compiler, has a copy of each listener between its creation and its `exec`.
+    pub(in crate::network) async fn wait_for_released_addresses(&self) {
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        for address in self.config.list_listen_addresses(self.rank) {
+            while is_listening(address) && Instant::now() < deadline {
+                sleep(RELEASE_POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Copies what belongs to the process and not to its configuration. It must precede the first connection.
