@@ -97,6 +97,9 @@ impl PipelineThread<'_> {
             let pass = &mut Pass::default();
             let is_written = self.flush_links(pass)?;
             self.send_frames(pass, end_round)?;
+            // With one range, a task of the last stage would delay a frame that is about to be ready.
+            let is_sending = pass.local_round.is_some() && self.call.split.range_count == 1;
+            let end_stage = if is_sending { end_stage.min(round_count) } else { end_stage };
             self.receive_frames(pass, Some(start_ns), |_, next| next.round < end_round)?;
             // Other threads and ranks wait for the frames, so those precede the tasks.
             if !pass.has_progressed {
