@@ -9,7 +9,7 @@ Seven threads then copied, encrypted and wrote frames of 1.4 MB, while the other
 ## Design
 
 - The last product of a stage sums *stripes* of columns in 32-bit buffers of at most 256 KB, and packs them from there. The 64-bit sums remain
-  for out-of-range contributions, shared and joint experts, prefill tasks and a single rank.
+  for out-of-range contributions, shared and joint experts, prefill tasks, narrow models and a single rank.
 - A link carries one frame for each *range* of stripes and each round. Its thread sends, receives and forwards between units of the kernel.
   Flags on pieces and frames replace the barriers. The range count is the square root of the ratio of the bytes' cost to that of a frame.
 - A task adds the packed operands of one stripe straight to the residual. The checksum follows each packed sum.
@@ -38,10 +38,8 @@ Collectives now include packing and socket calls inside kernels, the addition to
 gain undo a serial checksum of gathered rows that 0.6.0 did not have. At 48 rows, projections and experts grew by 220 µs in the second
 run, and shrank by 70 in the first. The parts of the design were not measured separately. **The budgets of 170, 200 and 2,000 µs were missed.**
 
-**Narrow models and ranks with few threads lose.** With 3 threads, a layer of `narrow-96` takes 1.03, 1.04 and 1.09 times as long at 1, 16 and 48
-rows, and 1.09 in prefill. Its products were split by row, so its sums stayed on one core. Before its dense MLP also sent from the kernel, the
-ratios were 1.03, 1.06, 1.11 and 1.18. With 8 ranks of 2 threads, `caldera bench collectives` takes 77, 100 and 305 µs for 512, 8,192 and 114,688
-values, against 77, 94 and 220. A likely cause of the last is that one thread sums a whole bucket, which is one stripe there, and does so twice.
+Sending a dense MLP's sums from its kernel, scattering 16 rows and more ranges then took the collectives of 48 rows from 577 to 476 µs, and those of the
+prefill from 6,248 to 4,362, in one run of five rounds beside other programs. [Narrow models needed another design](row-major-sums.md).
 
 With 8 ranks of 2 threads on a mesh of 2,100 µs and 1.9 Gbps, one noisy run of `bench step` gave 0.90 for `patents-16x2` and 0.99 for `prefill-1024`. It
 includes the faster router.

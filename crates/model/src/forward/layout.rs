@@ -40,7 +40,7 @@ pub struct BatchLayout {
     /// Whether one read of an expert serves both micro-batches.
     pub has_joint_experts: bool,
     /// Whether a reduction follows the last product of a stage and divides its sums among the threads by row. Otherwise it
-    /// takes them from that product by column. See journal/streamed-collectives.md.
+    /// takes them from that product by column. See journal/row-major-sums.md.
     pub has_row_major_sums: bool,
 }
 
