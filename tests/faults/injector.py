@@ -25,6 +25,13 @@
 - `duplicate_process`: Two more processes with a member's name and certificate, one of them on its data directory.
 
 With `max_missing_nodes=1`, a fault of one node or one connection lasts 3.4 s, and the others must serve.
+With `max_missing_nodes=2`, so does one of two nodes, and these kinds are added:
+
+- `kill_two`, `kill_two_leaders`, `two_empty_disks`: Any two die at once, or the two that log tokens.
+- `kill_during_failover`: The second node dies within 150 ms of the first.
+- `kill_during_absence`: The second dies later, and the first returns before it. A third then dies.
+- `isolate_two`: Two nodes reach only each other.
+- `kill_three`: The others must refuse.
 """
 
 import asyncio
@@ -117,6 +124,16 @@ class Injector:
             "kill_in_turn": self.inject_kills_in_turn,
         }
         del self.methods["failover_command" if group.permits_reduced_groups() else "kill_in_turn"]
+        if group.get_max_missing_count() == 2:
+            self.methods |= {
+                "kill_two": lambda: self.inject_kill(self.choose_ranks(2)),
+                "kill_two_leaders": lambda: self.inject_kill(self.choose_logging_ranks()),
+                "kill_three": lambda: self.inject_kill(self.choose_ranks(3)),
+                "kill_during_failover": self.inject_kill_during_failover,
+                "kill_during_absence": self.inject_kill_during_absence,
+                "two_empty_disks": self.inject_two_empty_disks,
+                "isolate_two": lambda: self.inject_partition(self.generator.sample(RANKS, 2)),
+            }
         if surviving_rank == 0:
             del self.methods["kill_leader"]
         if surviving_rank is not None:
@@ -193,7 +210,9 @@ class Injector:
         fault = Fault(self.kind, effect, description, time.monotonic(), epoch_before=self.epoch)
         fault.killed_ranks, fault.paused_ranks = list(killed_ranks), list(paused_ranks)
         down_ranks = fault.killed_ranks + fault.paused_ranks
-        fault.affected_ranks = down_ranks if len(down_ranks) == 1 else list(cut_ranks)
+        fault.affected_ranks = (
+            down_ranks if 0 < len(down_ranks) <= max(1, self.group.get_max_missing_count()) else list(cut_ranks)
+        )
         if effect == "outage" and fault.affected_ranks and self.group.permits_reduced_groups():
             fault.effect = "failover"
         may_hand_over = self.group.permits_reduced_groups() or self.kind == "stalling_leader"
@@ -214,6 +233,13 @@ class Injector:
 
     def choose_rank(self) -> int:
         return self.generator.choice(self.killable_ranks)
+
+    def choose_ranks(self, rank_count: int) -> list[int]:
+        return self.generator.sample(self.killable_ranks, rank_count)
+
+    def choose_logging_ranks(self) -> list[int]:
+        leader_rank = self.choose_leader()
+        return [leader_rank, min(set(self.killable_ranks) - {leader_rank})]
 
     def choose_worker(self) -> int:
         return self.generator.choice(self.list_workers(self.killable_ranks))
@@ -344,10 +370,12 @@ class Injector:
             async with self.record_fault("outage", f"rank {rank}", paused_ranks=[rank]):
                 await self.probe_outage(LONG_PAUSE_S)
 
-    async def cut_links(self, links: list[Link], source_ranks: Iterable[int]) -> None:
+    async def cut_links(self, links: list[Link], source_ranks: Iterable[int], side: Collection[int] = ()) -> None:
         source_ranks = sorted(source_ranks)
         description = f"from ranks {source_ranks} on {[link.ranks for link in links]}"
         cut_ranks = set.intersection(*(set(link.ranks) for link in links))
+        if len(side) <= self.group.get_max_missing_count():
+            cut_ranks |= set(side)
         async with self.record_fault("outage", description, cut_ranks=cut_ranks):
             for link in links:
                 link.cut(source_ranks)
@@ -424,7 +452,7 @@ class Injector:
     async def inject_partition(self, side: list[int]) -> None:
         """Cuts every cable and control connection between `side` and the other nodes."""
         links = self.group.cables + self.group.control_links
-        await self.cut_links([link for link in links if len(set(link.ranks) & set(side)) == 1], RANKS)
+        await self.cut_links([link for link in links if len(set(link.ranks) & set(side)) == 1], RANKS, side)
 
     async def inject_failover_command(self) -> None:
         rank = self.choose_rank()
@@ -464,6 +492,39 @@ class Injector:
         self.faults[-1].serving_at = time.monotonic()
         await self.wait_until_covered()
         await self.inject_kill([second_rank])
+
+    async def inject_kill_during_failover(self) -> None:
+        async def kill_nodes() -> None:
+            await self.group.kill_nodes(ranks[:1])
+            await asyncio.sleep(self.generator.uniform(0, 0.15))
+            await self.group.kill_nodes(ranks[1:])
+
+        ranks = self.choose_ranks(2)
+        async with self.record_fault("outage", f"ranks {ranks}", killed_ranks=ranks):
+            await asyncio.gather(kill_nodes(), self.probe_outage())
+        self.group.start_nodes(ranks)
+
+    async def inject_kill_during_absence(self) -> None:
+        async def kill_last_node(ranks: list[int]) -> None:
+            async with self.record_fault("outage", f"ranks {ranks}", killed_ranks=ranks):
+                await asyncio.gather(self.group.kill_nodes(ranks[-1:]), self.probe_outage())
+
+        first_rank, *later_ranks = self.choose_ranks(3)
+        await kill_last_node([first_rank])
+        await kill_last_node([first_rank, later_ranks[0]])
+        self.group.start_nodes([first_rank])
+        async with limit_time("one node returns without the other", RECOVERY_TIMEOUT_S + MAX_READMISSION_DELAY_S):
+            while later_ranks[1] not in (await self.client.fetch_cluster_status(first_rank)).get(
+                "covered_ranks", []
+            ) or not await self.client.is_healthy(first_rank):
+                await asyncio.sleep(0.02)
+        self.faults[-1].serving_at = time.monotonic()
+        await kill_last_node(later_ranks)
+        self.group.start_nodes(later_ranks)
+
+    async def inject_two_empty_disks(self) -> None:
+        ranks = self.choose_ranks(2)
+        await self.inject_kill(ranks, *(functools.partial(self.group.erase_disk, rank) for rank in ranks))
 
     async def inject_stale_disks_without_eighth(self) -> None:
         """All nodes die. Seven return on empty or old disks, and must refuse until the eighth has returned too."""

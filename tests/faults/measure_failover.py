@@ -2,7 +2,8 @@
 
 It prefills the documents of a workload and runs one seeded request on each without a fault. Then it repeats those
 requests for each case, through the last node. Every token must equal that of the first run. A case is `pause`, or
-`busy`, `steal`, `kill` or `freeze` with a rank, such as `kill:0`. `steal` stops the node for 15% of the time.
+`busy`, `steal`, `kill` or `freeze` with a rank, such as `kill:0`, or for the last two `kill:2+3`.
+`steal` stops the node for 15% of the time.
 Other options go to `caldera up`.
 """
 
@@ -155,23 +156,25 @@ class Run:
             "max_gap_ms": self.find_max_gap_ms(start_s),
         }
 
-    def remove_node(self, rank: int, signal_number: signal.Signals) -> dict[str, Any]:
-        """The supervisor is stopped meanwhile, so that it does not restart the node."""
+    def remove_nodes(self, ranks: list[int], signal_number: signal.Signals) -> dict[str, Any]:
+        """The supervisor is stopped meanwhile, so that it does not restart the nodes."""
         supervisor, status = self.group.supervisor, self.get_status()
         assert supervisor
-        process_id = status["nodes"][rank]["pid"]
+        process_ids = [status["nodes"][rank]["pid"] for rank in ranks]
         result: dict[str, Any] = {"rates": [self.measure_rate()]}
         supervisor.send_signal(signal.SIGSTOP)
         try:
             start_s = time.monotonic()
-            os.kill(process_id, signal_number)
+            for process_id in process_ids:
+                os.kill(process_id, signal_number)
             self.wait_until(lambda: self.get_status()["state"] != "serving")
             if status["max_missing_nodes"]:
                 self.wait_for_tokens()
                 result["rates"].append(self.measure_rate())
                 result["outage_gap_ms"] = self.find_max_gap_ms(start_s)
         finally:
-            os.kill(process_id, signal.SIGCONT)
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
             supervisor.send_signal(signal.SIGCONT)
         return_s = time.monotonic()
         formed_s = self.wait_until(lambda: self.get_status()["state"] == "serving")
@@ -189,7 +192,9 @@ class Run:
             return self.pause_workers()
         if name in ("busy", "steal"):
             return self.measure_disturbance((self.share_cores if name == "busy" else self.steal_time)(int(rank)))
-        return self.remove_node(int(rank), {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[name])
+        return self.remove_nodes(
+            [int(part) for part in rank.split("+")], {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[name]
+        )
 
 
 def run_cases(group: Group) -> None:

@@ -121,8 +121,11 @@ class NodeGroup:
             cluster_file = self.render_cluster_file(rank, self.get_data_directory(rank), *ports)
             self.processes[rank] = self.spawn_process(rank, f"node-{rank}", cluster_file)
 
+    def get_max_missing_count(self) -> int:
+        return int(self.settings.get("max_missing_nodes", "0"))
+
     def permits_reduced_groups(self) -> bool:
-        return self.settings.get("max_missing_nodes") == "1"
+        return self.get_max_missing_count() > 0
 
     async def run_failover(self, absent_rank: int) -> None:
         cluster_file = self.directory / f"node-{(absent_rank + 1) % len(RANKS)}.toml"

@@ -146,8 +146,8 @@ impl Settings {
         if let Some(work_share) = self.work_share.filter(|work_share| !(1..=MAX_WORK_SHARE).contains(work_share)) {
             return Err(format!("work_share is {work_share}; set it to a value from 1 to {MAX_WORK_SHARE}"));
         }
-        if let Some(count) = self.max_missing_nodes.filter(|&count| count > 1) {
-            return Err(format!("max_missing_nodes is {count}; set it to 0 or 1"));
+        if let Some(count) = self.max_missing_nodes.filter(|&count| count > 2) {
+            return Err(format!("max_missing_nodes is {count}; set it to 0, 1 or 2"));
         }
         if let Some(latency) = self.link_latency_us.filter(|latency| !(0.0..=100_000.0).contains(latency)) {
             return Err(format!("link_latency_us is {latency}; set it to a value from 0 to 100000"));

@@ -16,7 +16,7 @@ pub enum GroupState {
     #[default]
     Forming,
     Serving,
-    /// The group serves without one node.
+    /// The group serves without some of its nodes.
     Reduced,
     /// Running requests continue, and new requests get a retryable refusal.
     Draining,
@@ -45,9 +45,9 @@ pub enum NodeState {
 }
 
 impl ClusterStatus {
-    /// Returns the name of the node that the current epoch lacks.
-    pub fn get_excluded_name(&self) -> Option<&str> {
-        Some(&self.nodes.get(self.excluded_rank?)?.name)
+    /// Returns the names of the nodes that the current epoch lacks.
+    pub fn list_excluded_names(&self) -> impl Iterator<Item = &str> {
+        self.excluded_ranks.iter().filter_map(|&rank| Some(self.nodes.get(rank)?.name.as_str()))
     }
 }
 
@@ -116,8 +116,11 @@ pub struct ClusterStatus {
     pub missing_ranks: Vec<usize>,
     /// Of the current epoch.
     pub leader_rank: Option<usize>,
-    /// The node that the current epoch lacks.
+    /// The first of `excluded_ranks`.
     pub excluded_rank: Option<usize>,
+    /// The nodes that the current epoch lacks.
+    #[serde(default)]
+    pub excluded_ranks: Vec<usize>,
     pub max_missing_nodes: usize,
     /// The nodes without any one of which the others could form a group now, if need be by `caldera failover`.
     pub covered_ranks: Vec<usize>,

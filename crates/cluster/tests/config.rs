@@ -58,7 +58,7 @@ fn errors_name_the_line_and_the_fix() {
         ("name = \"ws2\"", "name = \"WS1\"", "line 10: two nodes are named \"ws1\"; rename"),
         ("name = \"ws2\"", "name = \"ws/2\"", "line 10: the node name \"ws/2\" is invalid; use"),
         ("192.168.1.2:7400", "192.168.1.1:7400", "line 10: ws2 and ws1 both use 192.168.1.1:7400; change"),
-        ("kv_memory = \"2GiB\"", "max_missing_nodes = 2", "line 1: max_missing_nodes is 2; set it to 0 or 1"),
+        ("kv_memory = \"2GiB\"", "max_missing_nodes = 3", "line 1: max_missing_nodes is 3; set it to 0, 1 or 2"),
         ("kv_memory = \"2GiB\"", "max_missing_nodes = 1", "line 1: max_missing_nodes = 1 needs at least 3 nodes"),
         ("threads = 3", "max_missing_nodes = 0", "line 10: max_missing_nodes must be equal on all nodes"),
         ("threads = 3", "threads = 0", "line 10: threads is 0; set it"),

@@ -58,11 +58,11 @@ impl EpochGroup {
     }
 
     pub fn is_participant(&self, plan: &StepPlan) -> bool {
-        plan.assignment.absent_node != Some(self.rank)
+        !plan.assignment.absent_nodes.contains(self.rank)
     }
 
     /// Returns the member that is no participant.
     pub fn get_excluded_node(&self, plan: &StepPlan) -> Option<NodeId> {
-        plan.assignment.absent_node.filter(|&node| self.members.contains(node))
+        (plan.assignment.absent_nodes & self.members).first()
     }
 }

@@ -51,7 +51,10 @@ impl StateLayout {
     pub fn from_replicas(replicas: &[NodeSet], members: NodeSet) -> Self {
         Self {
             groups: replicas.iter().map(|&nodes| StateGroup { holders: nodes & members, byte_count: 0 }).collect(),
-            replica_sets: replicas.iter().map(|&nodes| ReplicaSet { nodes, full_nodes: nodes }).collect(),
+            replica_sets: replicas
+                .iter()
+                .map(|&nodes| ReplicaSet { nodes, full_nodes: nodes, max_absent_count: 1 })
+                .collect(),
         }
     }
 

@@ -20,7 +20,7 @@ pub use mixers::{
 };
 pub use numerics::{Numerics, Precision, PrecisionError, recommend_kv_type};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
-pub use placement::Assignment;
+pub use placement::{Assignment, MAX_ABSENT_COUNT, StandbyPortion};
 pub use shard::ModelShard;
 pub use weights::{
     Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights, Vector,

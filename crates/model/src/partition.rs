@@ -11,6 +11,7 @@ use caldera_system::{NodeSet, split_evenly};
 use crate::AttentionSplit;
 use crate::error::ModelError;
 use crate::mixers::describe_replication;
+use crate::placement::MAX_ABSENT_COUNT;
 
 const MIN_SLICE_COUNT: usize = 48;
 
@@ -43,8 +44,10 @@ fn apportion_slices(slice_count: usize, work_shares: &[usize]) -> Vec<usize> {
 pub struct RankShare {
     pub rank: usize,
     pub rank_count: usize,
-    /// Whether the rank can compute for any one absent rank, once it has loaded its `StandbyWeights`.
+    /// Whether the rank can compute for any `max_absent_count` ranks, once it has loaded its `StandbyWeights`.
     pub has_standby_copies: bool,
+    /// From 1 to `MAX_ABSENT_COUNT`, and equal on all ranks.
+    pub max_absent_count: usize,
     /// The consecutive ranks, this one included, that can compute each other's query heads.
     pub replicas: NodeSet,
     /// Whether `stored_heads` are the `owned_heads` of all `replicas`. Otherwise they are this rank's.
@@ -94,7 +97,8 @@ impl RankShare {
         if nodes == self.replicas {
             return self.owned_heads.start - self.stored_heads.start..self.owned_heads.end - self.stored_heads.start;
         }
-        let is_valid_count = nodes.len() == 1 || nodes.len() + 1 == self.replicas.len() && !nodes.is_empty();
+        let is_valid_count =
+            nodes.len() == 1 || nodes.len() + self.max_absent_count >= self.replicas.len() && !nodes.is_empty();
         assert!(is_valid_count, "{nodes:?} cannot compute the query heads of {:?}", self.replicas);
         let Some(position) = nodes.find_position(self.rank) else { return 0..0 };
         assert!(self.is_full_replica, "rank {} lacks query heads of {:?}", self.rank, self.replicas);
@@ -108,6 +112,8 @@ pub struct ReplicaSet {
     pub nodes: NodeSet,
     /// Those of them that store the weights and the KV of all.
     pub full_nodes: NodeSet,
+    /// See `RankShare::max_absent_count`.
+    pub max_absent_count: usize,
 }
 
 impl ReplicaSet {
@@ -117,7 +123,7 @@ impl ReplicaSet {
         let full_nodes = self.full_nodes & available_nodes;
         if self.nodes.is_subset(available_nodes) {
             self.nodes
-        } else if full_nodes.len() + 1 == self.nodes.len() {
+        } else if full_nodes.len() + self.max_absent_count >= self.nodes.len() {
             full_nodes
         } else {
             full_nodes.first().into_iter().collect()
@@ -154,6 +160,21 @@ impl Partition {
         work_shares: &[usize],
         standby_nodes: NodeSet,
     ) -> Result<Self, ModelError> {
+        Self::with_max_absent_count(config, work_shares, standby_nodes, 1)
+    }
+
+    /// Like `with_work_shares`, with standby copies for any `max_missing_count` ranks, and for at least one.
+    /// More than one must be a minority of the ranks.
+    pub fn with_max_absent_count(
+        config: &ModelConfig,
+        work_shares: &[usize],
+        standby_nodes: NodeSet,
+        max_missing_count: usize,
+    ) -> Result<Self, ModelError> {
+        let max_absent_count = max_missing_count.max(1);
+        let is_supported =
+            max_absent_count == 1 || max_absent_count <= MAX_ABSENT_COUNT && 2 * max_absent_count < work_shares.len();
+        assert!(is_supported, "{} ranks cannot do without {max_absent_count}", work_shares.len());
         let (rank_count, vocabulary_size) = (work_shares.len(), config.vocabulary_size);
         let max_rank_count = MAX_RANK_COUNT.min(vocabulary_size);
         if !(1..=max_rank_count).contains(&rank_count) {
@@ -166,6 +187,12 @@ impl Partition {
         let (head_count, group_size) = (config.head_count, config.head_count / config.kv_head_count);
         let HeadReplication { set_size, has_full_replicas, has_all_kv_heads } =
             describe_replication(config, rank_count);
+        // Each set must keep a rank. Joining two pairs keeps the ranks of a KV head together, and half of the set's speed.
+        let set_size = match set_size > max_absent_count || rank_count == 1 {
+            true => set_size,
+            false if has_full_replicas || rank_count >= 4 * set_size => 2 * set_size,
+            false => max_absent_count + 1,
+        };
         let replica_count = has_full_replicas.then_some(set_size);
         // Without whole-group replicas, ranks without heads come last, so the ranks of a KV head are consecutive.
         let primary_count = if has_full_replicas { rank_count } else { rank_count.min(head_count) };
@@ -183,9 +210,10 @@ impl Partition {
                 if has_full_replicas || has_standby_copies { set_heads.clone() } else { owned_heads.clone() };
             let mut bounds = BTreeSet::from([0, stored_heads.len()]);
             if stored_heads == set_heads {
-                let peer_count = replicas.len() - 1;
                 bounds.extend(replicas.clone().map(|replica| get_first_head(replica) - set_heads.start));
-                bounds.extend((0..peer_count).map(|index| split_evenly(set_heads.len(), peer_count, index).start));
+                for peer_count in replicas.len().saturating_sub(max_absent_count)..replicas.len() {
+                    bounds.extend((0..peer_count).map(|index| split_evenly(set_heads.len(), peer_count, index).start));
+                }
             }
             let kv_heads = if has_all_kv_heads {
                 0..config.kv_head_count
@@ -196,6 +224,7 @@ impl Partition {
                 rank,
                 rank_count,
                 has_standby_copies,
+                max_absent_count,
                 replicas: replicas.collect(),
                 is_full_replica: stored_heads == set_heads,
                 owned_heads,
@@ -232,8 +261,9 @@ impl Partition {
     /// Every rank is in one set.
     pub fn list_replica_sets(&self) -> Vec<ReplicaSet> {
         let first_shares = self.shares.iter().filter(|share| share.replicas.first() == Some(share.rank));
-        let describe_set = |&RankShare { replicas: nodes, .. }: &RankShare| ReplicaSet {
+        let describe_set = |&RankShare { replicas: nodes, max_absent_count, .. }: &RankShare| ReplicaSet {
             nodes,
+            max_absent_count,
             full_nodes: nodes.iter().filter(|&node| self.shares[node].is_full_replica).collect(),
         };
         first_shares.map(describe_set).collect()

@@ -1,4 +1,4 @@
-//! Which rank holds the standby copy of each other rank's MLP slices and vocabulary rows, and which of the two copies a
+//! Which rank holds the standby copies of each other rank's MLP slices and vocabulary rows, and which of the copies a
 //! step computes. Any choice that covers each slice once gives the same bits. See journal/standby-copies.md.
 //!
 //! The *primary* of a slice is the rank that computes it by default.
@@ -14,47 +14,84 @@ use crate::partition::{RankShare, get_slice_width};
 /// Reading an expert's weights takes about as long as multiplying them by this many rows.
 const EXPERT_READ_ROW_COUNT: u64 = 10;
 
-/// Returns the holder of the standby copy of `primary`'s part of an expert. For each expert this is a rotation of the
-/// nodes, so a node holds two parts of it: its own and one standby copy.
-pub(crate) fn get_standby_node(primary: NodeId, expert_index: usize, node_count: usize) -> NodeId {
-    (primary + 1 + expert_index % (node_count - 1)) % node_count
+/// The most nodes that a step can do without, and so the most standby copies of a slice.
+pub const MAX_ABSENT_COUNT: usize = 2;
+
+/// Returns how many ranks after its primary a standby copy of a part of an expert is. For each expert and `copy_index`
+/// this is a rotation of the nodes, so a node holds one such copy. The pairs of distances are all equally frequent.
+fn get_standby_distance(expert_index: usize, copy_index: usize, node_count: usize) -> usize {
+    let peer_count = node_count - 1;
+    let shift = if copy_index == 0 { 0 } else { 1 + expert_index / peer_count % (peer_count - 1) };
+    1 + (expert_index + shift) % peer_count
+}
+
+fn get_standby_node(primary: NodeId, expert_index: usize, copy_index: usize, node_count: usize) -> NodeId {
+    (primary + get_standby_distance(expert_index, copy_index, node_count)) % node_count
+}
+
+/// One peer's portion of a primary's dense MLPs and vocabulary. Copy 0 is on that peer, and copy 1 on the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StandbyPortion {
+    pub primary: NodeId,
+    pub copy_index: usize,
 }
 
 impl RankShare {
-    /// Returns the primary whose part of an expert this rank holds as a standby copy.
-    pub(crate) fn get_standby_primary(&self, expert_index: usize) -> NodeId {
-        (self.rank + self.rank_count - 1 - expert_index % (self.rank_count - 1)) % self.rank_count
+    /// Returns the primary whose part of an expert this rank holds as standby copy `copy_index`.
+    pub(crate) fn get_standby_primary(&self, expert_index: usize, copy_index: usize) -> NodeId {
+        let distance = get_standby_distance(expert_index, copy_index, self.rank_count);
+        (self.rank + self.rank_count - distance) % self.rank_count
     }
 
-    /// Returns the part of `primary`'s `range` that this rank holds, when all peers of `primary` split it in units of
-    /// `unit_length`.
-    fn split_among_peers(&self, primary: NodeId, range: Range<usize>, unit_length: usize) -> Range<usize> {
-        if primary == self.rank {
+    /// Returns the number of standby copies of each kind that this rank holds.
+    pub fn count_standby_copies(&self) -> usize {
+        if self.has_standby_copies { self.max_absent_count } else { 0 }
+    }
+
+    /// Returns the index of the peer that has copy 0 of `portion`. The peers follow their primary cyclically.
+    fn get_peer_index(&self, StandbyPortion { primary, copy_index }: StandbyPortion) -> usize {
+        let (own_index, peer_count) =
+            ((self.rank + self.rank_count - 1 - primary) % self.rank_count, self.rank_count - 1);
+        (own_index + peer_count - copy_index) % peer_count
+    }
+
+    /// Returns the portions that this rank computes for `absent_nodes`.
+    pub fn list_standby_portions(&self, absent_nodes: NodeSet) -> impl Iterator<Item = StandbyPortion> {
+        let list_copies =
+            |primary| (0..self.max_absent_count).map(move |copy_index| StandbyPortion { primary, copy_index });
+        absent_nodes.iter().flat_map(list_copies).filter(move |&portion| {
+            let first_holder = (portion.primary + 1 + self.get_peer_index(portion)) % self.rank_count;
+            portion.copy_index == 0 || absent_nodes.contains(first_holder)
+        })
+    }
+
+    /// Returns `portion` of its primary's `range`, which all peers split in units of `unit_length`.
+    fn split_among_peers(&self, portion: StandbyPortion, range: Range<usize>, unit_length: usize) -> Range<usize> {
+        if portion.primary == self.rank {
             return 0..0;
         }
-        let peer_index = (self.rank + self.rank_count - 1 - primary) % self.rank_count;
-        let units = split_evenly(range.len().div_ceil(unit_length), self.rank_count - 1, peer_index);
+        let units = split_evenly(range.len().div_ceil(unit_length), self.rank_count - 1, self.get_peer_index(portion));
         let get_bound = |unit_index: usize| range.end.min(range.start + unit_index * unit_length);
         get_bound(units.start)..get_bound(units.end)
     }
 
-    /// Returns the channels of a dense MLP that this rank computes for an absent `primary`. They may be empty.
-    pub fn get_standby_channels(&self, primary: NodeId, ffn_size: usize) -> Range<usize> {
-        self.split_among_peers(primary, self.get_primary_channels(primary, ffn_size), get_slice_width(ffn_size))
+    /// Returns the channels of a dense MLP in `portion`. They may be empty.
+    pub fn get_standby_channels(&self, portion: StandbyPortion, ffn_size: usize) -> Range<usize> {
+        self.split_among_peers(portion, self.get_primary_channels(portion.primary, ffn_size), get_slice_width(ffn_size))
     }
 
-    /// Returns the token IDs whose logits this rank computes for an absent `primary`. They may be empty.
-    pub fn get_standby_vocabulary(&self, primary: NodeId) -> Range<usize> {
-        self.split_among_peers(primary, self.get_primary_vocabulary(primary), PANEL_WIDTH)
+    /// Returns the token IDs in `portion`. They may be empty.
+    pub fn get_standby_vocabulary(&self, portion: StandbyPortion) -> Range<usize> {
+        self.split_among_peers(portion, self.get_primary_vocabulary(portion.primary), PANEL_WIDTH)
     }
 
     /// Returns the token IDs of a row of this rank's logits, in their order.
-    pub fn list_vocabulary(&self, assignment: &Assignment) -> [Range<usize>; 2] {
-        match assignment.absent_node {
-            None => [self.vocabulary.clone(), 0..0],
-            Some(node) if node == self.rank => [0..0, 0..0],
-            Some(node) => [self.vocabulary.clone(), self.get_standby_vocabulary(node)],
+    pub fn list_vocabulary(&self, &Assignment { absent_nodes, .. }: &Assignment) -> Vec<Range<usize>> {
+        if absent_nodes.contains(self.rank) {
+            return Vec::new();
         }
+        let portions = self.list_standby_portions(absent_nodes).map(|portion| self.get_standby_vocabulary(portion));
+        std::iter::once(self.vocabulary.clone()).chain(portions).collect()
     }
 }
 
@@ -62,26 +99,22 @@ impl RankShare {
 /// what it owns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
-    /// The node that computes nothing. All other nodes must be in `standby_nodes`.
-    pub absent_node: Option<NodeId>,
+    /// The nodes that compute nothing, at most `RankShare::max_absent_count`. All others must be in `standby_nodes`.
+    pub absent_nodes: NodeSet,
     /// The nodes that have loaded their standby copies.
     pub standby_nodes: NodeSet,
     /// For each node, the relative time that it needs for an expert weight. With `None`, only the experts of
-    /// `absent_node` move.
+    /// `absent_nodes` move.
     pub expert_costs: Option<[u16; MAX_RANK_COUNT]>,
 }
 
-/// The parts of one expert that a rank computes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ExpertParts {
-    pub has_own_part: bool,
-    pub has_standby_part: bool,
-}
+/// Which parts of one expert a rank computes: its own, and then each of its standby copies.
+pub type ExpertParts = [bool; 1 + MAX_ABSENT_COUNT];
 
 impl Assignment {
     /// Returns the nodes that compute, of a group of `node_count`.
     pub fn get_participants(&self, node_count: usize) -> NodeSet {
-        NodeSet::from_count(node_count) - NodeSet::from_iter(self.absent_node)
+        NodeSet::from_count(node_count) - self.absent_nodes
     }
 
     /// Returns the parts that `node` computes of each of `experts`, which are pairs of an expert index and a row count.
@@ -95,9 +128,9 @@ impl Assignment {
         channel_counts: &[usize],
         experts: &[(usize, usize)],
     ) -> Vec<ExpertParts> {
-        let mut parts = vec![ExpertParts { has_own_part: true, has_standby_part: false }; experts.len()];
+        let mut parts = vec![[true, false, false]; experts.len()];
         let node_count = channel_counts.len();
-        if node_count == 1 || self.absent_node.is_none() && self.expert_costs.is_none() {
+        if node_count == 1 || self.absent_nodes.is_empty() && self.expert_costs.is_none() {
             return parts;
         }
         let participants = self.get_participants(node_count);
@@ -107,19 +140,21 @@ impl Assignment {
             |work: u64, primary: NodeId, holder: NodeId| work * channel_counts[primary] as u64 * costs[holder];
         let total_work: u64 = experts.iter().map(|&(_, row_count)| get_work(row_count)).sum();
         let mut times: Vec<_> = (0..node_count).map(|primary| get_time(total_work, primary, primary)).collect();
-        let mut move_part = |times: &mut [u64], index: usize, primary: NodeId, holder: NodeId| {
-            let work = get_work(experts[index].1);
+        let mut move_part = |times: &mut [u64], index: usize, primary: NodeId, copy_index: usize| {
+            let (holder, work) =
+                (get_standby_node(primary, experts[index].0, copy_index, node_count), get_work(experts[index].1));
             times[primary] -= get_time(work, primary, primary);
             times[holder] += get_time(work, primary, holder);
-            parts[index].has_own_part &= primary != node;
-            parts[index].has_standby_part |= holder == node;
+            parts[index][0] &= primary != node;
+            parts[index][1 + copy_index] |= holder == node;
         };
-        if let Some(primary) = self.absent_node {
+        for primary in self.absent_nodes {
             for (index, &(expert_index, _)) in experts.iter().enumerate() {
-                move_part(&mut times, index, primary, get_standby_node(primary, expert_index, node_count));
+                let first_holder = get_standby_node(primary, expert_index, 0, node_count);
+                move_part(&mut times, index, primary, usize::from(self.absent_nodes.contains(first_holder)));
             }
         }
-        // The experts of one class have the same standby nodes. Each primary passes them on in their order.
+        // The experts of one class have the same holders of copy 0. Each primary passes them on in their order.
         let mut classes = vec![Vec::new(); node_count - 1];
         (0..).zip(experts).for_each(|(index, (expert_index, _))| classes[expert_index % (node_count - 1)].push(index));
         let mut moved_counts = [[0; MAX_RANK_COUNT]; MAX_RANK_COUNT];
@@ -129,17 +164,16 @@ impl Assignment {
             let find_move = |&primary: &NodeId| {
                 let moves = classes.iter().enumerate().filter_map(|(class, indexes)| {
                     let index: usize = *indexes.get(moved_counts[primary][class])?;
-                    let holder = get_standby_node(primary, class, node_count);
+                    let holder = get_standby_node(primary, class, 0, node_count);
                     let end_time = times[holder] + get_time(get_work(experts[index].1), primary, holder);
-                    (holders.contains(holder) && end_time < times[primary])
-                        .then_some((end_time, primary, class, index, holder))
+                    (holders.contains(holder) && end_time < times[primary]).then_some((end_time, primary, class, index))
                 });
                 moves.min()
             };
             primaries.sort_by_key(|&node| times[node]);
-            let Some((_, primary, class, index, holder)) = primaries.iter().rev().find_map(find_move) else { break };
+            let Some((_, primary, class, index)) = primaries.iter().rev().find_map(find_move) else { break };
             moved_counts[primary][class] += 1;
-            move_part(&mut times, index, primary, holder);
+            move_part(&mut times, index, primary, 0);
         }
         parts
     }
@@ -165,14 +199,14 @@ mod tests {
         let parts: Vec<_> = (0..8).map(|node| assignment.assign_experts(node, &CHANNEL_COUNTS, &experts)).collect();
         let mut times = vec![0; 8];
         for (index, &(expert_index, row_count)) in experts.iter().enumerate() {
-            for primary in 0..8 {
-                let holder = get_standby_node(primary, expert_index, 8);
-                let is_moved = parts[holder][index].has_standby_part;
-                assert_ne!(parts[primary][index].has_own_part, is_moved);
-                assert!(!is_moved || assignment.standby_nodes.contains(holder));
-                let node = if is_moved { holder } else { primary };
+            for (primary, channel_count) in CHANNEL_COUNTS.into_iter().enumerate() {
+                let holders =
+                    [primary].into_iter().chain([0, 1].map(|copy| get_standby_node(primary, expert_index, copy, 8)));
+                let nodes = holders.enumerate().filter(|&(part, holder)| parts[holder][index][part]);
+                let [(_, node)] = Vec::from_iter(nodes)[..] else { panic!("expert {expert_index} of node {primary}") };
+                assert!(node == primary || assignment.standby_nodes.contains(node));
                 let cost = assignment.expert_costs.map_or(1, |costs| u64::from(costs[node]));
-                times[node] += (EXPERT_READ_ROW_COUNT + row_count as u64) * CHANNEL_COUNTS[primary] as u64 * cost;
+                times[node] += (EXPERT_READ_ROW_COUNT + row_count as u64) * channel_count as u64 * cost;
             }
         }
         times
@@ -188,10 +222,23 @@ mod tests {
     fn the_peers_of_an_absent_node_finish_together() {
         for absent_node in 0..8 {
             let standby_nodes = NodeSet::from_count(8).without(absent_node);
-            let mut times =
-                compute_times(Assignment { absent_node: Some(absent_node), standby_nodes, expert_costs: None });
+            let mut times = compute_times(Assignment {
+                absent_nodes: NodeSet::from_node(absent_node),
+                standby_nodes,
+                expert_costs: None,
+            });
             assert_eq!(times.remove(absent_node), 0);
             assert_balanced(&times);
+        }
+    }
+
+    #[test]
+    fn the_peers_of_two_absent_nodes_finish_together() {
+        for absent_nodes in (0..8).flat_map(|high| (0..high).map(move |low| NodeSet::from_iter([low, high]))) {
+            let standby_nodes = NodeSet::from_count(8) - absent_nodes;
+            let times = compute_times(Assignment { absent_nodes, standby_nodes, expert_costs: None });
+            assert!(absent_nodes.iter().all(|node| times[node] == 0));
+            assert_balanced(&Vec::from_iter(standby_nodes.iter().map(|node| times[node])));
         }
     }
 
@@ -199,8 +246,11 @@ mod tests {
     fn experts_leave_slow_nodes_only_for_loaded_standby_copies() {
         let mut costs = [100; MAX_RANK_COUNT];
         (costs[2], costs[5]) = (300, 150);
-        let assignment =
-            Assignment { absent_node: None, standby_nodes: NodeSet::from_count(8), expert_costs: Some(costs) };
+        let assignment = Assignment {
+            absent_nodes: NodeSet::EMPTY,
+            standby_nodes: NodeSet::from_count(8),
+            expert_costs: Some(costs),
+        };
         assert_balanced(&compute_times(assignment));
         let unmoved_times = compute_times(Assignment { standby_nodes: NodeSet::EMPTY, ..assignment });
         let times = compute_times(Assignment { standby_nodes: NodeSet::from_node(3), ..assignment });

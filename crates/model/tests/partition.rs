@@ -1,6 +1,6 @@
 //! Every head, channel and token has exactly one primary, for every rank count.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, ModelConfig, OpenOptions, generate_model};
 use caldera_model::{Assignment, AttentionSplit, MAX_RANK_COUNT, Partition, RankShare, get_slice_width};
@@ -54,15 +54,33 @@ fn shares_cover_the_model_once() {
 
 #[test]
 fn standby_copies_cover_any_absent_rank_once() {
+    assert_absences_are_covered(1, 2..=MAX_RANK_COUNT, |count| (0..count).map(NodeSet::from_node).collect());
+}
+
+#[test]
+fn standby_copies_cover_any_two_absent_ranks_once() {
+    let list_pairs =
+        |count| (0..count).flat_map(|high| (0..=high).map(move |low| NodeSet::from_iter([low, high]))).collect();
+    assert_absences_are_covered(2, 5..=17, list_pairs);
+}
+
+fn assert_absences_are_covered(
+    max_absent_count: usize,
+    rank_counts: RangeInclusive<usize>,
+    list_absences: fn(usize) -> Vec<NodeSet>,
+) {
     for (head_count, kv_head_count, vocabulary_size) in
         [(32, 4, 1003), (128, 8, 16), (9, 3, 49_155), (7, 1, 100), (5, 5, 100)]
     {
         let config = create_config(head_count, kv_head_count, vocabulary_size);
-        for (rank_count, absent_rank) in
-            (2..=MAX_RANK_COUNT.min(vocabulary_size)).flat_map(|count| (0..count).map(move |rank| (count, rank)))
+        let rank_counts = rank_counts.clone().filter(|&count| count <= vocabulary_size);
+        for (rank_count, absent_nodes) in
+            rank_counts.flat_map(|count| list_absences(count).into_iter().map(move |nodes| (count, nodes)))
         {
-            let (members, work_shares) = (NodeSet::from_count(rank_count).without(absent_rank), [4, 3, 3].repeat(11));
-            let partition = Partition::with_work_shares(&config, &work_shares[..rank_count], members).unwrap();
+            let (members, work_shares) = (NodeSet::from_count(rank_count) - absent_nodes, [4, 3, 3].repeat(11));
+            let partition =
+                Partition::with_max_absent_count(&config, &work_shares[..rank_count], members, max_absent_count)
+                    .unwrap();
             let assert_covered = |count: usize, list_ranges: &dyn Fn(&RankShare) -> Vec<Range<usize>>| {
                 let mut ranges: Vec<_> =
                     members.iter().flat_map(|rank| list_ranges(partition.get_share(rank))).collect();
@@ -76,10 +94,14 @@ fn standby_copies_cover_any_absent_rank_once() {
                     .map(|group| share.stored_heads.start + group.start..share.stored_heads.start + group.end)
                     .collect()
             });
-            let assignment = Assignment { absent_node: Some(absent_rank), ..Assignment::default() };
-            assert_covered(vocabulary_size, &|share| share.list_vocabulary(&assignment).into());
+            let assignment = Assignment { absent_nodes, ..Assignment::default() };
+            assert_covered(vocabulary_size, &|share| share.list_vocabulary(&assignment));
             assert_covered(1536, &|share| {
-                vec![share.get_ffn_channels(1536), share.get_standby_channels(absent_rank, 1536)]
+                let portions = share.list_standby_portions(absent_nodes);
+                portions
+                    .map(|portion| share.get_standby_channels(portion, 1536))
+                    .chain([share.get_ffn_channels(1536)])
+                    .collect()
             });
             assert!((0..kv_head_count).all(|kv_head| !(partition.get_kv_holders(kv_head) & members).is_empty()));
         }

@@ -56,6 +56,7 @@ pub struct MemoryDemand<'a> {
     pub peak_token_count: usize,
     /// `Some(true)` holds standby copies if they fit at all, and `None` only if they leave enough for KV and steps.
     pub standby_copies: Option<bool>,
+    pub max_missing_count: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -145,7 +146,8 @@ impl MemoryDemand<'_> {
     ) -> Result<MemoryPlan> {
         let (checkpoint, config) = (self.checkpoint, self.checkpoint.get_config());
         let standby_nodes = if has_standby_copies { NodeSet::from_node(self.rank) } else { NodeSet::EMPTY };
-        let partition = Partition::with_work_shares(config, self.work_shares, standby_nodes)?;
+        let partition =
+            Partition::with_max_absent_count(config, self.work_shares, standby_nodes, self.max_missing_count)?;
         let share = partition.get_share(self.rank);
         let weight_byte_count = RankWeights::predict_byte_count(checkpoint, share);
         let standby_byte_count = StandbyWeights::predict_byte_count(checkpoint, share);

@@ -67,8 +67,8 @@ pub fn predict_loading_peak(config: &ModelConfig, step_row_count: usize) -> usiz
 
 /// Returns the peak beyond `predict_resident_byte_count`, with steps of up to `step_row_count` rows.
 pub fn predict_serving_peak(config: &ModelConfig, share: &RankShare, step_row_count: usize) -> usize {
-    // With standby copies, a rank may also compute the share of another one.
-    let share_count = 1 + usize::from(share.has_standby_copies);
+    // With standby copies, a rank may also compute the shares of others.
+    let share_count = 1 + share.count_standby_copies();
     let count_channels = |ffn_size| share_count * share.get_ffn_channels(ffn_size).len();
     let expert_channel_count =
         config.experts.as_ref().map_or(0, |experts| experts.active_count * count_channels(experts.ffn_size));

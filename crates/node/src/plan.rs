@@ -164,6 +164,7 @@ ByteSize(self.request_byte_count as u64)
             sharing_node_count: if is_local && settings.memory_limit.is_none() { work_shares.len() } else { 1 },
             peak_token_count: Self::count_peak_tokens(checkpoint.get_config(), scheduler.peak_session_count),
             standby_copies: settings.standby_copies.or((settings.max_missing_nodes > Some(0)).then_some(true)),
+            max_missing_count: config.get_max_missing_count(),
         };
         let memory = plan_memory(&demand, &settings)?;
         scheduler.max_step_row_count = memory.max_step_row_count;
@@ -180,6 +181,7 @@ ByteSize(self.request_byte_count as u64)
             pool,
             numerics,
             has_standby_copies: memory.has_standby_copies,
+            max_missing_count: config.get_max_missing_count(),
             kv_memory_byte_count: memory.kv_byte_count,
             cache_directory: settings.cache_directory.clone().filter(|_| !checkpoint.is_generated()),
             scheduler,

@@ -21,7 +21,7 @@ pub struct Share {
 
 #[derive(Clone, Default)]
 pub struct ShareSlices {
-    /// For the data directory. Those of all nodes but any one contain the whole model.
+    /// For the data directory. Those of all nodes but any `max_missing_count`, or any one, contain the whole model.
     pub durable: SliceSet,
     /// For the cache directory: the other slices that every rank loads.
     pub cached: SliceSet,
@@ -35,7 +35,13 @@ impl Share {
         let (mut loaded, mut replicated) = (SliceSet::new(), create_set(0..grid.slice_count));
         if !is_draft {
             let find_slices = |checkpoint: &Checkpoint, work_shares: &[usize], rank, standby_nodes| {
-                let partition = Partition::with_work_shares(checkpoint.get_config(), work_shares, standby_nodes)?;
+                let max_missing_count = if work_shares.len() == rank_count { self.max_missing_count } else { 0 };
+                let partition = Partition::with_max_absent_count(
+                    checkpoint.get_config(),
+                    work_shares,
+                    standby_nodes,
+                    max_missing_count,
+                )?;
                 anyhow::Ok(grid.find_slices(&list_share_areas(checkpoint, partition.get_share(rank))))
             };
             loaded = find_slices(checkpoint, &self.work_shares, self.rank, NodeSet::from_count(rank_count))?;

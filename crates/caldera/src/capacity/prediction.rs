@@ -230,6 +230,7 @@ impl<'a> Planner<'a> {
             sharing_node_count: 1,
             peak_token_count: NodePlan::count_peak_tokens(self.steps.get_config(), self.target.session_count),
             standby_copies: None,
+            max_missing_count: 0,
         };
         let plan = demand.plan_memory().with_context(|| format!("the model does not fit on rank {rank}"))?;
         Ok(RankMemory {

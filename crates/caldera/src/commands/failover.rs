@@ -56,7 +56,8 @@ pub async fn run(
     // No node gets the waiver unless all of them can.
     for status in try_join_all(members.iter().map(get_status)).await? {
         ensure!(
-            status.state == GroupState::Forming || status.excluded_rank.is_some_and(|rank| absent_nodes.contains(rank)),
+            status.state == GroupState::Forming
+                || absent_nodes.iter().all(|rank| status.excluded_ranks.contains(&rank)),
             "{absent_name} is a member of a serving group; stop it first"
         );
     }

@@ -74,8 +74,8 @@ pub struct InitArguments {
     /// The data directory on the machines. Each node uses a subdirectory with its name
     #[arg(long, value_name = "DIR", default_value = "/var/lib/caldera", requires = "nodes")]
     data_dir: PathBuf,
-    /// 1 lets the other machines serve while one is down [default: 0]
-    #[arg(long, value_name = "0|1")]
+    /// How many machines may be down while the others serve [default: 0]
+    #[arg(long, value_name = "0|1|2")]
     max_missing_nodes: Option<usize>,
     /// A further DNS name or IP address for every API certificate, such as that of a load balancer. Later runs keep
     /// the names, unless they give others

@@ -134,7 +134,7 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         RequestAction::Delete => {
             println!("Deleted {} request(s) on every node of the group.", listings.len());
             let status = OperatorClient::new(cluster.load_whole_config()?)?.get_any_status().await?;
-            let excluded_names = Vec::from_iter(status.get_excluded_name().map(str::to_owned));
+            let excluded_names = Vec::from_iter(status.list_excluded_names().map(str::to_owned));
             for name in status.store.map_or(excluded_names, |store| store.unreached_nodes) {
                 println!("{name} is absent, and keeps its copies until it rejoins.");
             }

@@ -133,7 +133,10 @@ fn print_group(status: &ClusterStatus) {
     let ClusterStatus { state, model, weight_type, reporting_node, .. } = status;
     let epoch = status.epoch.map(|epoch| format!(", epoch {epoch}")).unwrap_or_default();
     let node_count = status.nodes.len();
-    let members = status.excluded_rank.map(|_| format!("{} of ", node_count - 1)).unwrap_or_default();
+    let members = status
+        .excluded_rank
+        .map(|_| format!("{} of ", node_count - status.excluded_ranks.len().max(1)))
+        .unwrap_or_default();
     let model = if model.is_empty() { "no model yet".to_owned() } else { format!("{model} ({weight_type})") };
     println!("{}: {model} on {members}{node_count} nodes{epoch} (as seen by {reporting_node})", state.get_name());
     if let Some(warning) = &status.warning {

@@ -117,8 +117,8 @@ pub struct GroupArguments {
     /// A small model with the same tokenizer, which proposes tokens. The output is the same
     #[arg(long, value_name = "PATH|hf:REPO|generated:SHAPE", conflicts_with = "no_speculation")]
     draft_model: Option<String>,
-    /// 1 lets the other nodes serve while one is down [default: 0]
-    #[arg(long, value_name = "0|1")]
+    /// How many nodes may be down while the others serve [default: 0]
+    #[arg(long, value_name = "0|1|2")]
     max_missing_nodes: Option<usize>,
     /// Wait for a paused rank instead of planning the step again without it
     #[arg(long)]

@@ -74,6 +74,36 @@ fn streams_continue_without_a_killed_leader_or_a_frozen_worker_and_no_survivor_r
 }
 
 #[test]
+fn streams_continue_while_a_machine_dies_during_the_maintenance_of_another() {
+    let mut site = start_site(5, "mesh", 2);
+    let wait_for_absences = |site: &Site, ranks: &[usize]| {
+        wait_until(TIMEOUT, "the others serve", || site.is_healthy(4) && site.get_status(4).excluded_ranks == ranks);
+    };
+    let mut stream = site.open_stream(4, 90, 400);
+    stream.read_tokens(5).unwrap();
+    get_text(site.run_on_machine(1, "drain --node ws1"), true);
+    site.stop_node(1, Signal::TERM);
+    site.stop_node(0, Signal::KILL);
+    wait_for_absences(&site, &[0, 1]);
+    let text = get_text(site.run_on_machine(4, "status"), true);
+    assert!(text.contains("on 3 of 5 nodes") && text.contains("serving without ws0, ws1"), "{text}");
+    let deleted_stream = site.open_stream(3, 10, 5);
+    let url = site.get_url(2, &format!("/v1/requests/{}", deleted_stream.id));
+    site.finish_stream(deleted_stream);
+    let deletion: serde_json::Value = site.http.delete(url).send().unwrap().json().unwrap();
+    assert_eq!(deletion["absent_nodes"], serde_json::json!(["ws0", "ws1"]));
+    stream.read_tokens(200).unwrap();
+    site.start_node(1);
+    wait_for_absences(&site, &[0]);
+    assert!(site.stop_node(2, Signal::TERM));
+    wait_for_absences(&site, &[0, 2]);
+    site.finish_stream(stream);
+    site.verify_outputs();
+    site.stop_node(3, Signal::KILL);
+    site.wait_for_problem(4, HALT_TIMEOUT, "missing: ws0 (rank 0), ws2 (rank 2), ws3 (rank 3)");
+}
+
+#[test]
 fn default_group_refuses_until_the_operator_runs_failover() {
     let mut site = start_site(4, "mesh", 0);
     assert!(get_text(site.run_on_machine(1, "failover --without ws0"), false).contains("stop it first"));

@@ -31,7 +31,7 @@ pub enum Obstacle {
     TooManyAbsent,
     /// The members' working cables do not form a connected graph.
     NoCablePath,
-    /// The node has not loaded the standby copies of the absent node's weights.
+    /// The node has not loaded the standby copies of the absent nodes' weights.
     NotCovering(NodeId),
     /// `max_missing_nodes` is 0, and the members do not hold one waiver.
     NotPermitted,

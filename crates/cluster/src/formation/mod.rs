@@ -168,9 +168,9 @@ impl Formation {
         self.own.epoch.as_ref().map_or(NodeSet::EMPTY, |epoch| epoch.members)
     }
 
-    /// Returns the node that the current epoch lacks.
-    pub fn get_excluded_node(&self) -> Option<NodeId> {
-        (self.rules.get_all_nodes() - self.own.epoch.as_ref()?.members).first()
+    /// Returns the nodes that the current epoch lacks.
+    pub fn get_excluded_nodes(&self) -> NodeSet {
+        self.own.epoch.as_ref().map_or(NodeSet::EMPTY, |epoch| self.rules.get_all_nodes() - epoch.members)
     }
 
     /// Returns `Epoch::may_lack_writes` of the current epoch.
@@ -194,9 +194,22 @@ impl Formation {
         self.get_channel(id)?.round_trip_ns
     }
 
-    /// Returns why all nodes but `absent_node` cannot form an epoch.
+    /// Returns why the others cannot form an epoch without `absent_node`. It may lack those that are absent already.
     pub fn check_group_without(&self, absent_node: NodeId) -> Result<(), Obstacle> {
-        self.check_group_without_nodes(NodeSet::from_node(absent_node))
+        let is_unavailable = |&node: &NodeId| self.get_announcement(node).is_none_or(|node| !node.is_available);
+        let unavailable_nodes: NodeSet = self.rules.get_all_nodes().iter().filter(is_unavailable).collect();
+        let absent_nodes = (self.get_excluded_nodes() | unavailable_nodes).with(absent_node);
+        match self.check_group_without_nodes(NodeSet::from_node(absent_node)) {
+            Err(_) if (2..=self.rules.store_quorum.max_missing_count).contains(&absent_nodes.len()) => {
+                self.check_group_without_nodes(absent_nodes)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns why the other members of the current epoch cannot form one by themselves.
+    pub fn check_members_without(&self, member: NodeId) -> Result<(), Obstacle> {
+        self.check_group_without_nodes(self.get_excluded_nodes().with(member))
     }
 
     pub fn check_group_without_nodes(&self, absent_nodes: NodeSet) -> Result<(), Obstacle> {
@@ -207,9 +220,9 @@ impl Formation {
         self.rules.store_quorum
     }
 
-    /// Returns how much longer the excluded node must stay ready until it returns, or `None` if it is not ready.
-    pub fn get_readmission_delay_ns(&self, now_ns: u64) -> Option<u64> {
-        self.readmission.get_remaining_delay_ns(self.get_excluded_node()?, now_ns)
+    /// Returns how much longer the excluded `node` must stay ready until it returns, or `None` if it is not ready.
+    pub fn get_readmission_delay_ns(&self, node: NodeId, now_ns: u64) -> Option<u64> {
+        self.readmission.get_remaining_delay_ns(node, now_ns)
     }
 
     /// Returns whether this node is in an epoch without a stall, and has a recent echo on every channel to a member.
@@ -335,7 +348,7 @@ impl Formation {
                 self.own.served_epoch_counter = self.own.last_epoch_counter;
             }
             self.readmission.record_serving_epoch(self.get_members(), now_ns);
-            self.own.waiver = self.own.waiver.filter(|_| self.get_excluded_node().is_some());
+            self.own.waiver = self.own.waiver.filter(|_| !self.get_excluded_nodes().is_empty());
         }
         self.update_and_announce(now_ns, |_| false);
     }
@@ -544,25 +557,6 @@ impl Formation {
         let disabled_cables = self.rules.select_disabled_cables(members, &self.list_announcements())?;
         let (leader, nonces) = (self.choose_leader(members)?, nodes.iter().map(|node| node.nonce).collect());
         Some(Epoch { counter, members, leader, disabled_cables, nonces, may_lack_writes, has_pending_change })
-    }
-
-    /// The leader of a healthy reduced epoch ends it only for a full group that is ready to form.
-    fn update_readmission(&mut self, now_ns: u64) {
-        let (excluded_node, all_nodes) = (self.get_excluded_node(), self.rules.get_all_nodes());
-        let candidate = excluded_node.and_then(|node| self.get_announcement(node));
-        let has_copy = |candidate: &Announcement| candidate.copied_epoch_counter == Some(self.own.last_epoch_counter);
-        let is_ready = candidate
-            .is_some_and(|candidate| candidate.preferred_members == Some(all_nodes) && has_copy(candidate))
-            && self.rules.check_members(all_nodes, &self.list_announcements()).is_ok();
-        self.readmission.record_readiness(is_ready, now_ns);
-        if let Some(peer_rank) = excluded_node
-            && self.own.stage == Stage::Serving
-            && self.get_leader() == Some(self.node)
-            && self.get_readmission_delay_ns(now_ns) == Some(0)
-        {
-            let reason = self.create_end_reason(EndCause::Readmitting { peer_rank }, now_ns);
-            self.leave_epoch(reason, now_ns);
-        }
     }
 
     fn update_own_announcement(&mut self, now_ns: u64) {

@@ -158,7 +158,7 @@ impl Membership {
         let get_digest =
             |report: &NodeReport| report.api_key_digest.filter(|&digest| report.saved_api_key_digest == Some(digest));
         let state = self.lock_state();
-        let unmerged_node = state.formation.get_excluded_node().filter(|_| state.formation.may_lack_writes());
+        let unmerged_node = state.formation.get_excluded_nodes().first().filter(|_| state.formation.may_lack_writes());
         let digest = state.find_common_digest(get_digest).filter(|_| state.get_confirmation_delay().is_zero())?;
         let unreadable_file_node = state.reports[self.rank].as_ref()?.unreadable_key_file_nodes.first();
         Some(ConfirmedDigest { digest, unmerged_node, unreadable_file_node })
@@ -168,7 +168,7 @@ impl Membership {
 impl State {
     /// Returns how much longer the excluded node may use its keys, if it has not noticed the end of its epoch.
     fn get_confirmation_delay(&self) -> Duration {
-        let epoch = self.epoch.as_ref().filter(|_| self.formation.get_excluded_node().is_some());
+        let epoch = self.epoch.as_ref().filter(|_| !self.formation.get_excluded_nodes().is_empty());
         let end_ns = epoch.map_or(0, |epoch| epoch.started_ns + SILENCE_TIMEOUT_NS);
         Duration::from_nanos(end_ns.saturating_sub(get_monotonic_ns()))
     }

@@ -64,11 +64,6 @@ impl State {
         let excess_duration = Duration::from_nanos(formation_ns).saturating_sub(FAST_FORMATION_DURATION);
         (2 * excess_duration).saturating_sub(self.get_silence_timeout())
     }
-
-    fn check_group_without_leader(&self, leader: NodeId) -> Result<(), Obstacle> {
-        let excluded_node = self.formation.get_excluded_node();
-        excluded_node.map_or(self.formation.check_group_without(leader), |node| Err(Obstacle::Unavailable(node)))
-    }
 }
 
 impl Membership {
@@ -93,7 +88,7 @@ impl Membership {
                 _ = &mut answer => continue,
                 () = self.wait_for_silence(witnesses, State::get_silence_timeout) => {}
             }
-            let check_group = || self.lock_state().check_group_without_leader(leader);
+            let check_group = || self.lock_state().formation.check_members_without(leader);
             let wait_for_handover = async {
                 if !self.lock_state().get_handover_delay().is_zero() {
                     self.wait_for_silence(witnesses, State::get_handover_delay).await;

@@ -132,7 +132,7 @@ impl Membership {
                 }
                 let is_handover_possible = !matches!(self.check_handover(&state), Err(HandoverObstacle::Permanent(_)));
                 let awaits_handover = is_member
-                    && expects_all_nodes
+                    && (expects_all_nodes || formation.check_group_without(self.rank).is_ok())
                     && is_handover_possible
                     && !self.find_drain_command(&state).is_draining;
                 let open_response_count = state.maintenance.open_responses.len();

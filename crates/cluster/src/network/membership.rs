@@ -336,11 +336,9 @@ impl Membership {
         let epoch_counter = state.formation.get_own_announcement().last_epoch_counter;
         let subject = self.config.get_subject();
         let formation_ms = formation_ns / 1_000_000;
-        match state.formation.get_excluded_node().map(|node| &self.config.nodes[node].name) {
-            Some(name) => {
-                tracing::warn!(epoch = epoch_counter, formation_ms, "the {subject} is serving without {name}")
-            }
-            None => tracing::info!(epoch = epoch_counter, formation_ms, "the {subject} is serving"),
+        match self.config.join_names(state.formation.get_excluded_nodes()).as_str() {
+            "" => tracing::info!(epoch = epoch_counter, formation_ms, "the {subject} is serving"),
+            names => tracing::warn!(epoch = epoch_counter, formation_ms, "the {subject} is serving without {names}"),
         }
         state.last_formation_ns = Some(formation_ns);
         self.update_drain_state(&mut state);

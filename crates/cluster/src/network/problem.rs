@@ -36,22 +36,36 @@ impl Membership {
         }
     }
 
-    /// Returns why the current epoch lacks `node`.
-    pub(super) fn describe_exclusion(&self, state: &State, node: NodeId) -> String {
-        let cause = match state.formation.get_readmission_delay_ns(get_monotonic_ns()) {
-            Some(delay_ns) => {
-                format!("it has failed repeatedly, and rejoins in {} s", delay_ns.div_ceil(1_000_000_000))
+    /// Returns why the current epoch lacks nodes, of which `first_node` is one.
+    pub(super) fn describe_exclusion(&self, state: &State, first_node: NodeId) -> String {
+        let nodes = state.formation.get_excluded_nodes();
+        let get_delay = |node| Some((state.formation.get_readmission_delay_ns(node, get_monotonic_ns())?, node));
+        let cause = match nodes.iter().filter_map(get_delay).min() {
+            Some((delay_ns, node)) => {
+                let subject = if nodes.len() == 1 { "it" } else { &self.config.nodes[node].name };
+                format!("{subject} has failed repeatedly, and rejoins in {} s", delay_ns.div_ceil(1_000_000_000))
             }
             None => (self.describe_fault(state, &self.list_node_statuses(state)))
-                .unwrap_or_else(|| describe_copy(state, node)),
+                .unwrap_or_else(|| describe_copy(state, first_node)),
         };
-        let name = &self.config.nodes[node].name;
+        let name = self.config.join_names(nodes);
         match state.formation.may_lack_writes() {
             true => format!(
                 "serving without {name}: {cause}; {name} may hold newer requests, so unknown IDs get status 503"
             ),
             false => format!("serving without {name}: {cause}"),
         }
+    }
+
+    /// Names two nodes that `max_missing_nodes` permits to be absent together, although the others then have no path of cables.
+    pub(super) fn describe_cable_partition(&self) -> Option<String> {
+        let rules = (self.config.get_max_missing_count() > 1).then(|| self.config.create_group_rules())?;
+        let all_nodes = rules.get_all_nodes();
+        let mut lists =
+            all_nodes.iter().flat_map(|high| (0..high).map(move |low| all_nodes.without(low).without(high)));
+        let members = lists
+            .find(|&members| !rules.get_neighbors(0).is_empty() && rules.find_reachable_nodes(members) != members)?;
+        Some(format!("no path of cables joins the others without {}", self.config.join_names(all_nodes - members)))
     }
 
     /// Returns what prevents a full group.

@@ -99,12 +99,11 @@ impl StallWatch {
 }
 
 impl TickView<'_> {
-    /// Returns whether the group is full, and the other members could form one without a stall.
+    /// Returns whether the other members could form a group without a stall.
     fn can_others_serve(&self) -> bool {
         let formation = self.formation;
         let is_stalled = |peer| formation.get_announcement(peer).is_some_and(|peer| peer.is_stalled);
-        formation.get_excluded_node().is_none()
-            && formation.check_group_without(self.node).is_ok()
+        formation.check_members_without(self.node).is_ok()
             && !formation.get_members().without(self.node).iter().any(is_stalled)
     }
 

@@ -22,7 +22,8 @@ impl Membership {
         let (state, now_ns) = (self.lock_state(), get_monotonic_ns());
         let own = state.formation.get_own_announcement();
         let nodes = self.list_node_statuses(&state);
-        let (leader_rank, excluded_rank) = (state.formation.get_leader(), state.formation.get_excluded_node());
+        let (leader_rank, excluded_nodes) = (state.formation.get_leader(), state.formation.get_excluded_nodes());
+        let excluded_rank = excluded_nodes.first();
         let full_names: Vec<_> = self.list_full_members(&state).collect();
         let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
@@ -62,7 +63,8 @@ impl Membership {
                 .or_else(|| describe_disabled_links(&links))
                 .or_else(|| describe_slow_links(&links))
                 .or_else(|| describe_slice_problem(&nodes))
-                .or_else(|| describe_memory_errors(&nodes)),
+                .or_else(|| describe_memory_errors(&nodes))
+                .or_else(|| self.describe_cable_partition()),
             reporting_node: self.credentials.name.clone(),
             model: self.local.get_model_name().unwrap_or_else(|| self.model_name.clone()),
             weight_type: self.local.get_weight_type().to_owned(),
@@ -79,6 +81,7 @@ impl Membership {
             missing_ranks: nodes.iter().filter(is_absent).map(|node| node.rank).collect(),
             leader_rank,
             excluded_rank,
+            excluded_ranks: excluded_nodes.iter().collect(),
             max_missing_nodes: self.config.get_max_missing_count(),
             covered_ranks: (0..nodes.len()).filter(can_be_lost).collect(),
             straggler_rank: (state.straggler_detector.get_straggler_rank())
@@ -98,7 +101,7 @@ impl Membership {
 
     fn list_full_members<'a>(&'a self, state: &'a State) -> impl Iterator<Item = &'a str> {
         let is_full = |&rank: &usize| state.reports[rank].as_ref().is_some_and(|report| report.is_disk_nearly_full);
-        let members = (0..state.reports.len()).filter(|&rank| Some(rank) != state.formation.get_excluded_node());
+        let members = (0..state.reports.len()).filter(|&rank| !state.formation.get_excluded_nodes().contains(rank));
         members.filter(is_full).map(|rank| self.config.nodes[rank].name.as_str())
     }
 
@@ -116,7 +119,7 @@ impl Membership {
         let is_excluded = if rank == self.rank {
             state.formation.find_epoch_without_self().is_some()
         } else {
-            state.formation.get_excluded_node() == Some(rank)
+            state.formation.get_excluded_nodes().contains(rank)
         };
         let node_state = match state.formation.get_announcement(rank).map(|announcement| announcement.stage) {
             None if refusal.is_some() => NodeState::Refused,

@@ -78,6 +78,15 @@ impl Simulation {
         simulation
     }
 
+    /// Returns a serving mesh of 5 to 8 nodes with `max_missing_nodes = 2`.
+    fn start_group_for_two_absences(seed: u64) -> Self {
+        let world = World::with_mesh_cables(5 + seed as usize % 4, 2);
+        let mut simulation = Self::with_world(seed, world, ChaCha8Rng::seed_from_u64(seed));
+        simulation.run_until(1000);
+        assert!(simulation.world.is_group_serving(), "seed {seed}");
+        simulation
+    }
+
     fn with_world(seed: u64, world: World, mut random: ChaCha8Rng) -> Self {
         let rank_count = world.processes.len();
         let next_tick_ms = (0..rank_count).map(|_| random.random_range(0..200)).collect();
@@ -504,9 +513,42 @@ fn flapping_node_is_readmitted_ever_later() {
 
 #[test]
 fn reduced_groups_lose_no_write_and_end_as_a_full_group() {
+    assert_recovery_from_random_faults(1500, Simulation::start_tolerant_group);
+}
+
+#[test]
+fn groups_without_two_nodes_lose_no_write_and_end_as_a_full_group() {
+    assert_recovery_from_random_faults(300, Simulation::start_group_for_two_absences);
+}
+
+#[test]
+fn others_serve_without_any_two_nodes_and_readmit_each_by_itself() {
+    run_seeds(200, |seed| {
+        let mut simulation = Simulation::start_group_for_two_absences(seed);
+        let (all_nodes, second_start_ms) =
+            (simulation.world.get_all_nodes(), simulation.random.random_range(100..250) * STEP_MS);
+        let mut ranks = Vec::from_iter(all_nodes);
+        ranks.shuffle(&mut simulation.random);
+        for (rank, start_ms, end_ms) in [(ranks[0], 1000, 5000), (ranks[1], second_start_ms, 7000)] {
+            let kinds = [
+                FaultKind::Pause { rank },
+                FaultKind::Partition { side: NodeSet::from_node(rank) },
+                FaultKind::Crash { rank, is_power_loss: simulation.random.random() },
+            ];
+            simulation.faults.push(Fault { kind: kinds[simulation.random.random_range(0..3)], start_ms, end_ms });
+        }
+        for (time_ms, absent_ranks) in [(second_start_ms + 1700, &ranks[..2]), (6000, &ranks[1..2]), (8000, &[])] {
+            simulation.run_until(time_ms);
+            let expected = all_nodes - absent_ranks.iter().copied().collect();
+            assert_eq!(simulation.world.find_serving_members(), Some(expected), "seed {seed}: {:?}", simulation.faults);
+        }
+    });
+}
+
+fn assert_recovery_from_random_faults(seed_count: u64, start_group: fn(u64) -> Simulation) {
     const MAX_READMISSION_MS: u64 = 70_000;
-    run_seeds(1500, |seed| {
-        let mut simulation = Simulation::start_tolerant_group(seed);
+    run_seeds(seed_count, |seed| {
+        let mut simulation = start_group(seed);
         let healed_ms = simulation.run_random_faults(2 + seed % 6);
         simulation.run_until(healed_ms + RECOVERY_LIMIT_MS);
         assert!(simulation.world.find_serving_members().is_some(), "seed {seed}: {:?}", simulation.faults);

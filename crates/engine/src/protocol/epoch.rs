@@ -8,6 +8,7 @@ use super::{DiskInventory, PageId, PageIdentity, PageTail, RequestTag};
 #[derive(Serialize, Deserialize)]
 pub struct RankReport {
     pub work_shares: Vec<usize>,
+    pub max_absent_count: usize,
     pub has_standby_copies: bool,
     pub is_standby_loaded: bool,
     pub max_step_row_count: usize,

@@ -22,16 +22,25 @@ pub struct Reports(Vec<(NodeId, RankReport)>);
 
 impl Reports {
     /// Returns an error unless the members together compute every slice once. No checksum would show that.
-    /// `messages` has the report of each rank, and `expected` the work shares of the leader.
-    pub fn decode_messages(messages: &[Vec<u8>], members: NodeSet, expected: &[usize]) -> Result<Self, EpochError> {
+    /// `messages` has the report of each rank, and `expected` and `max_absent_count` are the leader's.
+    pub fn decode_messages(
+        messages: &[Vec<u8>],
+        members: NodeSet,
+        expected: &[usize],
+        max_absent_count: usize,
+    ) -> Result<Self, EpochError> {
         let reports = members.iter().map(|node| Ok((node, decode_message(&messages[node], node)?)));
         let reports = Self(reports.collect::<Result<_, EpochError>>()?);
         if let Some((rank, report)) = reports.0.iter().find(|(_, report)| report.work_shares != *expected) {
             let (actual, expected) = (report.work_shares.clone(), expected.to_vec());
             return Err(EpochError::WorkShareMismatch { rank: *rank, actual, expected });
         }
+        if let Some(rank) = reports.select_nodes(|report| report.max_absent_count != max_absent_count).first() {
+            return Err(EpochError::AbsentCountMismatch { rank, expected: max_absent_count });
+        }
         let absent_nodes = NodeSet::from_count(expected.len()) - members;
-        let unprepared_nodes = reports.select_nodes(|report| !report.is_standby_loaded || absent_nodes.len() > 1);
+        let unprepared_nodes =
+            reports.select_nodes(|report| !report.is_standby_loaded || absent_nodes.len() > max_absent_count);
         match unprepared_nodes.first().filter(|_| !absent_nodes.is_empty()) {
             Some(rank) => Err(EpochError::StandbyCopiesMissing { rank, absent_nodes }),
             None => Ok(reports),

@@ -62,6 +62,8 @@ pub struct RankOptions {
     pub work_shares: Vec<usize>,
     /// The rank also stores the query heads and the KV of its replicas, and has a `StandbyLoader`.
     pub has_standby_copies: bool,
+    /// See `Partition::with_max_absent_count`.
+    pub max_missing_count: usize,
     pub kernels: Kernels,
     pub pool: PoolOptions,
     pub numerics: Numerics,
@@ -128,7 +130,12 @@ impl Rank {
         caldera_system::CpuTopology::detect().interleave_memory(&options.pool.cores);
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let standby_nodes = options.has_standby_copies.then_some(options.rank).into_iter().collect();
-        let partition = Partition::with_work_shares(checkpoint.get_config(), &options.work_shares, standby_nodes)?;
+        let partition = Partition::with_max_absent_count(
+            checkpoint.get_config(),
+            &options.work_shares,
+            standby_nodes,
+            options.max_missing_count,
+        )?;
         if !options.has_standby_copies {
             options.cache_directory.as_deref().into_iter().for_each(StandbyWeights::remove_cache);
         }
@@ -232,7 +239,7 @@ impl Rank {
     }
 
     /// Measures the links and tells the leader which KV pages survive. All members of the communicator's topology call
-    /// it at the start of an epoch. They are all ranks or all but one.
+    /// it at the start of an epoch. They lack at most `RankShare::max_absent_count` ranks.
     pub fn join_epoch(&mut self, communicator: &mut Communicator) -> Result<GroupLimits, EpochError> {
         self.fault.clone().map_or(Ok(()), Err)?;
         let (members, leader) = (communicator.get_topology().get_members(), communicator.get_topology().get_leader());
@@ -245,7 +252,7 @@ impl Rank {
         communicator.gather(&context.pool, &report, &mut reports)?;
         let mut message = Vec::new();
         if rank == leader {
-            let reports = Reports::decode_messages(&reports, members, &self.work_shares)?;
+            let reports = Reports::decode_messages(&reports, members, &self.work_shares, shard.share.max_absent_count)?;
             let planner = EpochPlanner {
                 shard,
                 partition: &self.create_partition(reports.list_standby_nodes()),
@@ -276,6 +283,7 @@ impl Rank {
         let runner = self.executor.get_runner();
         RankReport {
             work_shares: self.work_shares.clone(),
+            max_absent_count: runner.get_shard().share.max_absent_count,
             has_standby_copies: runner.get_shard().share.has_standby_copies,
             is_standby_loaded: is_standby_loaded(runner.get_shard()),
             max_step_row_count: self.leader_loop.get_options().max_step_row_count,
@@ -287,10 +295,12 @@ impl Rank {
     }
 
     fn create_partition(&self, standby_nodes: NodeSet) -> Partition {
-        let partition = Partition::with_work_shares(
-            &self.executor.get_runner().get_shard().config,
+        let shard = self.executor.get_runner().get_shard();
+        let partition = Partition::with_max_absent_count(
+            &shard.config,
             &self.work_shares,
             standby_nodes,
+            shard.share.max_absent_count,
         );
         partition.expect("the rank was loaded with these work shares")
     }

@@ -75,7 +75,7 @@ fn random_flips_in_every_kind_of_memory_give_no_wrong_token() {
                 _ => draw_page_bytes(&group.ranks[rank_index], generator.random_range(0..3), &mut generator),
             };
             flip_random_bit(bytes, &mut generator);
-            group.absent_rank = (kind == 1).then_some((rank_index + 1) % RANK_COUNT);
+            group.absent_ranks = NodeSet::from_iter((kind == 1).then_some((rank_index + 1) % RANK_COUNT));
             let is_detected = run_with_resumption(&mut group, &generation, &expected_tokens);
             let mut error_totals = list_error_totals(&group);
             assert!(error_totals.remove(rank_index) >= is_detected.into() && error_totals == [0; RANK_COUNT - 1]);
@@ -83,7 +83,7 @@ fn random_flips_in_every_kind_of_memory_give_no_wrong_token() {
             detected_counts[kind] += usize::from(is_detected);
             // Removes damage that no step has read.
             group.restart_rank(&model, rank_index);
-            group.absent_rank = None;
+            group.absent_ranks = NodeSet::EMPTY;
             assert!(!run_with_resumption(&mut group, &generation, &expected_tokens));
         }
     }
@@ -132,7 +132,7 @@ fn rank_with_a_stuck_bit_sends_no_token_and_refuses_the_fourth_epoch() {
     }
     assert!(matches!(group.ranks[1].repair_memory(&model.checkpoint), Err(RepairError::RepeatedLocation(_))));
     assert!(group.join_epoch().is_err());
-    group.absent_rank = Some(1);
+    group.absent_ranks = NodeSet::from_node(1);
     assert_expected_tokens(&group.run_generations(&generations), &model.list_expected_tokens(&generations));
 }
 

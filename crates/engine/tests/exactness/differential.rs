@@ -291,9 +291,13 @@ impl Traffic {
     }
 }
 
-fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Group {
-    let rank_count = *[1, 1, 2, 2, 3, 4, 7, 8].choose(rng).unwrap();
-    let topology = [TopologyKind::Mesh, TopologyKind::Ring].choose(rng).unwrap().build_topology(rank_count).unwrap();
+fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize, max_missing_count: usize) -> Group {
+    let (rank_counts, topologies): (&[_], &[_]) = match max_missing_count {
+        1 => (&[1, 1, 2, 2, 3, 4, 7, 8], &[TopologyKind::Mesh, TopologyKind::Ring]),
+        _ => (&[5, 6, 7, 8, 8], &[TopologyKind::Mesh]),
+    };
+    let rank_count = *rank_counts.choose(rng).unwrap();
+    let topology = topologies.choose(rng).unwrap().build_topology(rank_count).unwrap();
     // With few rows per step, prompts wait for prefill while they hold pages.
     let max_prefill_row_count = *[4, 4, 16, 1024].choose(rng).unwrap();
     // On a group that misses its rate floor, chunks pause between layers, and owners take slots from each other.
@@ -301,8 +305,9 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize) -> Gro
     // The smaller disk holds about as much as the memory, so it evicts too.
     let disk_byte_count = *[0, 100 << 10, 1 << 30, 1 << 30].choose(rng).unwrap();
     Group::load_edited(model, topology, page_count, |group| {
-        group.disk_byte_count = disk_byte_count;
-        let standby_probability = *[0.0, 0.7, 1.0, 1.0].choose(rng).unwrap();
+        (group.disk_byte_count, group.max_missing_count) = (disk_byte_count, max_missing_count);
+        let standby_probabilities: &[_] = if max_missing_count == 1 { &[0.0, 0.7, 1.0, 1.0] } else { &[1.0] };
+        let standby_probability = *standby_probabilities.choose(rng).unwrap();
         group.standby_nodes = (0..rank_count).filter(|_| rng.random_bool(standby_probability)).collect();
         group.scheduler_options.max_prefill_row_count = max_prefill_row_count;
         group.scheduler_options.stall_limits = rng.random_bool(0.5).then_some(STRICT_STALL_LIMITS);
@@ -331,16 +336,20 @@ fn damage_disk(group: &Group, rng: &mut ChaCha8Rng) {
 }
 
 /// Returns the statistics of every epoch, each with the number of pages that were read from disk.
-fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
+fn run_seed(model: &TestModel, seed: u64, max_missing_count: usize) -> Vec<(SchedulerStatistics, u64)> {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let page_count = rng.random_range(4..8);
-    let (mut group, mut traffic) = (load_group(model, &mut rng, page_count), Traffic::new(seed, page_count));
+    let (mut group, mut traffic) =
+        (load_group(model, &mut rng, page_count, max_missing_count), Traffic::new(seed, page_count));
     let mut statistics = Vec::new();
     for epoch_index in 0..EPOCH_COUNT {
         let interrupted_indexes = traffic.list_indexes(|request| request.is_active);
         let absent_rank = rng.random_range(0..group.get_rank_count());
         let is_covered = group.standby_nodes.with(absent_rank).len() == group.get_rank_count().max(2);
-        group.absent_rank = (is_covered && rng.random_bool(0.4)).then_some(absent_rank);
+        group.absent_ranks = NodeSet::from_iter((is_covered && rng.random_bool(0.4)).then_some(absent_rank));
+        if max_missing_count > 1 && rng.random_bool(0.7) {
+            group.absent_ranks = (0..max_missing_count).map(|_| rng.random_range(0..group.get_rank_count())).collect();
+        }
         // The epoch ends in the middle of a step, which is what a pause does.
         group.run_epoch(|client| {
             if rng.random_bool(0.7) {
@@ -366,7 +375,8 @@ fn run_seed(model: &TestModel, seed: u64) -> Vec<(SchedulerStatistics, u64)> {
         let rank_count = group.get_rank_count();
         match rng.random_range(0..10) {
             0 => {
-                let previous = std::mem::replace(&mut group, load_group(model, &mut rng, page_count));
+                let previous =
+                    std::mem::replace(&mut group, load_group(model, &mut rng, page_count, max_missing_count));
                 if rng.random_bool(0.7) {
                     group.inherit_disks(model, previous);
                 }
@@ -439,7 +449,7 @@ fn random_traffic_and_faults_give_the_reference_output() {
     let mut statistics = Vec::new();
     for seed in read_seeds() {
         println!("seed {seed}");
-        statistics.extend(run_seed(&models[seed as usize % models.len()], seed));
+        statistics.extend(run_seed(&models[seed as usize % models.len()], seed, 1));
     }
     let has_occurred =
         |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().any(|(epoch, _)| get_total(epoch) > 0);
@@ -450,6 +460,15 @@ fn random_traffic_and_faults_give_the_reference_output() {
     println!("{} epochs had slices", statistics.iter().filter(|(epoch, _)| epoch.background_ns_total > 0).count());
     assert!(has_occurred(|statistics| statistics.background_ns_total));
     assert!(has_occurred(|statistics| statistics.accepted_draft_token_total));
+}
+
+#[test]
+fn random_traffic_without_two_ranks_gives_the_reference_output() {
+    let models: Vec<_> = MODEL_NAMES.into_iter().chain(["tiny-mtp"]).map(TestModel::generate).collect();
+    let seeds = read_seeds().step_by(3).inspect(|seed| println!("seed {seed}"));
+    let statistics =
+        Vec::from_iter(seeds.zip(models.iter().cycle()).flat_map(|(seed, model)| run_seed(model, seed, 2)));
+    assert!(statistics.iter().any(|(epoch, _)| epoch.copied_page_total > 0));
 }
 
 #[test]

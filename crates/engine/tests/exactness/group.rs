@@ -125,8 +125,8 @@ fn create_work_shares(topology: &Topology) -> Vec<usize> {
     (0..topology.get_rank_count()).map(|rank| 4 - rank % 2).collect()
 }
 
-fn list_members(ranks: &mut [Rank], absent_rank: Option<usize>) -> impl Iterator<Item = &mut Rank> {
-    (0..).zip(ranks).filter(move |(index, _)| Some(*index) != absent_rank).map(|(_, rank)| rank)
+fn list_members(ranks: &mut [Rank], absent_ranks: NodeSet) -> impl Iterator<Item = &mut Rank> {
+    (0..).zip(ranks).filter(move |(index, _)| !absent_ranks.contains(*index)).map(|(_, rank)| rank)
 }
 
 pub struct Group {
@@ -138,7 +138,8 @@ pub struct Group {
     pub thread_count: usize,
     pub standby_nodes: NodeSet,
     /// The rank that is no member of the next epoch. It keeps its memory and its disk.
-    pub absent_rank: Option<usize>,
+    pub absent_ranks: NodeSet,
+    pub max_missing_count: usize,
     pub scheduler_options: SchedulerOptions,
     /// 0 disables KV on disk.
     pub disk_byte_count: u64,
@@ -174,7 +175,8 @@ impl Group {
             work_shares,
             thread_count: 1,
             standby_nodes: NodeSet::EMPTY,
-            absent_rank: None,
+            absent_ranks: NodeSet::EMPTY,
+            max_missing_count: 1,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
             scheduler_options: SchedulerOptions {
                 min_tokens_per_s: 0.001,
@@ -227,12 +229,15 @@ impl Group {
 
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
         let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
-        let partition = Partition::with_work_shares(config, &vec![1; rank_count], self.standby_nodes).unwrap();
+        let partition =
+            Partition::with_max_absent_count(config, &vec![1; rank_count], self.standby_nodes, self.max_missing_count)
+                .unwrap();
         let kv_shape = get_kv_shape(config, KvType::default(), partition.get_share(rank).kv_heads.len());
         let options = RankOptions {
             rank,
             work_shares: self.work_shares.clone(),
             has_standby_copies: self.standby_nodes.contains(rank),
+            max_missing_count: self.max_missing_count,
             kernels: Kernels::detect(),
             pool: PoolOptions::with_parked_threads(self.thread_count),
             numerics: Numerics::default(),
@@ -274,7 +279,7 @@ impl Group {
     }
 
     fn get_members(&self) -> NodeSet {
-        self.topology.get_members() - NodeSet::from_iter(self.absent_rank)
+        self.topology.get_members() - self.absent_ranks
     }
 
     fn connect_members(&self) -> Vec<Communicator> {
@@ -300,7 +305,7 @@ impl Group {
             let ((scheduler_sender, schedulers), (batch_sender, batches)) = (mpsc::channel(), mpsc::channel());
             let mut leader_senders = Some((scheduler_sender, batch_sender));
             let mut threads = Vec::new();
-            for (rank, communicator) in list_members(&mut self.ranks, self.absent_rank).zip(&mut communicators) {
+            for (rank, communicator) in list_members(&mut self.ranks, self.absent_ranks).zip(&mut communicators) {
                 let (leader_senders, link_monitors) = (leader_senders.take(), guard.0.clone());
                 rank.set_control(network.get_control(communicator.get_rank()));
                 threads.push(scope.spawn(move || {
@@ -359,7 +364,7 @@ impl Group {
     pub fn join_epoch(&mut self) -> Result<(), EpochError> {
         let communicators = self.connect_members();
         std::thread::scope(|scope| {
-            let ranks = list_members(&mut self.ranks, self.absent_rank).zip(communicators);
+            let ranks = list_members(&mut self.ranks, self.absent_ranks).zip(communicators);
             let mut threads: Vec<_> =
                 ranks.map(|(rank, mut communicator)| scope.spawn(move || rank.join_epoch(&mut communicator))).collect();
             threads.swap_remove(0).join().unwrap().map(drop)

@@ -104,7 +104,7 @@ fn select_nodes(stride: usize, first_node: usize) -> NodeSet {
 }
 
 fn assign_to_standby_nodes(absent_node: Option<usize>, expert_costs: Option<[u16; MAX_RANK_COUNT]>) -> Assignment {
-    Assignment { absent_node, standby_nodes: select_nodes(1, 0), expert_costs }
+    Assignment { absent_nodes: NodeSet::from_iter(absent_node), standby_nodes: select_nodes(1, 0), expert_costs }
 }
 
 struct Sequence {
@@ -237,7 +237,13 @@ fn compute_group_logits(
 ) -> Vec<f32> {
     let (config, sequences) = (model.checkpoint.get_config(), create_sequences(scenario.is_prefix_cached));
     let (rank_count, assignment) = (scenario.rank_count, scenario.assignment);
-    let partition = Partition::with_work_shares(config, &vec![1; rank_count], assignment.standby_nodes).unwrap();
+    let partition = Partition::with_max_absent_count(
+        config,
+        &vec![1; rank_count],
+        assignment.standby_nodes,
+        assignment.absent_nodes.len(),
+    )
+    .unwrap();
     let (steps, members) = (plan_steps(&partition, scenario, &sequences), assignment.get_participants(rank_count));
     let linked_ranks = if scenario.is_excluded { NodeSet::from_count(rank_count) } else { members };
     let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(linked_ranks).unwrap();
@@ -246,7 +252,7 @@ fn compute_group_logits(
             .into_iter()
             .partition(|communicator| members.contains(communicator.get_rank()));
     for communicator in &mut communicators {
-        communicator.set_excluded_rank(assignment.absent_node.filter(|_| scenario.is_excluded)).unwrap();
+        communicator.set_excluded_rank(assignment.absent_nodes.first().filter(|_| scenario.is_excluded)).unwrap();
     }
     let load_and_run = |rank: usize, mut communicator| {
         let share = partition.get_share(rank).clone();
@@ -393,6 +399,21 @@ fn logits_do_not_depend_on_the_attention_split() {
 fn logits_do_not_depend_on_an_absent_rank() {
     assert_golden_logits([(2, 1), (3, 1), (4, 0), (7, 5), (8, 0), (8, 7), (16, 9)].map(|(rank_count, absent_rank)| {
         Scenario { rank_count, assignment: assign_to_standby_nodes(Some(absent_rank), None), ..Scenario::default() }
+    }));
+}
+
+#[test]
+fn logits_do_not_depend_on_two_absent_ranks() {
+    let expert_costs = Some(std::array::from_fn(|node| [900, 100, 250][node % 3]));
+    let cases = [(5, [0, 4], None), (7, [1, 2], expert_costs), (8, [2, 3], None), (8, [0, 5], expert_costs)];
+    assert_golden_logits(cases.map(|(rank_count, absent_ranks, expert_costs)| Scenario {
+        rank_count,
+        assignment: Assignment {
+            absent_nodes: NodeSet::from_iter(absent_ranks),
+            ..assign_to_standby_nodes(None, expert_costs)
+        },
+        layout: BatchLayout { split_row: Some(70), has_scattered_rows: true, has_joint_experts: true },
+        ..Scenario::default()
     }));
 }
 

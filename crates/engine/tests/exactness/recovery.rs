@@ -69,7 +69,7 @@ fn any_rank_can_be_absent_and_return_without_loss_of_kv() {
         for (index, absent_rank) in absent_ranks.into_iter().enumerate() {
             let prompt = prompt[..(index + 1) * PAGE_TOKEN_COUNT + 5].into();
             let generations = [Generation { prompt, ..create_generation(index as u64, 0, 8) }];
-            group.absent_rank = absent_rank;
+            group.absent_ranks = NodeSet::from_iter(absent_rank);
             let streams = group.run_generations(&generations);
             assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
             assert!(
@@ -81,12 +81,36 @@ fn any_rank_can_be_absent_and_return_without_loss_of_kv() {
 }
 
 #[test]
+fn two_ranks_can_be_absent_and_return_in_turn_without_loss_of_kv() {
+    for (model, rank_count) in MODEL_NAMES.map(TestModel::generate).iter().zip([8, 7, 5].into_iter().cycle()) {
+        let mut group = Group::load_edited(model, Topology::mesh(rank_count).unwrap(), 64, |group| {
+            (group.standby_nodes, group.max_missing_count) = (NodeSet::from_count(rank_count), 2);
+        });
+        let absences: [&[usize]; 7] = [&[], &[0, 1], &[1], &[1, 2], &[], &[0, 4], &[]];
+        let prompt = create_token_ids(1, absences.len() * PAGE_TOKEN_COUNT + 5);
+        for (index, absent_ranks) in absences.into_iter().enumerate() {
+            let prompt = prompt[..(index + 1) * PAGE_TOKEN_COUNT + 5].into();
+            let generations = [Generation { prompt, ..create_generation(index as u64, 0, 8) }];
+            group.absent_ranks = absent_ranks.iter().copied().collect();
+            let streams = group.run_generations(&generations);
+            assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
+            assert!(
+                streams[0].cached_token_count as usize >= index * PAGE_TOKEN_COUNT,
+                "epoch {index} of {rank_count} ranks"
+            );
+        }
+        group.absent_ranks = NodeSet::from_count(3);
+        assert!(matches!(group.join_epoch(), Err(EpochError::StandbyCopiesMissing { .. })));
+    }
+}
+
+#[test]
 fn a_reduced_group_is_refused_unless_every_member_has_standby_copies() {
     let mut group = Group::load_edited(&TestModel::generate("tiny"), Topology::mesh(4).unwrap(), 8, |group| {
-        (group.standby_nodes, group.absent_rank) = (NodeSet::from_iter([0, 1, 3]), Some(0));
+        (group.standby_nodes, group.absent_ranks) = (NodeSet::from_iter([0, 1, 3]), NodeSet::from_node(0));
     });
     assert!(matches!(group.join_epoch(), Err(EpochError::StandbyCopiesMissing { rank: 2, .. })));
-    group.absent_rank = Some(2);
+    group.absent_ranks = NodeSet::from_node(2);
     group.join_epoch().unwrap();
 }
 

@@ -21,7 +21,8 @@ impl OutputHead {
     pub fn compute_logits(&mut self, context: &LayerContext, inputs: &[&StageInput]) {
         let ModelShard { config, weights, kernels, share, .. } = context.shard;
         self.row_count = inputs.iter().map(|input| input.rows.len()).sum();
-        self.row_width = share.list_vocabulary(&context.assignment).iter().map(Range::len).sum();
+        let vocabulary = share.list_vocabulary(&context.assignment);
+        self.row_width = vocabulary.iter().map(Range::len).sum();
         let activations = if let [input] = inputs {
             &input.activations
         } else {
@@ -43,10 +44,15 @@ impl OutputHead {
         let (rows, logit_count): (&Vec<_>, _) =
             (&(0..self.row_count as u32).collect(), self.row_count * self.row_width);
         self.logits.resize(self.logits.len().max(logit_count), 0.0);
+        let portions = share.list_standby_portions(context.assignment.absent_nodes);
         let standby =
-            context.assignment.absent_node.and_then(|primary| weights.get_standby().outputs[primary].as_ref());
-        let matrices = [(&weights.output, 0)].into_iter().chain(standby.map(|matrix| (matrix, share.vocabulary.len())));
-        let jobs = matrices.map(|(matrix, output_column)| Projection { matrix, rows, output_column });
+            portions.map(|portion| weights.get_standby().outputs[portion.copy_index][portion.primary].as_ref());
+        let mut next_column = 0;
+        let jobs =
+            [Some(&weights.output)].into_iter().chain(standby).zip(vocabulary).filter_map(|(matrix, token_ids)| {
+                next_column += token_ids.len();
+                Some(Projection { matrix: matrix?, rows, output_column: next_column - token_ids.len() })
+            });
         context.project(activations, &jobs.collect::<Vec<_>>(), &mut self.logits, self.row_width);
         if config.logit_multiplier != 1.0 {
             self.logits[..logit_count].iter_mut().for_each(|logit| *logit *= config.logit_multiplier);

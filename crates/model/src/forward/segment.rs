@@ -11,8 +11,8 @@ pub enum AttentionSplit {
     /// Each rank computes the query heads that it owns.
     #[default]
     Heads,
-    /// In each `ReplicaSet`, these ranks split the query heads evenly. They are all of the set, or else all but one or
-    /// exactly one, and then full replicas. The other ranks only store the new KV.
+    /// In each `ReplicaSet`, these ranks split the query heads evenly. They are all of the set, or else full replicas:
+    /// all but up to `max_absent_count`, or exactly one. The other ranks only store the new KV.
     Nodes(NodeSet),
 }
 

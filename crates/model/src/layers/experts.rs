@@ -7,7 +7,10 @@ use caldera_system::{PrefetchQueue, WaitPolicy, prefetch_value, split_evenly};
 
 use super::mlp::{create_channel_buffer, describe_down_job, describe_gated_job, list_channel_counts};
 use super::{LayerContext, Route, StageOutput};
-use crate::{Mlp, ModelShard};
+use crate::{MAX_ABSENT_COUNT, Mlp, ModelShard};
+
+/// The entries of `ExpertParts`.
+const PART_COUNT: usize = 1 + MAX_ABSENT_COUNT;
 
 /// The weights of experts that one thread prefetches while rows are gathered. See journal/expert-prefetch.md.
 const MAX_CACHED_BYTE_COUNT: usize = 1 << 20;
@@ -20,7 +23,7 @@ const MIN_ROUTES_PER_CACHED_EXPERT: usize = 6;
 #[derive(Clone, Copy)]
 pub struct ExpertPair {
     pub row: u32,
-    /// Twice the expert index for this rank's own part, and one more for its standby copy.
+    /// `PART_COUNT` times the expert index for this rank's own part. Its standby copies follow.
     pub(super) part_index: u32,
     /// The route's weight times the row's multiplier.
     pub(super) multiplier: f32,
@@ -28,15 +31,16 @@ pub struct ExpertPair {
 
 impl ExpertPair {
     pub(super) fn get_expert_index(&self) -> usize {
-        self.part_index as usize / 2
+        self.part_index as usize / PART_COUNT
     }
 }
 
 /// Returns `None` if the part has no slice.
 fn find_part(shard: &ModelShard, layer_index: usize, part_index: usize) -> Option<&Mlp> {
-    match part_index % 2 {
-        0 => shard.weights.layers[layer_index].experts.get(part_index / 2),
-        _ => shard.weights.get_standby().layers[layer_index].experts[part_index / 2].as_ref(),
+    let expert_index = part_index / PART_COUNT;
+    match (part_index % PART_COUNT).checked_sub(1) {
+        None => shard.weights.layers[layer_index].experts.get(expert_index),
+        Some(copy_index) => shard.weights.get_standby().layers[layer_index].experts[copy_index][expert_index].as_ref(),
     }
 }
 
@@ -70,7 +74,8 @@ impl Experts {
             .experts
             .as_ref()
             .map_or((0, 0, 0), |experts| (experts.expert_count, experts.active_count, experts.ffn_size));
-        let (channels, channel_rows) = create_channel_buffer(shard, row_capacity * active_count, &[ffn_size]);
+        let pair_count = (1 + shard.share.count_standby_copies()) * row_capacity * active_count;
+        let (channels, channel_rows) = create_channel_buffer(shard, pair_count, &[ffn_size]);
         Self {
             jobs: Vec::new(),
             rows: Vec::new(),
@@ -78,7 +83,7 @@ impl Experts {
             channels,
             channel_rows,
             channel_counts: list_channel_counts(shard, ffn_size),
-            next_pair_indexes: vec![0; 2 * expert_count],
+            next_pair_indexes: vec![0; PART_COUNT * expert_count],
             cached_parts: Vec::new(),
             cached_job_count: 0,
         }
@@ -105,7 +110,7 @@ impl Experts {
         let max_count = (thread_count * MAX_CACHED_BYTE_COUNT / (2 * first_expert.gate.get_bytes().len()))
             .min(routes.len() / MIN_ROUTES_PER_CACHED_EXPERT);
         // A row's last experts tend to have the fewest rows, so memory bounds them the most.
-        for part_index in own_routes.iter().rev().map(|route| 2 * route.expert_index as usize) {
+        for part_index in own_routes.iter().rev().map(|route| PART_COUNT * route.expert_index as usize) {
             if parts.len() < max_count && !parts.contains(&part_index) {
                 parts.push(part_index);
             }
@@ -113,7 +118,7 @@ impl Experts {
         if parts.is_empty() {
             return;
         }
-        let matrices = parts.iter().map(|part_index| &experts[part_index / 2]).map(|mlp| [&mlp.gate, &mlp.up]);
+        let matrices = parts.iter().map(|part_index| &experts[part_index / PART_COUNT]).map(|mlp| [&mlp.gate, &mlp.up]);
         pool.run(|thread_index| {
             PrefetchQueue::with_thread_queue(|queue| {
                 queue.clear();
@@ -134,13 +139,13 @@ impl Experts {
         row_multipliers: &[f32],
         pairs: &mut Vec<ExpertPair>,
     ) {
-        let mut row_counts = vec![0; self.next_pair_indexes.len() / 2];
+        let mut row_counts = vec![0; self.next_pair_indexes.len() / PART_COUNT];
         routes.iter().for_each(|route| row_counts[route.expert_index as usize] += 1);
         let experts: Vec<_> = row_counts.into_iter().enumerate().filter(|&(_, row_count)| row_count > 0).collect();
         let assigned_parts = assignment.assign_experts(shard.share.rank, &self.channel_counts, &experts);
         let mut is_computed = vec![false; self.next_pair_indexes.len()];
         for (&(expert_index, _), parts) in experts.iter().zip(assigned_parts) {
-            for (part_index, is_assigned) in (2 * expert_index..).zip([parts.has_own_part, parts.has_standby_part]) {
+            for (part_index, is_assigned) in (PART_COUNT * expert_index..).zip(parts) {
                 // The kernels have evicted the descriptors, and their plans would miss the cache for one after another.
                 is_computed[part_index] =
                     is_assigned && find_part(shard, layer_index, part_index).map(prefetch_value).is_some();
@@ -150,7 +155,9 @@ impl Experts {
         let routes_by_row = routes.chunks((routes.len() / row_multipliers.len()).max(1));
         for (row, (routes, row_multiplier)) in (0..).zip(routes_by_row.zip(row_multipliers)) {
             for route in routes {
-                let part_indexes = (2 * route.expert_index..).take(2).filter(|&index| is_computed[index as usize]);
+                let part_indexes = (PART_COUNT as u32 * route.expert_index..)
+                    .take(PART_COUNT)
+                    .filter(|&index| is_computed[index as usize]);
                 pairs.extend(part_indexes.map(|part_index| ExpertPair {
                     row,
                     part_index,

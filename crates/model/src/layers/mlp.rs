@@ -26,9 +26,10 @@ fn list_dense_parts<'a>(
     &LayerContext { shard, assignment, .. }: &LayerContext<'a>,
     layer_index: usize,
 ) -> Vec<&'a Mlp> {
-    let standby_part =
-        assignment.absent_node.map(|primary| &shard.weights.get_standby().layers[layer_index].dense[primary]);
-    shard.weights.layers[layer_index].dense.iter().chain(standby_part.into_iter().flatten()).collect()
+    let standby_parts = shard.share.list_standby_portions(assignment.absent_nodes).filter_map(|portion| {
+        shard.weights.get_standby().layers[layer_index].dense[portion.copy_index][portion.primary].as_ref()
+    });
+    shard.weights.layers[layer_index].dense.iter().chain(standby_parts).collect()
 }
 
 /// Returns the width of each rank's part of an MLP.
@@ -36,11 +37,10 @@ pub fn list_channel_counts(shard: &ModelShard, ffn_size: usize) -> Vec<usize> {
     (0..shard.share.rank_count).map(|primary| shard.share.get_primary_channels(primary, ffn_size).len()).collect()
 }
 
-/// Returns a buffer for the channels of `row_count` rows of any rank's part of an MLP of one of `ffn_sizes`, with a
-/// second row for each standby copy, and its consecutive row indexes.
+/// Returns a buffer for the channels of `row_count` rows of any rank's part of an MLP of one of `ffn_sizes`, and its
+/// consecutive row indexes.
 pub fn create_channel_buffer(shard: &ModelShard, row_count: usize, ffn_sizes: &[usize]) -> (Activations, Vec<u32>) {
     let width = ffn_sizes.iter().flat_map(|&ffn_size| list_channel_counts(shard, ffn_size)).max().unwrap_or(0);
-    let row_count = (1 + usize::from(shard.share.has_standby_copies)) * row_count;
     (Activations::new(row_count, width, shard.get_activation_forms()), (0..row_count as u32).collect())
 }
 
@@ -70,7 +70,9 @@ impl MlpStage {
         let mut dense_sizes: Vec<_> =
             (0..config.layer_count).map(|layer_index| config.get_dense_ffn_size(layer_index)).collect();
         dense_sizes.dedup();
-        let (dense_channels, channel_rows) = create_channel_buffer(shard, row_capacity, &dense_sizes);
+        // A rank may compute each of its copies for each absent node.
+        let part_count = 1 + shard.share.count_standby_copies().pow(2);
+        let (dense_channels, channel_rows) = create_channel_buffer(shard, part_count * row_capacity, &dense_sizes);
         Self { dense_channels, channel_rows, router_logits: Vec::new(), routes: Vec::new() }
     }
 

@@ -14,48 +14,58 @@ use super::cache::{CacheWriter, STANDBY_FILE_NAME, ShardCache};
 use super::{Mlp, region};
 use crate::error::ModelError;
 use crate::partition::RankShare;
+use crate::placement::StandbyPortion;
 
 /// One thread verifies a chunk of the cache while another waits for the disk.
 const MIN_CACHE_THREAD_COUNT: usize = 2;
 
 /// An entry is `None` if its part is empty.
 pub(crate) struct StandbyLayer<M = Matrix> {
-    /// For each primary, `RankShare::get_standby_channels` of the dense MLP or shared expert.
-    pub dense: Vec<Option<Mlp<M>>>,
-    /// For each expert, the part of `RankShare::get_standby_primary`.
-    pub experts: Vec<Option<Mlp<M>>>,
+    /// By copy index and primary, `RankShare::get_standby_channels` of the dense MLP or shared expert.
+    pub dense: Vec<Vec<Option<Mlp<M>>>>,
+    /// By copy index and expert, the part of `RankShare::get_standby_primary`.
+    pub experts: Vec<Vec<Option<Mlp<M>>>>,
 }
 
 pub struct StandbyWeights<M = Matrix> {
     pub(crate) layers: Vec<StandbyLayer<M>>,
-    /// For each primary, the rows of `RankShare::get_standby_vocabulary`.
-    pub(crate) outputs: Vec<Option<M>>,
+    /// By copy index and primary, the rows of `RankShare::get_standby_vocabulary`.
+    pub(crate) outputs: Vec<Vec<Option<M>>>,
     /// `None` in a plan.
     pub(super) arena: Option<Arena>,
     cache_writer: Mutex<Option<CacheWriter>>,
 }
 
+/// `create_entry` takes a copy index, and an index below `entry_count`.
+fn map_copies<T>(
+    share: &RankShare,
+    entry_count: usize,
+    mut create_entry: impl FnMut(usize, usize) -> T,
+) -> Vec<Vec<T>> {
+    let create_copy = |copy_index| (0..entry_count).map(|index| create_entry(copy_index, index)).collect();
+    (0..share.max_absent_count).map(create_copy).collect()
+}
+
 fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &RankShare) -> StandbyWeights<S::Matrix> {
     let (tensors, mut layers) = (checkpoint.get_tensors(), Vec::new());
     for layer in &tensors.layers {
-        let dense = (0..share.rank_count).map(|primary| {
-            let mlp = layer.dense.as_ref()?;
-            add_mlp_channels(sink, mlp, share.get_standby_channels(primary, mlp.gate.row_count))
+        let dense = map_copies(share, share.rank_count, |copy_index, primary| {
+            let (mlp, portion) = (layer.dense.as_ref()?, StandbyPortion { primary, copy_index });
+            add_mlp_channels(sink, mlp, share.get_standby_channels(portion, mlp.gate.row_count))
         });
-        let dense = dense.collect();
-        let experts = layer.experts.iter().enumerate().map(|(expert_index, mlp)| {
-            let primary = share.get_standby_primary(expert_index);
+        let experts = map_copies(share, layer.experts.len(), |copy_index, expert_index| {
+            let (mlp, primary) = (&layer.experts[expert_index], share.get_standby_primary(expert_index, copy_index));
             add_mlp_channels(sink, mlp, share.get_primary_channels(primary, mlp.gate.row_count))
         });
-        layers.push(StandbyLayer { dense, experts: experts.collect() });
+        layers.push(StandbyLayer { dense, experts });
     }
-    let add_output = |primary| {
-        let rows = share.get_standby_vocabulary(primary);
+    let add_output = |copy_index, primary| {
+        let rows = share.get_standby_vocabulary(StandbyPortion { primary, copy_index });
         (!rows.is_empty()).then(|| sink.add_outputs(&tensors.output, rows))
     };
     StandbyWeights {
         layers,
-        outputs: (0..share.rank_count).map(add_output).collect(),
+        outputs: map_copies(share, share.rank_count, add_output),
         arena: None,
         cache_writer: Mutex::default(),
     }

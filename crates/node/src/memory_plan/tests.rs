@@ -199,6 +199,7 @@ fn create_demand(checkpoint: &Checkpoint) -> MemoryDemand<'_> {
         sharing_node_count: 1,
         peak_token_count: 0,
         standby_copies: None,
+        max_missing_count: 0,
     }
 }
 

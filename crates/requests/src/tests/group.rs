@@ -47,8 +47,8 @@ pub struct CallHandle {
 pub struct Group {
     /// The members, by rank.
     pub machines: Vec<Machine>,
-    /// With its index among all nodes.
-    absent_machine: Option<(usize, Machine)>,
+    /// In the order of their exclusion, each with the rank that it had.
+    absent_machines: Vec<(usize, Machine)>,
     /// (names, `is_full`) of the next epochs, for a caller that keeps the absent nodes itself.
     pub fixed_members: Option<(Vec<String>, bool)>,
     /// Also the ID of the latest epoch.
@@ -186,13 +186,13 @@ impl Group {
     /// Ends the epoch, and leaves `rank` out of the next ones. The later nodes move up by one rank.
     pub fn exclude_node(&mut self, rank: usize) {
         self.end_epoch();
-        assert!(self.absent_machine.replace((rank, self.machines.remove(rank))).is_none());
+        self.absent_machines.push((rank, self.machines.remove(rank)));
     }
 
-    /// Ends the epoch, and returns the rank of the node that was absent.
+    /// Ends the epoch, and returns the rank of the node that was excluded last.
     pub fn readmit_node(&mut self) -> Option<usize> {
         self.end_epoch();
-        let (rank, machine) = self.absent_machine.take()?;
+        let (rank, machine) = self.absent_machines.pop()?;
         self.machines.insert(rank, machine);
         Some(rank)
     }
@@ -200,9 +200,10 @@ impl Group {
     pub fn start_epoch(&mut self) {
         self.end_epoch();
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
-        let indexes = (0..).filter(|index| self.absent_machine.iter().all(|(absent_index, _)| absent_index != index));
-        let node_names: Vec<_> = indexes.take(self.machines.len()).map(|index| format!("node-{index}")).collect();
-        let (node_names, is_full) = self.fixed_members.clone().unwrap_or((node_names, self.absent_machine.is_none()));
+        let node_count = self.machines.len() + self.absent_machines.len();
+        let mut node_names: Vec<_> = (0..node_count).map(|index| format!("node-{index}")).collect();
+        self.absent_machines.iter().for_each(|&(rank, _)| _ = node_names.remove(rank));
+        let (node_names, is_full) = self.fixed_members.clone().unwrap_or((node_names, self.absent_machines.is_empty()));
         self.epoch_count += 1;
         let epoch = EpochIdentity { counter, id: self.epoch_count, may_lack_writes: self.may_lack_writes, is_full };
         let kv_token_capacity = self.kv_token_capacity.unwrap_or(LIMITS.kv_token_capacity);

@@ -78,7 +78,7 @@ struct Simulation {
     are_disks_current: Vec<bool>,
     checked_token_count: usize,
     /// Whether an epoch may lack a node. The size of the group is then fixed.
-    has_absences: bool,
+    max_absent_count: usize,
     /// The tag of each ID that was submitted, acknowledged or not.
     submitted_tags: Vec<usize>,
     earlier_submission_count: u32,
@@ -334,18 +334,22 @@ impl Simulation {
         }
     }
 
-    /// Readmits the absent node, and may exclude one if formation would permit that.
+    /// Readmits the absent nodes, and may exclude some if formation would permit that.
     fn change_members(&mut self) {
-        if let Some(rank) = self.group.readmit_node() {
+        while let Some(rank) = self.group.readmit_node() {
             self.clients.iter_mut().filter(|client| client.call.rank >= rank).for_each(|client| client.call.rank += 1);
             self.are_disks_current.insert(rank, false);
         }
+        (0..self.max_absent_count.max(1)).for_each(|_| self.exclude_random_node());
+    }
+
+    fn exclude_random_node(&mut self) {
         let rank = self.random.random_range(0..=self.group.machines.len());
         let members = self.group.machines.iter_mut().enumerate().filter(|(other, _)| *other != rank);
         let states = members.map(|(_, machine)| machine.node.announce_store_state(0));
-        let is_permitted = states.filter(|state| state.is_caught_up).count() > 1
+        let is_permitted = states.filter(|state| state.is_caught_up).count() > self.max_absent_count
             || self.injected_fault == InjectedFault::NoCaughtUpRule;
-        if self.has_absences && is_permitted && rank < self.group.machines.len() {
+        if self.max_absent_count > 0 && is_permitted && rank < self.group.machines.len() {
             for client in self.clients.extract_if(.., |client| client.call.rank == rank) {
                 self.group.close_call(client.call);
             }
@@ -399,7 +403,7 @@ impl Simulation {
                 0..5 => self.crash_node(rank),
                 5..8 => self.group.end_epoch_on(rank),
                 8 => (0..self.group.machines.len()).for_each(|rank| self.crash_node(rank)),
-                _ if self.has_absences => self.group.end_epoch_on(rank),
+                _ if self.max_absent_count > 0 => self.group.end_epoch_on(rank),
                 _ => self.resize_group(),
             },
             _ => {}
@@ -423,7 +427,7 @@ impl Simulation {
     }
 
     fn check_recovery(&mut self) -> CheckResult {
-        self.has_absences = false;
+        self.max_absent_count = 0;
         self.start_epoch();
         self.wait_until_idle()?;
         self.are_disks_current.fill(true);
@@ -455,11 +459,17 @@ impl Simulation {
     }
 }
 
+/// From this seed on, a schedule has five nodes, of which two may be absent.
+const FIRST_TWO_ABSENCES_SEED: u64 = 1 << 32;
+
 /// Returns the number of checked tokens.
 fn run_schedule(seed: u64, injected_fault: InjectedFault) -> Result<usize, String> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (rank_count, fault_weight) = (random.random_range(1..=4), [1, 3, 10, 30][random.random_range(0..4)]);
-    let has_absences = rank_count >= 3 && !seed.is_multiple_of(4);
+    let (rank_count, max_absent_count) = match seed >= FIRST_TWO_ABSENCES_SEED {
+        true => (5, 2),
+        false => (rank_count, usize::from(rank_count >= 3 && !seed.is_multiple_of(4))),
+    };
     let grace_period = Duration::from_secs([1, 300][random.random_range(0..2)]);
     let mut simulation = Simulation {
         random,
@@ -475,7 +485,7 @@ fn run_schedule(seed: u64, injected_fault: InjectedFault) -> Result<usize, Strin
         old_disks: Vec::new(),
         are_disks_current: vec![true; rank_count],
         checked_token_count: 0,
-        has_absences,
+        max_absent_count,
         submitted_tags: Vec::new(),
         earlier_submission_count: 0,
         erased_ids: Vec::new(),
@@ -493,7 +503,9 @@ fn random_schedules_keep_the_promises() {
     let run_seeds = |first_seed: usize| -> usize {
         let run_seed =
             |seed| run_schedule(seed, InjectedFault::None).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-        (first_seed as u64..schedule_count).step_by(thread_count).map(run_seed).sum()
+        let seeds = (0..schedule_count).chain(FIRST_TWO_ABSENCES_SEED..FIRST_TWO_ABSENCES_SEED + schedule_count / 4);
+        let counts = seeds.skip(first_seed).step_by(thread_count).map(|seed| (seed, run_seed(seed)));
+        counts.filter(|&(seed, _)| seed < schedule_count).map(|(_, token_count)| token_count).sum()
     };
     let checked_token_count: usize = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..thread_count).map(|first_seed| scope.spawn(move || run_seeds(first_seed))).collect();

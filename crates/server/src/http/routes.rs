@@ -10,6 +10,7 @@ use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
+use caldera_cluster::{NodeState, NodeStatus};
 use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -90,8 +91,11 @@ impl ServerState {
         let status = self.group.get_status();
         // In these modes, the call has passed through a member.
         let is_relayed = matches!(self.group.get_node_mode(), NodeMode::Forwarding | NodeMode::Departing);
-        let own_name = (status.epoch.is_none() && is_relayed).then_some(&*status.reporting_node);
-        status.get_excluded_name().into_iter().chain(own_name).map(str::to_owned).collect()
+        if status.epoch.is_none() && is_relayed {
+            let is_absent = |node: &NodeStatus| !matches!(node.state, NodeState::Serving | NodeState::Joining);
+            return status.nodes.into_iter().filter(is_absent).map(|node| node.name).collect();
+        }
+        status.list_excluded_names().map(str::to_owned).collect()
     }
 
     pub fn new(

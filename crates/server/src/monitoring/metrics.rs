@@ -204,7 +204,7 @@ impl SnapshotRegistry {
             Some((node.state == NodeState::Serving).into())
         });
         add("node_excluded", "1 if the group serves without the node", &|node| {
-            Some((status.excluded_rank == Some(node.rank)).into())
+            Some(status.excluded_ranks.contains(&node.rank).into())
         });
         add("node_excluded_from_steps", "1 if the node is a member, but stalls or is silent", &|node| {
             Some((status.scheduler.as_ref()?.excluded_node == Some(node.rank)).into())

@@ -51,13 +51,14 @@ pub async fn run(
     let command = DrainCommand { sequence: unix_ms.max(known_sequence + 1), is_draining: !cancel };
     let round = send_command(&client, command).await;
     // An excluded node serves again only beside members that hold this command.
-    let excluded_name = round.replies.iter().find_map(|reply| reply.status.get_excluded_name());
+    let status = round.replies.iter().map(|reply| &reply.status).find(|status| status.excluded_rank.is_some());
+    let excluded_names = Vec::from_iter(status.into_iter().flat_map(|status| status.list_excluded_names()));
     let (state, advice) = match cancel {
         true => ("accept", "repeat the command for a node that still runs"),
         false => ("refuse", "repeat the command when all nodes run, or undo it with --cancel"),
     };
     ensure!(
-        round.errors.keys().all(|name| Some(name.as_str()) == excluded_name),
+        round.errors.keys().all(|name| excluded_names.contains(&name.as_str())),
         "{} of {} nodes now {state} new requests; {advice}{}",
         round.replies.len(),
         client.get_config().nodes.len(),

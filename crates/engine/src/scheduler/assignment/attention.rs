@@ -175,7 +175,7 @@ mod tests {
 
     fn create_balancer(nodes: Range<NodeId>, work_shares: &[usize]) -> ReplicaBalancer {
         let nodes = nodes.collect();
-        ReplicaBalancer::new(ReplicaSet { nodes, full_nodes: nodes }, work_shares, 1000)
+        ReplicaBalancer::new(ReplicaSet { nodes, full_nodes: nodes, max_absent_count: 1 }, work_shares, 1000)
     }
 
     /// Returns the nodes of each sequence. Node 0 lacks the first `incomplete_count` sequences.

@@ -16,7 +16,7 @@ use crate::protocol::NodeLoad;
 /// What the nodes of an epoch can compute.
 #[derive(Clone)]
 pub struct GroupPlacement {
-    /// All nodes, or all but one.
+    /// All nodes, or all but `RankShare::max_absent_count`.
     pub members: NodeSet,
     /// The members without which the cables still connect the others.
     pub removable_nodes: NodeSet,
@@ -60,7 +60,7 @@ impl Assigner {
         self.members - NodeSet::from_iter(self.excluded_node)
     }
 
-    /// Returns the participants whose weights the others have. Only one node can be absent or excluded at a time.
+    /// Returns the participants whose weights the others have. Only a full group excludes a node, and only one.
     pub fn list_replaceable_nodes(&self) -> NodeSet {
         let participants = self.get_participants();
         let is_covered = |&node: &NodeId| participants.without(node).is_subset(self.standby_nodes);
@@ -81,7 +81,7 @@ impl Assigner {
     pub fn get_assignment(&self, is_chunk: bool) -> Assignment {
         let expert_costs = self.expert_balancers[usize::from(is_chunk)].get_costs();
         Assignment {
-            absent_node: (NodeSet::from_count(self.node_count) - self.get_participants()).first(),
+            absent_nodes: NodeSet::from_count(self.node_count) - self.get_participants(),
             standby_nodes: self.standby_nodes,
             expert_costs: (!self.standby_nodes.is_empty()).then_some(expert_costs),
         }

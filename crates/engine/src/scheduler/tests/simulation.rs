@@ -150,7 +150,8 @@ fn form_epoch(
         merge_tails(members.iter().zip(tails.iter().map(Vec::as_slice)), &recovered_pages, &state, page_count);
     members.iter().for_each(|node| nodes[node].table.restore_pages(&recovered_pages, now_ns));
     let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start()).max().unwrap();
-    let replica_sets = Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes }));
+    let replica_sets =
+        Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes, max_absent_count: 1 }));
     let inventories = disks.map_or_else(Vec::new, |disks| disks.take_inventories(members));
     let kv_token_capacity = page_count * PAGE_TOKEN_COUNT;
     let group = GroupShape {
