@@ -220,6 +220,7 @@ fn standby_copies_need_memory_beside_the_kv_of_the_peak() {
             sharing_node_count,
             peak_token_count: 16 << 16,
             standby_copies,
+            max_missing_count: 0,
         };
         demand.plan_memory().unwrap()
     };
