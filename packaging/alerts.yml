@@ -40,7 +40,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "The group serves without {{ $labels.node }}. Repair it, because a second failure stops the group."
+          summary: "The group serves without {{ $labels.node }}. Repair it, because another failure may stop the group."
 
       - alert: CalderaGroupUnstable
         expr: max by (job) (increase(caldera_ended_epochs_total[15m])) > 4

@@ -34,6 +34,7 @@ use self::directory::Directory;
 use self::entry::Entry;
 use self::groups::{Assignment, GroupSessions};
 use self::read_barrier::ReadBarrier;
+pub(crate) use self::release::CANCEL_REPLY_TIMEOUT;
 use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
 use crate::api::RequestId;

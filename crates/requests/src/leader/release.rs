@@ -25,7 +25,7 @@ const MAX_SHORT_PROMPT_TOKEN_COUNT: usize = 1024;
 const MAX_FINAL_PREFILL_TOKEN_COUNT: usize = 4096;
 
 /// How long a cancellation waits for lost tokens before it is answered with `RequestStatus::Cancelling`.
-const CANCEL_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CANCEL_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Entry {
     fn get_token_count(&self) -> u32 {

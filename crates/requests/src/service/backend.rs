@@ -7,11 +7,12 @@ use async_trait::async_trait;
 use futures_util::FutureExt;
 use futures_util::future::maybe_done;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::RequestService;
 use super::open_call::OpenCall;
 use crate::api::*;
+use crate::leader::CANCEL_REPLY_TIMEOUT;
 use crate::listing::{RequestFilter, RequestListing};
 use crate::message::Operation;
 use crate::store::{ReadRange, StoreCommand, StoreReply};
@@ -20,6 +21,7 @@ use crate::usage::{Usage, UsageFilter};
 /// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
+const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl RequestService {
     /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.
@@ -134,7 +136,22 @@ impl RequestBackend for RequestService {
     }
 
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
-        self.call_for_snapshot(id, owner, Operation::Cancel).await
+        // Each leader that gets a repetition of the call starts its own timeout.
+        let read_pending_cancellation = async {
+            sleep(CANCEL_REPLY_TIMEOUT).await;
+            loop {
+                sleep(CANCEL_POLL_INTERVAL).await;
+                if let Ok(snapshot @ RequestSnapshot { status: RequestStatus::Cancelling, .. }) =
+                    self.get_request(owner, id).await
+                {
+                    return snapshot;
+                }
+            }
+        };
+        tokio::select! {
+            result = self.call_for_snapshot(id, owner, Operation::Cancel) => result,
+            snapshot = read_pending_cancellation => Ok(snapshot),
+        }
     }
 
     fn may_lack_writes(&self) -> bool {

@@ -1,12 +1,15 @@
+//! Calls that a planned change of the epoch repeats.
+//!
 //! A submission gets `NotFound`, which permits its repetition, only if it was never saved and no longer can be.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tokio::time::{advance, pause, resume, sleep};
+use tokio::time::{advance, pause, resume, sleep, timeout};
 
-use super::service::{RunningEpoch, create_directories, open_services};
+use super::engine::OWNER;
+use super::service::{RunningEpoch, create_directories, open_services, read_tokens};
 use super::{create_id, create_request};
 use crate::*;
 
@@ -49,4 +52,25 @@ async fn submission_that_times_out_within_its_epoch_is_not_repeatable() {
     let listings = services[0].list_requests(RequestFilter::default()).await;
     epoch.end_epoch().await;
     assert_eq!((error, listings.unwrap().len()), (Some(RequestError::Unavailable), 1));
+}
+
+#[tokio::test]
+async fn repeated_cancellation_does_not_restart_its_reply_timeout() {
+    let directories = create_directories(1);
+    let services = open_services(&directories);
+    services[0].set_planned_change_probe(|| true);
+    let mut epoch = RunningEpoch::start(&services).await;
+    let mut stream = services[0].submit(create_request(1, 1_000_000), Admission::Open).await.unwrap();
+    read_tokens(&mut stream, &mut Vec::new(), 1).await;
+    let (mut call, mut result) = (services[0].cancel_request(OWNER, stream.info.id), None);
+    // No epoch lasts for `CANCEL_REPLY_TIMEOUT`.
+    for _ in 0..=MAX_REPETITION_COUNT {
+        if result.is_none() {
+            epoch.end_epoch().await;
+            epoch = RunningEpoch::start_without_steps(&services).await;
+            result = timeout(Duration::from_millis(1800), &mut call).await.ok();
+        }
+    }
+    epoch.end_epoch().await;
+    assert_eq!(result.expect("the cancellation has no reply").unwrap().status, RequestStatus::Cancelling);
 }

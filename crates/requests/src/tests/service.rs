@@ -67,6 +67,16 @@ impl RunningEpoch {
     }
 
     fn spawn_members(services: &[RequestService], max_byte_count: usize, is_full: bool) -> Self {
+        Self::spawn_with_engine(services, max_byte_count, is_full, true)
+    }
+
+    pub async fn start_without_steps(services: &[RequestService]) -> Self {
+        let epoch = Self::spawn_with_engine(services, usize::MAX, true, false);
+        epoch.wait_until_serving_or_ended(services).await;
+        epoch
+    }
+
+    fn spawn_with_engine(services: &[RequestService], max_byte_count: usize, is_full: bool, has_steps: bool) -> Self {
         let counter = services.iter().map(RequestService::get_last_epoch_counter).max().unwrap() + 1;
         let (senders, receivers): (Vec<_>, Vec<_>) = services.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (ended, mut tasks) = (CancellationToken::new(), JoinSet::new());
@@ -76,7 +86,7 @@ impl RunningEpoch {
         let (mut scheduler, mut engine, engine_ended) = (Some(scheduler), ScriptedEngine::new(port), ended.clone());
         tasks.spawn_blocking(move || {
             while !engine_ended.is_cancelled() {
-                let events = engine.run_step();
+                let events = if has_steps { engine.run_step() } else { Vec::new() };
                 (engine.port.on_events)(events);
                 std::thread::sleep(Duration::from_millis(2));
             }
