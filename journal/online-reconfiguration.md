@@ -49,6 +49,11 @@ was 0.03 to 0.04. Larger models and contexts were not measured, and their KV tak
 Each column is one run, and the last also has cheaper epoch changes, so no change's own gain is established. In the last
 run, 16 operations whose command, leader or last node was killed had gaps of 0.32 to 0.95 s.
 
+Additions later had gaps of 0.70, 1.14 and 1.37 s on four cores. The wrong guess was one of the 1 s timers. The logs showed
+two epoch changes 0.1 to 0.2 s apart, with no token between them: the switch, and the admission of the new node. That node
+now waits 1.5 s after the switch. Four additions then had 0.36 to 0.55 s, and three removals 0.34 to 0.54 s. The removals
+of 1.0 s did not recur, and are not explained.
+
 ## Failures
 
 - The leader adopted last, so the others formed a group without it, and each change cost two epochs.

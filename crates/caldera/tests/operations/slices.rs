@@ -13,7 +13,11 @@ const SOURCE_INDEX: usize = 1;
 
 /// Only the source has a file at its model path, and at its draft model path if `has_draft_model`.
 fn start_with_one_copy(shape: &str, machine_count: usize, topology: &str, has_draft_model: bool) -> Site {
-    let mut site = Site::install_with_shape(shape, machine_count, topology, "");
+    start_site_with_one_copy(Site::install_with_shape(shape, machine_count, topology, ""), has_draft_model)
+}
+
+fn start_site_with_one_copy(mut site: Site, has_draft_model: bool) -> Site {
+    let machine_count = site.processes.len();
     fs::copy(site.get_path("model.gguf"), site.get_path("source.gguf")).unwrap();
     for index in 0..machine_count {
         site.edit_config(index, |config| {
@@ -82,6 +86,19 @@ fn eight_nodes_start_from_one_copy_and_rebuild_an_empty_disk_without_it() {
         fs::remove_dir_all(site.get_path("data/ws5")).unwrap();
     });
     assert_eq!(site.get_status(5).system_fingerprint, fingerprint);
+    run_request(&mut site);
+    site.verify_outputs();
+}
+
+#[test]
+fn two_empty_disks_are_rebuilt_without_the_model_file() {
+    let mut site =
+        start_site_with_one_copy(Site::install_with_shape("tiny-moe", 8, "mesh", "max_missing_nodes = 2"), false);
+    restart_nodes(&mut site, |site| {
+        fs::remove_file(site.get_path("source.gguf")).unwrap();
+        (0..8).for_each(|index| fs::remove_dir_all(site.get_path(&format!("data/ws{index}/cache"))).unwrap());
+        (4..6).for_each(|index| fs::remove_dir_all(site.get_path(&format!("data/ws{index}"))).unwrap());
+    });
     run_request(&mut site);
     site.verify_outputs();
 }

@@ -56,21 +56,23 @@ async fn submission_that_times_out_within_its_epoch_is_not_repeatable() {
 
 #[tokio::test]
 async fn repeated_cancellation_does_not_restart_its_reply_timeout() {
-    let directories = create_directories(1);
-    let services = open_services(&directories);
-    services[0].set_planned_change_probe(|| true);
-    let mut epoch = RunningEpoch::start(&services).await;
-    let mut stream = services[0].submit(create_request(1, 1_000_000), Admission::Open).await.unwrap();
+    let directories = create_directories(3);
+    let mut services = open_services(&directories[..2]);
+    services[1].set_planned_change_probe(|| true);
+    let epoch = RunningEpoch::start(&services).await;
+    let mut stream = services[1].submit(create_request(1, 1_000_000), Admission::Open).await.unwrap();
     read_tokens(&mut stream, &mut Vec::new(), 1).await;
-    let (mut call, mut result) = (services[0].cancel_request(OWNER, stream.info.id), None);
+    epoch.end_epoch().await;
+    // The new leader must first generate the tokens up to the release limit.
+    services[0] = open_services(&directories[2..]).remove(0);
+    let (mut call, mut result) = (services[1].cancel_request(OWNER, stream.info.id), None);
     // No epoch lasts for `CANCEL_REPLY_TIMEOUT`.
     for _ in 0..=MAX_REPETITION_COUNT {
         if result.is_none() {
-            epoch.end_epoch().await;
-            epoch = RunningEpoch::start_without_steps(&services).await;
+            let epoch = RunningEpoch::start_without_steps(&services).await;
             result = timeout(Duration::from_millis(1800), &mut call).await.ok();
+            epoch.end_epoch().await;
         }
     }
-    epoch.end_epoch().await;
     assert_eq!(result.expect("the cancellation has no reply").unwrap().status, RequestStatus::Cancelling);
 }
