@@ -496,6 +496,24 @@ fn paused_leader_accepts_calls_until_it_returns_and_refuses_them_once_it_is_cut_
 }
 
 #[test]
+fn node_whose_cables_are_all_unverified_causes_no_further_epoch() {
+    run_seeds(30, |seed| {
+        let mut simulation =
+            Simulation::with_world(seed, World::with_mesh_cables(5, 0), ChaCha8Rng::seed_from_u64(seed));
+        simulation.run_until(1000);
+        let (all_nodes, counter) = (simulation.world.get_all_nodes(), simulation.world.get_epoch(0).unwrap().counter);
+        for rank in all_nodes {
+            let peers = if rank == 2 { all_nodes.without(2) } else { NodeSet::from_node(2) };
+            let faults = Vec::from_iter(peers.iter().map(|peer| (peer, CableFault::Recovering)));
+            simulation.world.run_handler(rank, |formation, now_ns| formation.handle_cable_faults(&faults, now_ns));
+        }
+        simulation.world.apply_event(Event::Fail { rank: 2 });
+        simulation.run_until(4000);
+        assert_eq!(simulation.world.get_epoch(0).map(|epoch| epoch.counter), Some(counter + 1), "seed {seed}");
+    });
+}
+
+#[test]
 fn flapping_node_is_readmitted_ever_later() {
     let mut simulation = Simulation::start_tolerant_group(1);
     let mut delays_s = Vec::new();
