@@ -33,6 +33,8 @@ raises the timeout.
   the readmission a few milliseconds later, or for the seconds of its backoff. Waiting cannot cover the backoff, so a node
   that was excluded for a pause now forwards new calls through its relay. It does so only while it hears every member, so
   one end of a cut still refuses within 2 s. Its `/health` gives 503 meanwhile.
+- A forwarded deletion whose reply a readmission had lost got 503 in 1 of 30 runs of the new test, because only the node's own
+  stale store could show that the request had existed. Such a node now reads the request through the relay first.
 - After one formation of 431 ms on a busy machine, the raised timeout exceeded every pause of 200 ms, so the leader kept its
   role through 30 of them. A pause that is too short for a handover now counts towards the three that end the role.
 

@@ -55,7 +55,7 @@ impl GroupView for NodeView {
         } else if self.get_store_client().is_some_and(|client| client.is_connected()) {
             NodeMode::Normal
         } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
-            if self.membership.get_current().has_recent_planned_end() {
+            if self.get_store_membership().is_some_and(|membership| membership.has_recent_planned_end()) {
                 NodeMode::Forwarding
             } else {
                 NodeMode::Relaying

@@ -3,7 +3,7 @@
 
 use caldera_requests::MAX_HOLD_DURATION;
 
-use super::{ChannelId, EndCause, Formation, MIN_BLAMED_PAUSE_NS, Stage};
+use super::{ChannelId, EndCause, Formation, MIN_BLAMED_PAUSE_NS};
 
 impl Formation {
     /// Returns whether, within `MAX_HOLD_DURATION`, this node has woken from a long pause or been able to relay calls.
@@ -25,8 +25,6 @@ impl Formation {
         if let Some(members) = members.filter(|members| was_paused && members.is_subset(self.own.connected_peers)) {
             let channels = members.iter().filter_map(|member| self.get_channel(ChannelId::for_control(member)));
             self.relay_contact_ns = channels.map(|channel| channel.received_ns).min();
-        } else if self.own.stage == Stage::Serving {
-            self.relay_contact_ns = None;
         }
     }
 }

@@ -216,9 +216,14 @@ impl RequestBackend for RequestService {
         let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
         let mut earlier_read = std::pin::pin!(maybe_done(self.execute_store_command(command)));
         earlier_read.as_mut().now_or_never();
+        let mut has_existed = false;
         for attempt_index in 0..=MAX_REPETITION_COUNT {
+            self.shared.router.wait_for_route().await?;
+            // The store of a node that relays may lack the request.
+            has_existed = has_existed || !self.is_serving() && self.get_request(owner, id).await.is_ok();
             match self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await {
                 Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {}
+                Err(RequestError::NotFound) if attempt_index > 0 && has_existed => return Ok(()),
                 // The request was unknown, or the failed attempt has deleted it.
                 Err(RequestError::NotFound) if attempt_index > 0 => {
                     let _ = timeout(REPLY_TIMEOUT, earlier_read.as_mut()).await;

@@ -98,7 +98,7 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
 fn map_ranks(mut status: ClusterStatus, cluster_ranks: &[usize]) -> ClusterStatus {
     let ranks = (status.nodes.iter_mut().map(|node| &mut node.rank))
         .chain(status.links.iter_mut().flat_map(|link| &mut link.ranks))
-        .chain(status.missing_ranks.iter_mut().chain(&mut status.covered_ranks))
+        .chain(status.missing_ranks.iter_mut().chain(&mut status.covered_ranks).chain(&mut status.excluded_ranks))
         .chain(status.scheduler.iter_mut().flat_map(|scheduler| &mut scheduler.excluded_node))
         .chain([&mut status.leader_rank, &mut status.excluded_rank, &mut status.straggler_rank].into_iter().flatten());
     ranks.for_each(|rank| *rank = cluster_ranks[*rank]);
