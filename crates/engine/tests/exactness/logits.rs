@@ -412,7 +412,12 @@ fn logits_do_not_depend_on_two_absent_ranks() {
             absent_nodes: NodeSet::from_iter(absent_ranks),
             ..assign_to_standby_nodes(None, expert_costs)
         },
-        layout: BatchLayout { split_row: Some(70), has_scattered_rows: true, has_joint_experts: true },
+        layout: BatchLayout {
+            split_row: Some(70),
+            has_scattered_rows: true,
+            has_joint_experts: true,
+            has_row_major_sums: true,
+        },
         ..Scenario::default()
     }));
 }
