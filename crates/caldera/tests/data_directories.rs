@@ -341,9 +341,9 @@ fn node_that_was_absent_during_the_upgrade_joins_with_its_api_keys() {
     assert_eq!(directories.map(|(key, _)| get_status_code(&site, 0, "/v1/requests", &key)), [200; 3]);
 }
 
-/// A limit on the size of its files makes the second node's writes fail, as an exhausted quota does.
-#[test]
-fn group_without_failover_refuses_beside_a_full_disk_and_loses_nothing() {
+/// A limit on the size of its files makes the second node's writes fail, as an exhausted quota does. Returns that node's
+/// process, a body to submit, and the path of a completed request.
+fn start_site_with_a_full_disk() -> (Site, Pid, Value, String) {
     let mut site = Site::install(2, "mesh", "kv_disk = 0");
     site.start_node(0);
     let script = "trap '' XFSZ; exec \"$0\" node --config site/bundles/ws1/cluster.toml --name ws1 --exit-with-parent";
@@ -357,6 +357,24 @@ fn group_without_failover_refuses_beside_a_full_disk_and_loses_nothing() {
     let path = format!("/v1/requests/{}", reply["id"].as_str().unwrap());
     assert_eq!(site.send_get(0, &path).unwrap().status(), 200);
     prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(1 << 17), maximum: None }).unwrap();
+    (site, pid, body, path)
+}
+
+#[test]
+#[should_panic(expected = "the group answers beside a full disk")]
+fn known_issue_group_without_failover_answers_beside_a_disk_that_stays_full() {
+    let (site, _, body, path) = start_site_with_a_full_disk();
+    for _ in 0..1000 {
+        let _ = site.http.post(site.get_url(0, "/v1/completions")).json(&body).timeout(HALT_TIMEOUT).send();
+        wait_until(2 * HALT_TIMEOUT, "the group answers beside a full disk", || {
+            site.send_get(0, &path).unwrap().status() == 200
+        });
+    }
+}
+
+#[test]
+fn group_without_failover_refuses_beside_a_full_disk_and_loses_nothing() {
+    let (site, pid, body, path) = start_site_with_a_full_disk();
     let mut paths = vec![path];
     let refusal = (0..1000).find_map(|_| {
         let request = site.http.post(site.get_url(0, "/v1/completions")).header("Prefer", "respond-async");
