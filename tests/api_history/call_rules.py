@@ -57,4 +57,7 @@ def check_call(observations: Observations, call: Call) -> None:
         for fault in faults:
             if fault.action == "kill" and fault.started_at + 0.1 < call.started_at and call.ended_at < fault.healed_at:
                 expected = [f"node-{rank}" for rank in fault.ranks]
-                check(Rule.WRONG_ABSENT_NODES, call.result["absent_nodes"] == expected, call, call.result, fault)
+                # The other nodes of a stopped group are absent too.
+                has_several_groups, actual = observations.settings.has_several_groups, call.result["absent_nodes"]
+                is_expected = set(actual) >= set(expected) if has_several_groups else actual == expected
+                check(Rule.WRONG_ABSENT_NODES, is_expected, call, call.result, fault)

@@ -166,6 +166,8 @@ class Settings:
     request_retention_s: int = 86400
     kv_memory: str = "8MiB"
     queue_limit: int = 256
+    # Not a key of the cluster file.
+    has_several_groups: bool = False
 
     @property
     def has_expiry(self) -> bool:

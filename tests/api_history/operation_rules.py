@@ -5,6 +5,7 @@ from entries import Fault
 from node_group import RANKS
 from observations import CLIENT_DELAY_S, KEEP_ALIVE_S, Observations
 from rules import Rule
+from several_groups import GROUP_RANKS, STORE_RANKS
 from stream_rules import count_token_events
 
 
@@ -29,10 +30,28 @@ def check_outage(observations: Observations, fault: Fault) -> None:
             check(Rule.TOKEN_DURING_OUTAGE, token_count == 0, call, "gets", token_count, "tokens during", fault)
 
 
+def check_group_fault(observations: Observations, fault: Fault) -> None:
+    """Tokens continue exactly if one group and most store nodes are unaffected by every fault of that time."""
+    start, end = fault.started_at + HALT_LIMIT_S, fault.healed_at
+    failed_ranks = {rank for other in observations.list_faults(fault.started_at, end) for rank in other.ranks}
+
+    def can_serve(ranks: set[int]) -> bool:
+        has_store = 2 * len(ranks.intersection(STORE_RANKS)) < len(STORE_RANKS)
+        return has_store and any(ranks.isdisjoint(members) for members in GROUP_RANKS)
+
+    token_count = count_new_tokens(observations, start + 0.15, end)
+    if can_serve(failed_ranks) and end > fault.started_at + FAILOVER_LIMIT_S + CLIENT_DELAY_S:
+        observations.check_rule(Rule.SLOW_FAILOVER, token_count, fault, "the other groups deliver no token")
+    elif not can_serve(set(fault.ranks)):
+        observations.check_rule(Rule.LATE_HALT, token_count == 0, fault, token_count, "new tokens")
+
+
 def check_fault(observations: Observations, fault: Fault) -> None:
     check, start, end = observations.check_rule, fault.started_at + HALT_LIMIT_S, fault.healed_at
     if fault.is_maintenance or fault.action in ("terminate", "reroute") or end < start:
         return
+    if observations.settings.has_several_groups:
+        return check_group_fault(observations, fault)
     check_outage(observations, fault)
     token_count = count_new_tokens(observations, start + 0.15, end)
     if len(fault.ranks) <= observations.settings.max_missing_nodes:

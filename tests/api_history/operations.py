@@ -12,6 +12,7 @@ from client import Client
 from entries import REVOKED_OWNER, Call, Command, Fault, Settings, write_entry
 from injector import MAX_READMISSION_DELAY_S, OUTAGE_S, RECOVERY_TIMEOUT_S, limit_time
 from node_group import RANKS
+from several_groups import STORE_RANKS
 from workload import Workload
 
 
@@ -144,20 +145,24 @@ class Operator:
         fault.healed_at = time.monotonic()
 
     async def pause_node(self) -> None:
-        rank = self.generator.choice(RANKS)
+        await self.pause_rank(self.generator.choice(RANKS), max(OUTAGE_S, self.choose_duration()))
+
+    async def pause_rank(self, rank: int, duration_s: float) -> None:
         fault = Fault("pause", [rank], time.monotonic())
         with self.group.pause_node(rank), self.record_fault(fault):
             fault.injected_at = time.monotonic()
-            await asyncio.sleep(max(OUTAGE_S, self.choose_duration()))
+            await asyncio.sleep(duration_s)
 
     async def isolate_node(self) -> None:
-        rank = self.generator.choice(RANKS)
-        links = [link for link in self.group.cables + self.group.control_links if rank in link.ranks]
-        with self.record_fault(Fault("cut", [rank], time.monotonic())) as fault:
+        await self.isolate_nodes([self.generator.choice(RANKS)], max(OUTAGE_S, self.choose_duration()))
+
+    async def isolate_nodes(self, ranks: list[int], duration_s: float) -> None:
+        links = [link for link in self.group.list_links() if len(set(link.ranks) & set(ranks)) == 1]
+        with self.record_fault(Fault("cut", ranks, time.monotonic())) as fault:
             for link in links:
                 link.cut(RANKS)
             fault.injected_at = time.monotonic()
-            await asyncio.sleep(max(OUTAGE_S, self.choose_duration()))
+            await asyncio.sleep(duration_s)
         for link in links:
             link.heal()
 
@@ -181,7 +186,8 @@ class Operator:
 
     async def run_command(self, purpose: str, owner: str, *arguments: str) -> str:
         """Runs `caldera` on a random node until it succeeds, because an overloaded group can be unavailable."""
-        command, rank = Command(purpose, owner, time.monotonic()), self.generator.choice(RANKS)
+        ranks = STORE_RANKS if self.settings.has_several_groups and arguments[0] == "keys" else RANKS
+        command, rank = Command(purpose, owner, time.monotonic()), self.generator.choice(ranks)
         command_line = [str(self.group.binary), *arguments, f"--config={self.group.directory}/node-{rank}.toml"]
         if arguments[0] == "keys":
             command_line.append(f"--name=node-{rank}")

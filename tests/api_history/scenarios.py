@@ -9,11 +9,13 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
+import group_operations
 from entries import FOREIGN_OWNER, Settings, read_history, write_entry
 from injector import limit_time
 from node_group import NodeGroup
 from operations import Operator
 from recorder import CALL_TIMEOUT_S, Recorder, create_http_client
+from several_groups import SeveralGroups
 from single_node import fetch_expected_results, run_reference
 from workload import Workload
 
@@ -83,8 +85,29 @@ SCENARIOS = {
         ],
         combines_features=True,
     ),
+    "groups": Scenario(
+        Settings(has_several_groups=True),
+        [
+            Operator.save_leader_disk,
+            group_operations.kill_group,
+            group_operations.isolate_first_group,
+            Operator.rotate_key,
+            group_operations.pause_store_node,
+            group_operations.erase_group_disks,
+            group_operations.drain_one_group,
+            Operator.restore_leader_disk,
+            group_operations.kill_one_node_of_each_group,
+            Operator.revoke_owner,
+            group_operations.erase_two_store_disks,
+            group_operations.isolate_group,
+            Operator.terminate_node,
+            group_operations.return_stale_store_majority,
+            Operator.kill_all,
+            Operator.drain_group,
+        ],
+    ),
 }
-DEFAULT_SCENARIO_NAMES = [name for name, scenario in SCENARIOS.items() if not scenario.combines_features]
+DEFAULT_SCENARIO_NAMES = [name for name in SCENARIOS if name not in ("combined", "groups")]
 
 
 async def wait_for_sessions(workload: Workload) -> None:
@@ -129,7 +152,8 @@ async def record_history(scenario: Scenario, binary: Path, history_path: Path, s
     subprocess.run([binary, "generate-model", model, "--shape=tiny"], check=True, stdout=subprocess.DEVNULL)
     template_path = Path(__file__).resolve().with_name("chat_template.jinja")
     settings = vars(scenario.settings) | {"chat_template": str(template_path), "kv_disk": "16MiB"}
-    group = NodeGroup(binary, model, directory, {name: json.dumps(value) for name, value in settings.items()})
+    group_type = SeveralGroups if settings.pop("has_several_groups") else NodeGroup
+    group = group_type(binary, model, directory, {name: json.dumps(value) for name, value in settings.items()})
     if scenario.combines_features:
         group.settings |= {"kv_type": '"all8"', "memory_limit": '"200MiB"'}
         group.add_draft_model("tiny")
@@ -142,7 +166,7 @@ async def record_history(scenario: Scenario, binary: Path, history_path: Path, s
                 await run_steps(scenario, Recorder(group, http_client, history_file), seed)
         finally:
             await group.kill_nodes(list(group.processes))
-            for link in group.cables + group.control_links:
+            for link in group.list_links():
                 link.server.close()
         history_file.flush()
         expected_results = await fetch_expected_results(group, read_history(history_path))

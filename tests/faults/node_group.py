@@ -79,14 +79,23 @@ class NodeGroup:
         command += [f"--node=node-{rank}=127.0.0.{rank + 1}" for rank in RANKS]
         subprocess.run([str(argument) for argument in command], check=True, stdout=subprocess.DEVNULL)
         cluster = tomllib.loads((self.directory / "init/cluster.toml").read_text())
-        cabled_names = [{cable["a"]["node"], cable["b"]["node"]} for cable in cluster["cable"]]
+        self.create_links([{cable["a"]["node"], cable["b"]["node"]} for cable in cluster["cable"]])
+        for link in self.list_links():
+            await link.listen()
+        self.start_nodes(RANKS)
+
+    def create_links(self, cabled_names: list[set[str]]) -> None:
         for low, high in itertools.combinations(RANKS, 2):
             self.control_links.append(Link((low, high), reserve_port(), self.get_control_port(low)))
             if {f"node-{low}", f"node-{high}"} in cabled_names:
                 self.cables.append(Link((low, high), reserve_port(), self.get_control_port(low)))
-        for link in self.cables + self.control_links:
-            await link.listen()
-        self.start_nodes(RANKS)
+
+    def list_links(self) -> list[Link]:
+        return self.cables + self.control_links
+
+    def list_node_keys(self, own_rank: int, rank: int) -> list[str]:
+        """Returns further lines for the table of `rank` in the cluster file of `own_rank`."""
+        return [f"settings.{key} = {values[rank % len(values)]}" for key, values in self.node_settings.items()]
 
     def render_cluster_file(self, own_rank: int, data_directory: Path, api_port: int, control_port: int) -> str:
         settings = self.settings | {
@@ -102,7 +111,7 @@ class NodeGroup:
             lines.append(f'control = "{HOST}:{control_ports[rank]}"')
             if rank in dial_ports:
                 lines.append(f'control_dial = "{HOST}:{dial_ports[rank]}"')
-            lines += [f"settings.{key} = {values[rank % len(values)]}" for key, values in self.node_settings.items()]
+            lines += self.list_node_keys(own_rank, rank)
         for cable in self.cables:
             low, high = (f'node = "node-{rank}", address = "{HOST}:{control_ports[rank]}"' for rank in cable.ranks)
             lines += ["[[cable]]", f'a = {{ {low}, dial = "{HOST}:{cable.port}" }}', f"b = {{ {high} }}"]
