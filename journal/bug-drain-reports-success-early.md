@@ -79,3 +79,11 @@ started them in the background exited. Each ws2 was dead, not hung: a stopped pr
 becomes orphaned, which a stopped `sleep` confirmed. The first failure's cause is inferred from that.
 
 **Open.** A drain ends when the group serves without its last holder. That is an expected failure.
+
+## Detailed rules
+
+It lasts until every member has restarted or you run `caldera drain --cancel`,
+even if the command fails, so a member that dies meanwhile needs `--cancel`. With `--skip-unattended`, it does not wait
+for batch requests and those that no client reads, which continue after a restart with the same model. The command names each node that it cannot reach, and fails unless the group serves without
+that node, which follows the group when it rejoins. A drain that reached only such a node ends when it rejoins, unless
+all other nodes have restarted since they last served. `--cancel` ends it even then, since each node saves a cancellation.

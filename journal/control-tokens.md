@@ -47,3 +47,9 @@ include loading the tokenizer, which the first row shows alone.
   floats (`0.00001` for `1e-05`). Both are fixed. Passing `tools = []` would also have cured the error, but templates that test
   `tools is not none` would then print a tool header. The other 8 remain: Granite's calls, which we add to the content on
   purpose (2), a float inside a printed dictionary (3), and HTML escaping after `safe` (3).
+
+## Detailed rules
+
+Control tokens are the
+special tokens, and the added tokens that are markup, such as `<tool_call>` or `｜DSML｜`. A request gets 400 if the
+template would assemble one from a key that it also looks up, or if escaping the keys against that changes the text.

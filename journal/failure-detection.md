@@ -104,3 +104,9 @@ Heartbeats also carry counters, which reveal these faults:
 | A compute thread blocks or spins | For 1.4 s, a rank has received no byte, finished no matrix tile or span of attention, and waited for no rank that did |
 | The request service hangs | Its thread has answered no ping for 1.4 s. New calls get 503, and the epoch ends after 5 s, or 20 s while the group forms. Its node then fails calls in flight, and starts `outage_grace_s` or a relay |
 | A disk or file system hangs | A write or a check of the free space has made no progress for 1.4 s |
+
+- Before Linux 6.15, a few percent of packet loss ends epochs unless the routes between the nodes have `rto_min 50ms`.
+  At each start, the systemd unit sets that on the directly connected ones.
+- Pauses of about 600 ms with less than a round trip between them look like a cut, and can give 503.
+- A node that was excluded for a pause holds its calls, or forwards them through a member, until it has rejoined.
+- A node that is cut off holds calls for up to 1.4 s before it refuses them, or 1.9 s if it also pauses.

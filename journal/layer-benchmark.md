@@ -73,3 +73,20 @@ On Zen 5 the prototype had given 361, 1,893, 3,287 and 20,971 µs for the four c
 **The default layouts are not the fastest.** Scattered rows gain 4% to 7% on `patents-16`, and one micro-batch 6% to 8% on `prefill-1024`. For the links
 that this host calibrated (111 Gbps, 0.41 ns a value), the cost model chooses scattered rows for the first. For the second, 2a31ae3 chose
 one micro-batch, and the baseline chooses two.
+
+## Detailed rules
+
+The command times a layer of one rank that has the whole machine. It runs each case once on all ranks, which must fit in
+memory, and then replays the peers' frames over encrypted loopback sockets. A step whose checksum or logits differ from
+the recording's is an error. Cases and variants are those of `bench step`. It accepts the group options for the model,
+links, threads, numerics, standby copies and prefill chunks. `--micro-batches` and `--scattered-rows` force a layout.
+
+| Column | JSON | Meaning |
+|---|---|---|
+| `us`, `mean` | `layer_us`, `mean_us` | Median and mean time of a layer, over all chunks of a prefill. With three layers or more, the first and the last do not count |
+| `tokens/s` | `tokens_per_s` | Rows per second of one session, on a model with `--complete-layers` such layers: 96 for `full-width` |
+| `experts` to `planning` | `experts_us` and so on | The parts of the layer. `experts` includes a dense MLP |
+| `steal_percent` | The same | CPU time that the host withheld from this machine. Above 1%, the figures are distorted |
+
+The rate is optimistic, because it excludes skew between ranks, network adapters, the output head and sampling. Steps
+take turns on four copies of the weights and KV, which keeps them out of the CPU caches unless the model is very small.

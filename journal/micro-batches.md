@@ -98,3 +98,9 @@ compute rates are constants. Measuring them at load, or letting the leader compa
 | An 8-bit router pass with an error bound | At 16 rows, about a third of the experts are candidates, so by estimate it saves 1 ms of 70. Published routers are narrowed to BF16 at load instead |
 | Encryption split over more threads than links | It needs several frames for each message. Encryption and decryption were 0.7-1% of the CPU time in profiles |
 | 32-bit sums | In prefill, the 64-bit sums cause about 32 bytes of memory traffic for each value and stage, by estimate 12% of the time. This is the largest untried gain outside the kernels |
+
+## Detailed rules
+
+A cost model chooses how a step's rows pass the layers. With two **micro-batches**, half of the rows compute while the
+other half's sums are on the cables, and **joint experts** let one read of an expert serve both. With **scattered
+rows**, one rank normalizes and routes each row for all ranks, which pays in large batches.

@@ -116,3 +116,12 @@ gets `constraint_failed`. The validator reads any number other than a 64-bit int
 | `integer` | `12.5e6` | `12.5e6` |
 | `integer` | `15.0` | `15` |
 | `integer` | `4.5` | Its next choice after the `4`, such as `4`, `45` or `4500000000`. Use `number` if a fraction is possible |
+
+| Part | Layout |
+|---|---|
+| Properties | In the schema's order. If additional properties are allowed, an optional one may also follow the required ones |
+| Strings | Any JSON escape except a lone surrogate. In `const`, `enum` and the schema's property names, ASCII letters, digits, spaces, `_`, `-` and `.` are written as themselves |
+| Dates, times and durations | RFC 3339. A `date-time` or `time` needs an offset, so omit that `format` for pydantic's `NaiveDatetime`. A `duration` has whole, consecutive units, as in `PT1H0M5S` |
+| Whitespace | Up to 64 characters in a row between JSON tokens, and 8 around tags. A GLM call needs its `</tool_call>` |
+| Integers | No `-0` without negative values, and a point only before an exponent |
+| String arguments of GLM, Qwen3-Coder and MiMo | Any text without the [tags that end a value](../docs/models.md#tool-call-formats) |

@@ -107,3 +107,9 @@ value is a string unless it spells another type that the schema allows: `1.10` s
 `["string", "integer"]`. Otherwise it is parsed as JSON or as a Python literal, such as `False`, and is a string only if
 that fails. These two formats have no escapes, so they cannot express a string in which the value's end tag directly
 precedes the next key or the end of the call.
+
+## Detailed rules
+
+Caldera follows `tokenizer.json` as published, including dropping a byte that the vocabulary lacks, and adds the tokens
+of `added_tokens_decoder` or `added_tokens.json`. It keeps no cache of words between prompts. For SmolLM2,
+`AutoTokenizer` in Transformers 5.27 omits that file's digit splitting, so compare with `PreTrainedTokenizerFast`.
