@@ -133,7 +133,7 @@ The method is that of the first round, on three machines.
 | A tile locates its sums once, and its first FMA is a multiplication | Down and attention output, 512 rows | 0.97-0.98 |
 
 The short distance loses when jobs with more rows are mixed in, because a whole unit of lookahead hides a small job's memory time behind a large job's
-arithmetic. Down therefore streams up to a mean of 1.75 rows per expert, and gate and up to 3.5.
+arithmetic. Down therefore streams up to a mean of 1.75 rows per expert, and gate and up to 3.5. [Wide stripes of down now stream up to 3.5 too](expert-roofline.md#changes).
 
 On 7 ranks of 4 threads, gate and up took 0.96, 0.95 and 0.96 times as long as before with 16, 32 and 48 rows, where a plain read of the same experts
 took 0.94, 0.92 and 0.93. Down took 0.98 times as long with 16 rows, and the plain read 0.87, 0.82 and 0.77. Down with 32 or 48 rows is unchanged.

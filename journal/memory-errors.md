@@ -56,7 +56,7 @@ The matrices are Q4_0 expert slices of 192 by 7,168, from memory.
 - The first version, c2088c3, had the branch after the arithmetic. That was harmless with AVX2, and a step benchmark on an AVX2
   machine hid the 71% of AVX-512. Moving the branch next to that of the prefetcher removed it. Time both kernel sets after any
   change to that loop.
-- AVX2 tiles of more than 2 rows take the separate pass. With the branch, their time for 32 rows changed by -10% for Q8_0 and +14%
+- AVX2 tiles of more than 2 rows took the separate pass, until [they stopped spilling](expert-roofline.md#changes). With the branch, their time for 32 rows changed by -10% for Q8_0 and +14%
   for Q6_K. With the pass, six other weight types are within -2 to +5%.
 - On AVX-512, those types cost -3 to +7%, and F32 with 32 rows 6 to 9%.
 

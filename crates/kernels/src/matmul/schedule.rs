@@ -27,7 +27,7 @@ const MAX_PIECES_PER_THREAD: usize = 128;
 const MIN_STREAMED_JOB_COUNT: usize = 8;
 const MIN_STREAMED_LINE_COUNT: usize = 1 << 18;
 /// See `JobSizes::is_streaming`.
-const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 3.5;
+pub(super) const MAX_STREAMED_MEAN_ROW_COUNT: f32 = 3.5;
 /// The cost of loading one line of weights.
 const LINE_COST: usize = 8;
 /// The part of the L2 cache for the input rows that are multiplied by one panel after another.
@@ -130,11 +130,9 @@ impl JobSizes {
 
     /// Returns whether the jobs should stream their weights. With a greater mean row count they should not, because the
     /// long prefetch distance then hides the memory time of small jobs behind the arithmetic of large ones.
-    pub(super) fn is_streaming(&self) -> bool {
+    pub(super) fn is_streaming(&self, max_mean_row_count: f32) -> bool {
         let is_uncached = self.job_count >= MIN_STREAMED_JOB_COUNT || self.weight_line_count >= MIN_STREAMED_LINE_COUNT;
-        is_uncached
-            && self.is_parallel()
-            && self.job_row_count as f32 <= MAX_STREAMED_MEAN_ROW_COUNT * self.job_count as f32
+        is_uncached && self.is_parallel() && self.job_row_count as f32 <= max_mean_row_count * self.job_count as f32
     }
 
     fn choose_split(&self, thread_count: usize) -> Split {
@@ -164,7 +162,7 @@ impl JobSizes {
             thread_index,
             share_end: items.end,
             items,
-            is_streaming: rows.is_none() && self.is_streaming(),
+            is_streaming: rows.is_none() && self.is_streaming(MAX_STREAMED_MEAN_ROW_COUNT),
             rows,
             is_prefetching,
         }

@@ -15,7 +15,7 @@ use crossbeam_utils::CachePadded;
 use super::prefetch::prefetch_line;
 use super::reduce::ReducedPlan;
 use super::reduce_tile::{MAX_NARROW_SLICE_COUNT, NarrowSums, NarrowTarget, Output, ReducedJob, ReducedProduct};
-use super::schedule::get_chunk_row_count;
+use super::schedule::{MAX_STREAMED_MEAN_ROW_COUNT, get_chunk_row_count};
 use super::stripe_buffer::StripeBuffer;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::PANEL_WIDTH;
@@ -33,6 +33,8 @@ const LINK_INTERVAL_COST: usize = 40_000;
 const MAX_BUFFER_BYTE_COUNT: usize = 256 << 10;
 /// Up to this many blocks of a small product stay on the calling thread.
 const MAX_SERIAL_BLOCK_COUNT: usize = 64;
+/// Replaces `MAX_STREAMED_MEAN_ROW_COUNT` for stripes within `UNIT_LINE_COUNT`, whose reads streaming cannot lengthen.
+const MAX_NARROW_STRIPE_MEAN_ROW_COUNT: f32 = 1.75;
 /// How many rows ahead the 64-bit sums are prefetched.
 const PREFETCH_ROW_COUNT: usize = 2;
 
@@ -130,8 +132,6 @@ impl<'a> StripedProduct<'a> {
         let ReducedPlan { panel_count, workload, ref jobs, .. } = plan;
         let is_parallel = workload.is_parallel() || workload.row_count * panel_count > MAX_SERIAL_BLOCK_COUNT;
         let thread_count = if is_parallel { pool.get_thread_count() } else { 1 };
-        let is_streaming = workload.is_streaming();
-        let max_unit_line_count = if is_streaming { STREAMED_UNIT_LINE_COUNT } else { UNIT_LINE_COUNT };
         let panel_line_count = jobs.first().map_or(1, |job| job.panels.panel_line_count as usize);
         let max_panel_count = MAX_BUFFER_BYTE_COUNT / size_of::<NarrowSums>() / workload.row_count.max(1);
         // Each thread has a stripe of its own in each range, so that the ranges finish one after another.
@@ -140,6 +140,11 @@ impl<'a> StripedProduct<'a> {
         let range_stripe_count = range_stripe_count.min(range_panel_count).max(1).next_multiple_of(bucket_count);
         let stripe_count = (range_count * range_stripe_count).min(panel_count).max(1);
         let min_panel_count = (panel_count / stripe_count).max(1);
+        let is_streaming = workload.is_streaming(match min_panel_count * panel_line_count > UNIT_LINE_COUNT {
+            true => MAX_STREAMED_MEAN_ROW_COUNT,
+            false => MAX_NARROW_STRIPE_MEAN_ROW_COUNT,
+        });
+        let max_unit_line_count = if is_streaming { STREAMED_UNIT_LINE_COUNT } else { UNIT_LINE_COUNT };
         let group_count = (min_panel_count * panel_line_count).div_ceil(max_unit_line_count).min(min_panel_count);
         let mut stripes: Vec<CachePadded<Stripe>> = (0..stripe_count).map(|_| CachePadded::default()).collect();
         stripes[0].state = Mutex::new(StripeState { checksum: checksum.unwrap_or(0), ..StripeState::default() });
