@@ -58,13 +58,12 @@ pub(super) struct GroupSessions {
     outbox: Vec<(GroupSessionId, GroupCommand)>,
     /// The start of the epoch, or the latest time at which the set of ready sessions changed.
     changed_at: Duration,
-    assignment_count: usize,
 }
 
 impl GroupSessions {
     pub fn new(local_scheduler: Option<SchedulerHandle>, now: Duration) -> Self {
         let local_session = local_scheduler.map(|scheduler| (LOCAL_SESSION_ID, GroupSession::new(scheduler, None)));
-        Self { sessions: local_session.into_iter().collect(), outbox: Vec::new(), changed_at: now, assignment_count: 0 }
+        Self { sessions: local_session.into_iter().collect(), outbox: Vec::new(), changed_at: now }
     }
 
     /// Returns `None` while no group can compute.
@@ -293,18 +292,7 @@ impl Leader {
                 let assignments = self.generations.values().filter(|assignment| assignment.session_id == id);
                 let load: usize =
                     assignments.map(|assignment| RUNNING_REQUEST_COST + assignment.remaining_prefill_count).sum();
-                let uncached_count = length - session.prefixes.count_cached_tokens(&block_hashes);
-                let weight = std::env::var("CALDERA_ASSIGNMENT").ok().and_then(|text| text.parse().ok()).unwrap_or(1);
-                let cost = load + weight * uncached_count;
-                let index = self.groups.sessions.keys().position(|&other| other == id).unwrap_or(0);
-                let count = self.groups.sessions.len();
-                let cost = match std::env::var("CALDERA_ASSIGNMENT").as_deref() {
-                    Ok("round-robin") => (index + count - self.groups.assignment_count % count) % count,
-                    Ok("hash") => {
-                        (index + count - block_hashes.first().map_or(0, |&hash| hash as usize % count)) % count
-                    }
-                    _ => cost,
-                };
+                let cost = load + length - session.prefixes.count_cached_tokens(&block_hashes);
                 (session.scheduler.get_limits().check_kv_capacity(length).is_err(), session.is_draining(), cost)
             });
             let allows_draining = candidates[0].1.is_draining();
@@ -360,7 +348,6 @@ impl Leader {
             session.prefixes.insert_request(request_id, block_hashes, session.scheduler.get_limits().kv_token_capacity);
             port.waiting_set.insert_generation(&entry.create_generation(id));
         }
-        self.groups.assignment_count += 1;
         self.generations.insert(id, Assignment { request_id, session_id, remaining_prefill_count });
         let (body, generated) = (Arc::clone(&entry.body), entry.list_token_ids());
         let needs_permit = entry.isolation == Isolation::AwaitingStart;
