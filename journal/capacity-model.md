@@ -103,6 +103,23 @@ root mean square of the relative error. Each fit also has a constant, and terms 
 No variant predicts better, and the planner's terms would need a table for each epoch, since one evaluation visits every layer. So the two stay separate.
 They share the division of time between prefill and decode, and the planner shares the layouts and the collectives' costs with the forward pass.
 
+## Fifth revision: one real rank
+
+The goal was `bench layer` within 15%. Sums that a kernel [sends from its caches](streamed-collectives.md) no longer count as activations or memory traffic, which took
+15% off a prefill of 1,024 rows. Attention was 20% to 25% too fast in every case, so its arithmetic now counts 1.3 times. That factor was fitted to the same
+[three runs](layer-target.md), each after its own probe. Cells are errors in percent.
+
+| Case | `k12v8`, before the factor | `k12v8` | `all8` |
+|---|---|---|---|
+| `short-1` | -12, -10, +6 | -12, -10, +6 | +1, -6, +3 |
+| `patents-16` | -8, -20, +2 | -5, **-17**, +4 | -3, -13, +7 |
+| `patents-16x3` | -10, -24, -10 | -4, **-18**, -5 | -6, **-26**; the third plan chose another draft count |
+| `prefill-1024` | -2, -5, +3 | -1, -4, +4 | -6, -8, +3 |
+
+The probes read 172, 202 and 124 GB/s on a host whose load kept changing. The misses are in the second run, whose experts then reached only 108 to 132. Two earlier runs
+were within 9%. The predictions include the wait for the slowest rank, which `bench layer` lacks, so the parts themselves are predicted about a tenth lower still.
+Ranks that share a machine were not compared again.
+
 ## Open
 
 `SKEW_SHARE` was fitted on ranks that compete for one memory system, and may differ on separate machines. The conclusion does not depend on it.
@@ -113,7 +130,7 @@ They share the division of time between prefill and decode, and the planner shar
 |---|---|
 | Memory | The engine's own partition and weight layout, and the node's rules for standby copies and the KV cache |
 | Matrices and attention | `sqrt(read time² + arithmetic time²)`, at 90% of the probed rates. Rows choose experts independently, with `--routing-skew` |
-| Each kernel call | 2 µs, plus 2.5 ns per channel of the hidden size, plus 1.6 ns per activation and thread, plus memory traffic for sums that exceed the L2 cache |
+| Each kernel call | 2 µs, plus 2.5 ns per channel of the hidden size, plus 1.6 ns per activation and thread, plus memory traffic for stored sums that exceed the L2 cache |
 | Wait | The estimate with which the engine chooses row owners and micro-batches, plus 15% of the compute time for the slowest rank, or 20% with prefill |
 | Drafts | With `k` drafts and acceptance `a`, a step has `k + 1` rows per session, reads the drafter `k` times, and yields `1 + a + ... + a^k` tokens. The best `k` up to 8 is used |
 | First token | Chunks of 2,048 tokens, in the share of time that the scheduler gives to prefill |

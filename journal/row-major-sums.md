@@ -26,8 +26,8 @@ alternating runs, with that of 0.6.0 in the same runs. Each row includes the kep
 | A thread sends its frames before it delivers results | | 262; 246, and 249; 238 | Yes |
 | Skipping empty tasks, and copying the own bucket from its packed sum | | 249; 238 | No |
 
-With the fifth row, stripes of columns gave 0.98, 1.02, 1.01 and 0.89, so that row is most of the gain. A single row keeps its stripes. **The all-reduce remains 5%
-slower than in 0.6.0**, probably because it copies each packed bucket into its frame.
+With the fifth row, stripes of columns gave 0.98, 1.02, 1.01 and 0.89, so that row is most of the gain. A single row keeps its stripes. [Later runs](layer-target.md) left
+the layer within 3% of 0.6.0. **The all-reduce remains 5% to 9% slower**, probably because it copies each packed bucket into its frame.
 
 ## Wrong guesses
 

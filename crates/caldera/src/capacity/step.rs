@@ -21,6 +21,8 @@ const PREFETCH_BYTE_COUNT: f64 = (256 << 10) as f64;
 const PREFETCH_LATENCY_US: f64 = 50.0;
 /// The half of one thread's L2 cache that the sums get. Those that exceed it go through memory.
 const CACHE_BYTE_COUNT: f64 = (512 << 10) as f64;
+/// Within a layer, attention's arithmetic takes this many times as long as in the kernel's benchmark.
+const ATTENTION_ARITHMETIC_RATIO: f64 = 1.3;
 /// The wait for the slowest rank, as a share of the compute time.
 const SKEW_SHARE: f64 = 0.15;
 /// The same for a step with prefill. Both are fitted to measured runs.
@@ -248,7 +250,8 @@ impl<'a> StepModel<'a> {
                     .rates
                     .predict_ns(token_work.scale(prefill_read_length, prefill_row_count * attended_length))
         };
-        let token_work = layer.attention.scale(fractions.kv_heads, fractions.computed_heads);
+        let token_work =
+            layer.attention.scale(fractions.kv_heads, ATTENTION_ARITHMETIC_RATIO * fractions.computed_heads);
         let limit = layer.attended_token_limit;
         let mut attention_ns = predict_tokens_ns(token_work, limit) + self.predict_call_ns(row_count, qkv_width);
         if layer.indexing.mac_count > 0.0 && context_length.max(prefill_length) > limit {
