@@ -106,7 +106,7 @@ They share the division of time between prefill and decode, and the planner shar
 ## Fifth revision: one real rank
 
 The goal was `bench layer` within 15%. Sums that a kernel [sends from its caches](streamed-collectives.md) no longer count as activations or memory traffic, which took
-15% off a prefill of 1,024 rows. Attention was 20% to 25% too fast in every case, so its arithmetic now counts 1.3 times. That factor was fitted to the same
+15% off a prefill of 1,024 rows. Attention was predicted about a fifth too fast, so its arithmetic now counts 1.3 times. That factor was fitted to the same
 [three runs](layer-target.md), each after its own probe. Cells are errors in percent.
 
 | Case | `k12v8`, before the factor | `k12v8` | `all8` |
