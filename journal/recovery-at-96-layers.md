@@ -42,6 +42,10 @@ the repair gave the reference's tokens. A node's readmission is delayed after re
   now first commits its memory, with all compute threads and within the same time limit. The longest gaps of three such runs
   were 147, 165 and 187 ms.
 - Copying in ascending page order would spread those faults too, but put idle pages before those of running sequences.
+- A batch of a whole exchange ignored the time limit on slow links. On eight nodes with 20 Mbit/s and 170 to 450 missing pages,
+  four repairs (plain, and beside deletions, a long prompt or a burst) had longest gaps of 335 to 686 ms. With at least 32 batches in
+  each list they had 144 to 219 ms, in one run of each version. A test that counted a stream's tokens did not separate the versions clearly
+  (17 to 18 against 11 to 14), so none covers this.
 - Hashing took a third as long as the page faults, so a faster hash was not tried.
 
 **The target of twice the link's time is missed with steps over 105 ms, and with links faster than about 8 Gbit/s.** So the

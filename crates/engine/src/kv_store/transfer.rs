@@ -13,6 +13,9 @@ use crate::state::{StateGroup, StateLayout};
 /// The most bytes that one exchange sends to one rank, unless one page part is larger. They follow the group's row limit,
 /// since a member that lacks memory for large steps also lacks it for large messages.
 pub const EXCHANGE_BYTE_COUNT_PER_STEP_ROW: usize = 4 << 10;
+/// The optional transfers of a plan take several times their time limit, which is checked only between batches. On a slow
+/// link, a batch of a whole exchange would exceed it.
+const MIN_OPTIONAL_BATCH_COUNT: usize = 32;
 
 struct PartCopy {
     page: PageId,
@@ -69,7 +72,8 @@ impl PageCopier {
         // The parts of a page that exceeds one exchange take several.
         let max_copy_count = if page_count == 0 { part_count } else { usize::MAX };
         let required_batches = plan.transfers.chunks(page_count.max(1)).map(|batch| (batch, false));
-        let optional_batches = optional.transfers.chunks(page_count.max(1)).map(|batch| (batch, true));
+        let optional_page_count = page_count.min(optional.transfers.len() / MIN_OPTIONAL_BATCH_COUNT);
+        let optional_batches = optional.transfers.chunks(optional_page_count.max(1)).map(|batch| (batch, true));
         let (deadline_ns, mut is_time_over, mut optional_count) = (start_ns + optional.max_duration_ns, false, 0);
         let (mut batch_ns, mut batch_start_ns) = (0, start_ns);
         for (batch, is_optional) in required_batches.chain(optional_batches) {
