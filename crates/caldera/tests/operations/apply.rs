@@ -152,6 +152,30 @@ fn stream_continues_while_a_machine_joins_and_the_leader_is_removed() {
 }
 
 #[test]
+fn machine_without_the_model_joins_right_after_its_start_or_is_refused_with_the_cause() {
+    for max_missing_count in [0, 1] {
+        let mut site = start_site(3, max_missing_count);
+        add_machine(&site, 3);
+        edit_site_config(&site, |config| config.nodes[3].settings.model = Some(site.get_path("absent.gguf")));
+        run_init(&site, "");
+        install_machine(&mut site, 3);
+        wait_until(TIMEOUT, "ws3 runs", || site.send_get(3, "/health").is_ok());
+        if max_missing_count == 0 {
+            assert_apply(&site, false, "until ws3 has its slices");
+            edit_site_config(&site, |config| config.settings.max_missing_nodes = Some(1));
+            run_init(&site, "");
+            site.stop_node(3, Signal::KILL);
+            install_machine(&mut site, 3);
+        }
+        assert_apply(&site, true, "add node ws3");
+        wait_until_full(&site, 3, 4);
+        let stream = site.open_stream(3, 20, 5);
+        site.finish_stream(stream);
+        site.verify_outputs();
+    }
+}
+
+#[test]
 fn replaced_machine_that_wakes_is_fenced_and_a_rotation_outlasts_restarts() {
     let mut site = start_site(3, 1);
     site.send_signal(2, Signal::STOP);

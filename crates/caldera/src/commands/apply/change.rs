@@ -78,25 +78,33 @@ impl<'a> Change<'a> {
         self.check_new_nodes(&self.get_new_node_states().await)
     }
 
-    /// Returns the state of each added or replacing node that runs and has the model, by its rank in `new`.
+    /// Returns the state of each added or replacing node that runs, by its rank in `new`.
     async fn get_new_node_states(&self) -> BTreeMap<NodeId, ConfigurationState> {
         let kept_nodes = list_kept_nodes(&self.old, self.new, NodeSet::from_count(self.old.nodes.len()));
         let get_state =
             async |rank: NodeId| Some((rank, open_session(self.credentials, &self.new.nodes[rank]).await.ok()?.1));
         let states = join_all((NodeSet::from_count(self.new.nodes.len()) - kept_nodes).iter().map(get_state)).await;
-        states.into_iter().flatten().filter(|(_, state)| state.is_loaded || !state.needs_slices).collect()
+        states.into_iter().flatten().collect()
     }
 
     fn check_new_nodes(&self, states: &BTreeMap<NodeId, ConfigurationState>) -> Result<NodeSet> {
         let current_nodes = list_kept_nodes(&self.old, self.new, self.members);
-        let ready_nodes = current_nodes | states.keys().copied().collect();
-        check_availability(self.new, ready_nodes, current_nodes)?;
+        let waiting_nodes = list_nodes_without_model(states);
+        let running_nodes = current_nodes | states.keys().copied().collect();
+        check_availability(self.new, running_nodes, current_nodes)?;
+        let ready_nodes = running_nodes - waiting_nodes;
+        ensure!(
+            check_availability(self.new, ready_nodes, current_nodes).is_ok(),
+            "the group would stop until {} has its slices, which a new node gets only after the change; copy the model \
+             there, or raise max_missing_nodes",
+            self.new.join_names(waiting_nodes)
+        );
         Ok(NodeSet::from_count(self.new.nodes.len()) - ready_nodes)
     }
 
     /// Returns when every node has loaded what `new` needs, with the sessions that keep the members prepared. The leader's
-    /// is the first.
-    pub async fn prepare_nodes(&self, expected_absent_nodes: NodeSet) -> Result<Vec<ConfigurationSession>> {
+    /// is the first. It adds to `absent_nodes` each new node that has only now reported that it lacks the model.
+    pub async fn prepare_nodes(&self, absent_nodes: &mut NodeSet) -> Result<Vec<ConfigurationSession>> {
         let ranks = Vec::from_iter([self.leader].into_iter().chain(self.members.without(self.leader)));
         let stage_change = async |&rank: &NodeId| {
             let stage = async {
@@ -108,8 +116,10 @@ impl<'a> Change<'a> {
         let (mut sessions, mut printed_at) = (try_join_all(ranks.iter().map(stage_change)).await?, Instant::now());
         loop {
             let states = self.get_new_node_states().await;
-            let lost_nodes = self.check_new_nodes(&states)? - expected_absent_nodes;
-            ensure!(lost_nodes.is_empty(), "{} has stopped, or lacks the model", self.new.join_names(lost_nodes));
+            let waiting_nodes = list_nodes_without_model(&states);
+            *absent_nodes = *absent_nodes | waiting_nodes;
+            let lost_nodes = self.check_new_nodes(&states)? - *absent_nodes;
+            ensure!(lost_nodes.is_empty(), "{} has stopped", self.new.join_names(lost_nodes));
             let mut preparations = Vec::new();
             for (&rank, result) in
                 ranks.iter().zip(join_all(sessions.iter_mut().map(ConfigurationSession::get_preparation)).await)
@@ -117,7 +127,8 @@ impl<'a> Change<'a> {
                 let name = &self.old.nodes[rank].name;
                 preparations.push((name, result.context(name.clone())?));
             }
-            preparations.extend(states.into_iter().map(|(rank, state)| {
+            let ready_states = states.into_iter().filter(|&(rank, _)| !waiting_nodes.contains(rank));
+            preparations.extend(ready_states.map(|(rank, state)| {
                 (
                     &self.new.nodes[rank].name,
                     if state.is_loaded { Preparation::Ready(state.compatibility) } else { Preparation::Loading },
@@ -136,6 +147,11 @@ impl<'a> Change<'a> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Their peers refuse to send them slices until the change is committed.
+fn list_nodes_without_model(states: &BTreeMap<NodeId, ConfigurationState>) -> NodeSet {
+    states.iter().filter(|(_, state)| state.needs_slices && !state.is_loaded).map(|(&rank, _)| rank).collect()
 }
 
 /// Takes (node name, preparation), and fails if two of the nodes would refuse each other.

@@ -69,7 +69,7 @@ pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArgu
         return Ok(());
     }
     println!("Changes:\n  {}", change.description.join("\n  "));
-    let absent_nodes = change.check_safety().await.context(REFUSAL)?;
+    let mut absent_nodes = change.check_safety().await.context(REFUSAL)?;
     if !absent_nodes.is_empty() {
         println!("warning: the group will serve without {}", new.join_names(absent_nodes));
     }
@@ -77,7 +77,7 @@ pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArgu
         return Ok(());
     }
     ensure!(yes || ask_for_confirmation()?, REFUSAL);
-    let mut sessions = change.prepare_nodes(absent_nodes).await.context(REFUSAL)?;
+    let mut sessions = change.prepare_nodes(&mut absent_nodes).await.context(REFUSAL)?;
     let commit_result = sessions[0].commit_change().await;
     let expected_members = NodeSet::from_count(new.nodes.len()) - absent_nodes;
     let members = wait_for_change(&connector, &change.record, expected_members, commit_result).await?;
