@@ -711,3 +711,30 @@ fn restarted_nodes_serve_without_another_one_after_the_start_delay() {
         assert_eq!(simulation.world.find_serving_members(), expected_members, "seed {seed}");
     });
 }
+
+#[test]
+#[should_panic(expected = "no group serves")]
+fn known_issue_group_serves_beside_one_cut_control_connection() {
+    let mut simulation = Simulation::with_world(0, World::with_mesh_cables(4, 0), ChaCha8Rng::seed_from_u64(0));
+    simulation.run_until(1000);
+    assert!(simulation.world.is_group_serving());
+    let connection = simulation.world.connections.iter().position(|link| link.kind == ChannelKind::Control).unwrap();
+    let cut_side = |side| Fault { kind: FaultKind::Cut { connection, side }, start_ms: 1000, end_ms: u64::MAX / 2 };
+    simulation.faults.extend([0, 1].map(cut_side));
+    simulation.run_until(1000 + HALT_LIMIT_MS + RECOVERY_LIMIT_MS);
+    assert!(simulation.world.is_group_serving(), "no group serves");
+}
+
+#[test]
+#[should_panic(expected = "is excluded after data loss on 2 cables")]
+fn known_issue_node_stays_a_member_after_data_loss_on_two_of_its_seven_cables() {
+    let mut simulation = Simulation::with_world(0, World::with_mesh_cables(8, 1), ChaCha8Rng::seed_from_u64(0));
+    simulation.run_until(1000);
+    for peer_rank in [1, 2] {
+        let cause = EndCause::FrameMissing { peer_rank };
+        simulation.world.run_handler(0, |formation, now_ns| formation.handle_failure(cause, now_ns));
+        simulation.run_until(simulation.now_ms + 1000);
+        let member_count = simulation.world.find_serving_members().unwrap().len();
+        assert_eq!(member_count, 8, "a node is excluded after data loss on {peer_rank} cables");
+    }
+}

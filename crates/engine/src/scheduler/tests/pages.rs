@@ -23,7 +23,7 @@ fn restart_random_epoch(simulation: &mut Simulation, generator: &mut ChaCha8Rng,
     simulation.restart_epoch(&replaced_nodes, page_count + generator.random_range(0..4));
 }
 
-fn run_random_traffic(seed: u64, has_disks: bool) -> SchedulerStatistics {
+fn run_random_traffic(seed: u64, has_disks: bool, page_transfer_ns: Option<u64>) -> SchedulerStatistics {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let (page_count, max_prefill_row_count) =
         (generator.random_range(14..48), *[8, 100, 1024].choose(&mut generator).unwrap());
@@ -31,6 +31,7 @@ fn run_random_traffic(seed: u64, has_disks: bool) -> SchedulerStatistics {
     let options = SchedulerOptions { max_prefill_row_count, peak_session_count, ..Default::default() };
     let mut simulation =
         Simulation::new(page_count, SchedulerOptions { min_tokens_per_s: 25.0 + (seed % 2 * 35) as f64, ..options });
+    simulation.page_transfer_ns = page_transfer_ns;
     if has_disks {
         // With slower rows, a stream that begins beside a chunk replaces it with a smaller one.
         simulation.row_ns *= *[1, 30, 300].choose(&mut generator).unwrap();
@@ -102,10 +103,10 @@ fn run_random_traffic(seed: u64, has_disks: bool) -> SchedulerStatistics {
 }
 
 /// `CALDERA_SIMULATION_SEED_COUNT` runs more seeds than the default.
-fn run_seeds(has_disks: bool) {
+fn run_seeds(has_disks: bool, page_transfer_ns: Option<u64>) {
     let seed_count = std::env::var("CALDERA_SIMULATION_SEED_COUNT").map_or(24, |count| count.parse().unwrap());
     let seeds = (0..seed_count).inspect(|seed| println!("seed {seed}"));
-    let statistics: Vec<_> = seeds.map(|seed| run_random_traffic(seed, has_disks)).collect();
+    let statistics: Vec<_> = seeds.map(|seed| run_random_traffic(seed, has_disks, page_transfer_ns)).collect();
     let sum_totals = |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).sum::<u64>();
     assert!(sum_totals(|totals| totals.preemption_total) > 0 && sum_totals(|totals| totals.copied_page_total) > 0);
     assert!(sum_totals(|totals| totals.cached_token_total) > 0);
@@ -118,12 +119,19 @@ fn run_seeds(has_disks: bool) {
 
 #[test]
 fn random_traffic_and_faults_keep_every_hash_and_token_right() {
-    run_seeds(false);
+    run_seeds(false, None);
 }
 
 #[test]
 fn random_traffic_and_faults_with_slow_and_partial_disks_keep_every_hash_and_token_right() {
-    run_seeds(true);
+    run_seeds(true, None);
+}
+
+/// Untimed transfers copy at most one optional page in four steps. These copy whole lists, or end within one.
+#[test]
+fn random_traffic_and_faults_with_timed_transfers_keep_every_hash_and_token_right() {
+    run_seeds(false, Some(12_000_000));
+    run_seeds(true, Some(1_000_000));
 }
 
 /// A document is partly on disk. A stream and an exclusion replace its first chunk, whose pages stay allocated, and the

@@ -18,9 +18,9 @@ fn start_repair(fixed_step_ns: u64, page_transfer_ns: u64) -> Simulation {
     simulation.row_ns = 0;
     (0..SESSION_COUNT).for_each(|id| _ = simulation.run_until_first_token(id));
     (simulation.fixed_step_ns, simulation.page_transfer_ns) = (fixed_step_ns, Some(page_transfer_ns));
+    simulation.records.values_mut().for_each(|record| record.token_times_ns = vec![simulation.now_ns]);
     simulation.restart_epoch(&[3], PAGE_COUNT);
     simulation.run_steps(4);
-    simulation.records.values_mut().for_each(|record| record.token_times_ns.clear());
     simulation
 }
 
@@ -94,6 +94,51 @@ fn pages_wait_until_the_node_has_committed_its_memory() {
     assert_eq!(simulation.scheduler.get_statistics().copied_page_total, copied_total);
     simulation.has_uncommitted_pages = false;
     finish_repair(simulation);
+}
+
+#[test]
+fn streams_get_a_token_from_each_step_of_a_repair() {
+    let mut simulation = start_repair(40_000_000, PAGE_TRANSFER_NS);
+    let mut step_count = 4;
+    while count_incomplete_pages(&simulation) > 0 {
+        assert!(simulation.records.values().all(|record| record.token_times_ns.len() == 1 + step_count));
+        simulation.run_step();
+        step_count += 1;
+    }
+    assert!(step_count > 20, "the repair took {step_count} steps");
+}
+
+#[test]
+fn idle_group_repairs_at_the_rate_of_its_transfers_and_starts_a_new_request_meanwhile() {
+    let mut simulation = start_repair(40_000_000, PAGE_TRANSFER_NS);
+    (0..SESSION_COUNT).for_each(|id| simulation.cancel_request(id));
+    let (start_ns, page_count) = (simulation.now_ns, count_incomplete_pages(&simulation));
+    simulation.run_steps(3);
+    simulation.submit_request(100, 100, &create_prompt(100, 20), 1);
+    assert!(simulation.run_until_first_token(100) <= MAX_GAP_NS && count_incomplete_pages(&simulation) > 1000);
+    simulation.run_until_idle();
+    assert_eq!(count_incomplete_pages(&simulation), 0);
+    let ratio = (simulation.now_ns - start_ns) as f64 / (page_count as u64 * PAGE_TRANSFER_NS) as f64;
+    assert!(ratio <= 1.1, "{ratio}");
+}
+
+#[test]
+fn repair_beside_a_long_prompt_takes_at_most_twice_the_time_of_its_transfers() {
+    let mut simulation = start_repair(40_000_000, PAGE_TRANSFER_NS);
+    simulation.row_ns = 300_000;
+    simulation.submit_request(100, 100, &create_prompt(100, 40_000), 10);
+    let ratio = finish_repair(simulation);
+    assert!(ratio <= 2.0, "the repair takes {ratio} times the time of its transfers");
+}
+
+/// `repair_takes_the_predicted_time` ties the prediction to the scheduler. Steps of 50 ms leave most of each gap to transfers.
+#[test]
+#[should_panic(expected = "exceeds twice the time of the link")]
+fn known_issue_repair_runs_at_half_the_rate_of_the_link() {
+    let (byte_count, link_gbps) = (32e9, 80.0);
+    let repair_ns = [50e6, 160e6].map(|step_ns| predict_kv_repair_ns(byte_count, link_gbps, step_ns));
+    let max_ns = 2.0 * 8.0 * byte_count / link_gbps;
+    assert!(repair_ns.iter().all(|&ns| ns <= max_ns), "{repair_ns:?} ns exceeds twice the time of the link");
 }
 
 /// The steps of the 1T model at its peak load take 160 ms.
