@@ -29,7 +29,9 @@ def group(shared_group: Group) -> Group:
 
 @pytest.fixture(scope="session")
 def shared_tool_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
-    with start_group(2, tmp_path_factory.mktemp("tools"), TOOL_MODEL, ["--quantize=q8_0"]) as group:
+    # The model's template prints the date, so its greedy replies would differ from day to day.
+    arguments = ["--quantize=q8_0", "--template-date=2027-01-09"]
+    with start_group(2, tmp_path_factory.mktemp("tools"), TOOL_MODEL, arguments) as group:
         yield group
 
 
