@@ -9,10 +9,12 @@ import dataclasses
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from bodies import count_choices, extract_output
+from bodies import count_choices, extract_output, is_final_event
 from entries import AUDITED_OWNER, FOREIGN_OWNER, REVOKED_OWNER, Call, Command, Event, Fault, History, Json, Listing
 from node_group import RANKS
 from rules import Rule
+
+MESSAGE_ITEM = {"type": "message", "content": [{"text": "x"}]}
 
 
 def find_call(history: History, operation: str, predicate: Callable[[Call], object] = lambda _: True) -> Call:
@@ -94,6 +96,19 @@ def refuse_cursor(
 def fail_stream(call: Call, last_index: int) -> None:
     error = create_error("group_unavailable") | {"request_id": call.request_id, "last_delivered_index": last_index}
     call.events = [Event(call.ended_at, None, {"error": error})]
+
+
+def insert_heartbeat(history: History, index: int = 2, event_id: str | None = None, **changes: Any) -> None:
+    """Only the defaults are legal: the second event of a Responses stream again, directly after it."""
+    events = find_stream(history, "responses").events
+    heartbeat = events[1].data | {"heartbeat": True} | changes
+    events.insert(index, Event(events[1].received_at, event_id, heartbeat))
+
+
+def insert_heartbeat_after_end(history: History) -> None:
+    events = find_stream(history, "responses").events
+    index = next(index for index, event in enumerate(events) if is_final_event(event.data))
+    insert_heartbeat(history, index + 1, sequence_number=events[index].data["sequence_number"])
 
 
 def append_replay(history: History, **changes: Any) -> Call:
@@ -261,6 +276,14 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.WRONG_TOKEN_INDEX, lambda history: find_stream(history, "messages").events.pop(5)),
     (Rule.WRONG_TOKEN_INDEX, lambda history: append_replay(history, after_index=1)),
     (Rule.WRONG_SEQUENCE_NUMBER, lambda history: find_stream(history, "responses").events.pop(5)),
+    (Rule.WRONG_SEQUENCE_NUMBER, lambda history: insert_heartbeat(history, sequence_number=2)),
+    (Rule.WRONG_SEQUENCE_NUMBER, lambda history: insert_heartbeat(history, sequence_number=0)),
+    (Rule.WRONG_TOKEN_INDEX, lambda history: insert_heartbeat(history, token_index=0)),
+    (Rule.WRONG_EVENT_ID, lambda history: insert_heartbeat(history, event_id="0")),
+    (Rule.EVENT_AFTER_END, insert_heartbeat_after_end),
+    (Rule.REVISED_EVENT, lambda history: insert_heartbeat(history, type="response.output_text.delta", delta="x")),
+    (Rule.REVISED_EVENT, lambda history: insert_heartbeat(history, response={"output": [MESSAGE_ITEM]})),
+    (Rule.REVISED_EVENT, lambda history: find_stream(history).events.insert(1, Event(0, None, {"type": "ping"}))),
     (Rule.WRONG_EVENT_ID, lambda history: append_replay(history, headers={"Accept": "text/event-stream"})),
     (Rule.WRONG_FINAL_EVENTS, lambda history: find_stream(history).events.pop(-2)),
     (Rule.EVENT_AFTER_END, lambda history: (events := find_stream(history).events).append(events[-1])),

@@ -10,6 +10,8 @@ from observations import CLIENT_DELAY_S, KEEP_ALIVE_S, Observations, Request, St
 from result_rules import check_timings
 from rules import Rule
 
+HEARTBEAT_TYPES = {"messages": "ping", "responses": "response.in_progress"}
+
 
 def count_token_events(events: list[Event]) -> int:
     return sum("token_index" in choice for event in events if event.data for choice in list_choices(event.data))
@@ -28,6 +30,7 @@ class StreamChecker:
         self.last_indexes: dict[str, int] = {}
         self.finished_ids: set[str] = set()
         self.failed_ids: set[str] = set()
+        self.text = ""
         self.has_usage = False
         self.is_done = False
 
@@ -77,12 +80,17 @@ class StreamChecker:
             self.check_rule(Rule.UNEXPECTED_ERROR, not is_maintenance, "maintenance ended the stream with", error)
 
     def check_heartbeat(self, event: Event) -> None:
-        """A heartbeat precedes the end, delivers no token, and repeats the last sequence number."""
+        """A heartbeat precedes the end, delivers no token, and repeats the last sequence number and the text so far."""
         data = event.data
+        is_own_type = HEARTBEAT_TYPES.get(self.submission.api, "") == data.get("type")
+        self.check_rule(Rule.REVISED_EVENT, is_own_type, "a heartbeat in", self.submission.api, "is", data)
         self.check_rule(Rule.EVENT_AFTER_END, not self.finished_ids, event)
         self.check_rule(Rule.WRONG_TOKEN_INDEX, not {"token_index", "token_ids"} & data.keys(), data)
         self.check_rule(Rule.WRONG_EVENT_ID, event.event_id is None, event)
-        if self.submission.api == "responses":
+        if is_own_type and self.submission.api == "responses":
+            messages = [item for item in data["response"]["output"] if item["type"] == "message"]
+            text = "".join(part["text"] for message in messages for part in message["content"])
+            self.check_rule(Rule.REVISED_EVENT, self.start_index != -1 or text == self.text, data, "after", self.text)
             is_repeated = self.sequence_number in (None, data["sequence_number"])
             self.check_rule(Rule.WRONG_SEQUENCE_NUMBER, is_repeated, "after", self.sequence_number, data)
 
@@ -103,6 +111,7 @@ class StreamChecker:
             expected = request.events.setdefault(position, actual)
             self.check_rule(Rule.REVISED_EVENT, actual == expected, actual, "!=", expected)
             request.texts[position] = extract_event_text(choice)
+            self.text += request.texts[position]
         if "token_index" in choice:
             self.check_tokens(request, choice, event)
         if is_final_event(choice):

@@ -90,9 +90,8 @@ def walk_object(
     }
     if variants:
         type_name = minimal_object.get("type", "")
-        type_name = type_name if type_name in variants else "*"
         if type_name not in variants:
-            yield Member(path, "unknown_type", wrap_value(minimal_object))
+            yield Member(path, "built_in_tool" if "*" in variants else "unknown_type", wrap_value(minimal_object))
             return
         shape_name = variants[type_name]
     if path and SHAPES[shape_name].get("is_open"):

@@ -173,3 +173,17 @@ def test_heartbeat_inside_a_text_changes_no_snapshot_of_the_stream_helper(random
     assert events[0].sequence_number in (heartbeat.sequence_number, heartbeat.sequence_number + 1)
     assert [event.snapshot for event in events if event.type == "response.output_text.delta"][-1] == text
     assert heartbeat.response.output_text and text.startswith(heartbeat.response.output_text)
+
+
+@pytest.mark.parametrize("path", ["/v1/responses", "/v1/messages"])
+def test_every_built_in_tool_is_omitted_and_named_in_the_header(random_group: Group, path: str) -> None:
+    members = [member for member in list_members(path) if member.verdict == "built_in_tool"]
+    assert members
+    for member in members:
+        limit_name = "max_tokens" if path == "/v1/messages" else "max_output_tokens"
+        parameters = {"model": "caldera", limit_name: 1} | ENDPOINTS[path][0] | member.parameters
+        if "input" in member.parameters:
+            parameters["input"] += MESSAGES
+        body = json.dumps(parameters)
+        with urllib.request.urlopen(random_group.get_url() + path, body.encode(), timeout=60) as response:
+            assert f'"type": "{response.headers["x-caldera-omitted-tools"]}"' in body
