@@ -96,6 +96,7 @@ impl BlockTable {
         let page_index = self.get_sealed_count();
         let token_ids = &token_ids[page_index * PAGE_TOKEN_COUNT..self.computed_count];
         (page_index > 0 && !token_ids.is_empty()).then(|| PageTail {
+            owner: self.owner,
             page: self.pages[page_index],
             parent_hash: self.hash_chain[page_index],
             request_tag: self.request_tag,
@@ -130,7 +131,8 @@ impl BlockTable {
     pub fn find_partial_match(&self, pool: &PagePool, token_ids: &[u32]) -> Option<(PageId, usize)> {
         let pending_token_ids = &token_ids[self.computed_count..token_ids.len() - 1];
         let is_at_page_start = self.computed_count == self.pages.len() * PAGE_TOKEN_COUNT;
-        is_at_page_start.then(|| pool.find_partial_match(self.hash_chain[self.pages.len()], pending_token_ids))?
+        is_at_page_start
+            .then(|| pool.find_partial_match(self.hash_chain[self.pages.len()], self.owner, pending_token_ids))?
     }
 
     pub fn skip_tokens(&mut self, token_count: usize) {

@@ -15,8 +15,8 @@ use super::eviction::{EvictionQueue, PageUse};
 use super::retention::RetentionIndex;
 use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageOperation, PageTail, RecoveredPage, RequestTag};
 
-/// The hash of the preceding tokens, and the tokens of a page.
-type PageContent = (PageHash, Arc<[u32]>);
+/// The hash of the preceding tokens with the owner who computed a page, and the tokens of that page.
+type PageContent = ((PageHash, OwnerId), Arc<[u32]>);
 
 /// A page in the prefix cache. It is immutable.
 struct CacheEntry {
@@ -95,9 +95,9 @@ impl PagePool {
     }
 
     /// Caches a tail of an earlier epoch, whose parent is cached.
-    pub fn restore_tail(&mut self, PageTail { page, parent_hash, request_tag, token_ids, missing_nodes }: &PageTail) {
-        let (hash, owner) =
-            (compute_page_hash(parent_hash, token_ids), self.get_entry(self.pages_by_hash[parent_hash]).identity.owner);
+    pub fn restore_tail(&mut self, tail: &PageTail) {
+        let PageTail { page, parent_hash, request_tag, owner, token_ids, missing_nodes } = tail;
+        let (hash, owner) = (compute_page_hash(parent_hash, token_ids), *owner);
         self.free_pages.remove(page);
         self.pages[*page as usize].reference_count = 1;
         self.set_missing_nodes(*page, *missing_nodes);
@@ -232,7 +232,7 @@ impl PagePool {
 
     /// Records that the referenced `page` holds `token_ids` after `prefix_hash`. No cached page may have its hash.
     pub fn cache_page(&mut self, page: PageId, identity: PageIdentity, prefix_hash: PageHash, token_ids: &[u32]) {
-        self.insert_entry(page, identity, Some((prefix_hash, token_ids.into())));
+        self.insert_entry(page, identity, Some(((prefix_hash, identity.owner), token_ids.into())));
         if self.get_entry(page).is_sealed() {
             self.operations.push(PageOperation::Seal { page, identity, missing_nodes: self.get_missing_nodes(page) });
         }
@@ -241,17 +241,24 @@ impl PagePool {
     /// Makes a page of an earlier epoch available for partial matches.
     pub fn record_content(&mut self, page: PageId, prefix_hash: PageHash, token_ids: &[u32]) {
         if self.get_entry(page).content.is_none() {
-            let content: PageContent = (prefix_hash, token_ids.into());
+            let content: PageContent = ((prefix_hash, self.get_entry(page).identity.owner), token_ids.into());
             self.pages_by_content.insert(content.clone(), page);
             self.update_page(page, |_, entry| entry.content = Some(content));
         }
     }
 
     /// Returns the page after `prefix_hash` that has the most leading tokens in common with `token_ids`, and their count.
-    pub fn find_partial_match(&self, prefix_hash: PageHash, token_ids: &[u32]) -> Option<(PageId, usize)> {
-        let key: PageContent = (prefix_hash, token_ids[..token_ids.len().min(PAGE_TOKEN_COUNT)].into());
+    ///
+    /// Only the pages of `owner` count. In a shared cache scope, the count would reveal another owner's text token by token.
+    pub fn find_partial_match(
+        &self,
+        prefix_hash: PageHash,
+        owner: OwnerId,
+        token_ids: &[u32],
+    ) -> Option<(PageId, usize)> {
+        let key: PageContent = ((prefix_hash, owner), token_ids[..token_ids.len().min(PAGE_TOKEN_COUNT)].into());
         let neighbours = [self.pages_by_content.range(..&key).next_back(), self.pages_by_content.range(&key..).next()];
-        let siblings = neighbours.into_iter().flatten().filter(|((hash, _), _)| *hash == prefix_hash);
+        let siblings = neighbours.into_iter().flatten().filter(|((prefix, _), _)| *prefix == key.0);
         let matches = siblings.map(|((_, cached_token_ids), &page)| {
             (page, cached_token_ids.iter().zip(token_ids).take_while(|(cached, token_id)| cached == token_id).count())
         });

@@ -55,8 +55,16 @@ mod tests {
         let (request_tag, missing_nodes, parent_hash) = (RequestTag::default(), NodeSet::EMPTY, [1; 16]);
         let identity = PageIdentity { hash: parent_hash, parent_hash: None, owner: Default::default() };
         let parent = RecoveredPage { page: 0, identity, missing_nodes, request_tags: vec![request_tag], idle_ns: 0 };
-        let create_tail =
-            |count| [PageTail { page: 1, parent_hash, request_tag, token_ids: (0..count).collect(), missing_nodes }];
+        let create_tail = |count| {
+            [PageTail {
+                page: 1,
+                parent_hash,
+                request_tag,
+                owner: [0; 32],
+                token_ids: (0..count).collect(),
+                missing_nodes,
+            }]
+        };
         let (tails, kv_holders) = (token_counts.map(create_tail), [[0, 1], [2, 3]].map(NodeSet::from_iter));
         let state = StateLayout::from_replicas(&kv_holders, NodeSet::from_count(4));
         let merged = merge_tails(tails.iter().map(|tails| &tails[..]).enumerate(), &[parent], &state, 2);

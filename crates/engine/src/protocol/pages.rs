@@ -97,6 +97,7 @@ pub struct PageTail {
     /// Of the sealed page that holds the preceding tokens.
     pub parent_hash: PageHash,
     pub request_tag: RequestTag,
+    pub owner: OwnerId,
     pub token_ids: Vec<u32>,
     pub missing_nodes: NodeSet,
 }

@@ -209,6 +209,30 @@ fn the_cache_serves_up_to_the_first_differing_token_of_one_scope() {
 }
 
 #[test]
+fn another_owner_in_the_scope_matches_only_whole_pages() {
+    let prompt = create_prompt(0, 2 * PAGE_TOKEN_COUNT + 10);
+    for match_length in [10, PAGE_TOKEN_COUNT + 10, prompt.len()] {
+        let mut simulation = Simulation::new(100, disable_speculation());
+        simulation.run_request(0, 0, &prompt);
+        let cached_count = simulation.run_request(1, 1, &[&prompt[..match_length], &[901, 902]].concat());
+        assert_eq!(cached_count as usize, match_length - 10);
+    }
+}
+
+#[test]
+fn restored_tail_belongs_to_its_request_and_not_to_the_owner_of_the_preceding_page() {
+    let mut simulation = Simulation::new(100, disable_speculation());
+    let document = create_prompt(0, PAGE_TOKEN_COUNT);
+    let question = [&document[..], &[901; 10]].concat();
+    simulation.run_request(0, 0, &document);
+    simulation.submit_request(1, 1, &question, 40);
+    simulation.run_steps(10);
+    simulation.restart_epoch(&[], 0);
+    simulation.run_until_idle();
+    assert_eq!(simulation.run_request(2, 0, &question) as usize, document.len());
+}
+
+#[test]
 fn a_document_stays_cached_until_the_last_request_that_contains_it_is_deleted() {
     let document = create_prompt(0, 10 * PAGE_TOKEN_COUNT);
     let create_turn = |id| [document.clone(), vec![900 + id as u32; 100]].concat();
