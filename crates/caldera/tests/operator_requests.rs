@@ -49,6 +49,7 @@ fn operator_selects_requests_by_id_owner_and_label_and_revocation_cancels_them()
     assert!(
         [["--from", "2999-01-01"], ["--to", "2020-01-01"]].iter().all(|days| list_requests(&group, days).is_empty())
     );
+    assert!(!run_command(&group, &["requests", "list", "--from", "2999-01-01", "--to", day]).status.success());
     assert_eq!(read_output(&group, &["requests", "cancel", &ids[1]]), "Cancelled 1 request(s).\n");
     for refused in [&["requests", "delete"][..], &["requests", "delete", "--label", "matter=Canary-1"]] {
         assert!(!run_command(&group, refused).status.success());

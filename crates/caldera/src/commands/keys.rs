@@ -95,6 +95,7 @@ fn parse_expiry(text: &str) -> Result<u64> {
         .or_else(|| parse_day(text).map(|day| u64::from(day) * 86_400))
         .context("write a duration such as 90d, or a date as YYYY-MM-DD")?;
     ensure!(expiry_s > now_s, "that time has passed");
+    ensure!(expiry_s <= jiff::Timestamp::MAX.as_second() as u64, "that date is too late; omit --expires instead");
     Ok(expiry_s)
 }
 
@@ -177,9 +178,11 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
         }
         KeysCommand::Withdraw(arguments) => {
             let key_count = block_on(set_cache_scope(&OperatorClient::new(config)?, &files, &arguments, false))?;
-            // A mistyped scope must not look like a withdrawn one.
+            // A mistyped scope must not look like a withdrawn one, but the repetition of an unconfirmed withdrawal succeeds.
+            let keys = read_merged_keys(&files)?;
             ensure!(
-                key_count > 0,
+                keys.find_records(&arguments.id_or_owner)
+                    .any(|(_, record)| record.cache_scopes.has_had_scope(&arguments.scope)),
                 "no such key has this scope, which is case-sensitive; `caldera keys list` shows them"
             );
             eprintln!("Withdrew the scope from {key_count} key(s).");
@@ -284,7 +287,7 @@ async fn set_cache_scope(
     ScopeArguments { id_or_owner, scope }: &ScopeArguments,
     is_granted: bool,
 ) -> Result<usize> {
-    let mut changed_counts = vec![0; files.len()];
+    let (earlier_keys, mut changed_counts) = (read_merged_keys(files)?, vec![0; files.len()]);
     let mut save_change = |is_granted| {
         update_matching_lists(files, &mut changed_counts, |keys| keys.set_cache_scope(id_or_owner, scope, is_granted))
     };
@@ -293,7 +296,9 @@ async fn set_cache_scope(
     let result = result.and_then(|scope| check_running_group(client, files, scope));
     let changed_count = changed_counts.iter().copied().max().unwrap_or(0);
     if result.is_err() && is_granted && changed_count > 0 {
-        update_matching_lists(files, &mut changed_counts, |keys| keys.set_cache_scope(id_or_owner, scope, false))?;
+        update_matching_lists(files, &mut changed_counts, |keys| {
+            Ok(keys.undo_grant(id_or_owner, scope, &earlier_keys))
+        })?;
     }
     result.context("no group has confirmed the change; repeat this command on a node that serves")?;
     Ok(changed_count)

@@ -103,6 +103,7 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         RequestsCommand::Cancel(selection) => (RequestAction::Cancel, ListOptions::default(), selection),
         RequestsCommand::Delete(selection) => (RequestAction::Delete, ListOptions::default(), selection),
     };
+    ensure!(options.from.zip(options.to).is_none_or(|(from, to)| from <= to), "--from is after --to");
     let has_condition = !ids.is_empty() || owner.is_some() || !labels.is_empty();
     ensure!(has_condition || all || action == RequestAction::List, "select requests by ID, --owner, --label or --all");
     let label_count = labels.len();

@@ -42,7 +42,7 @@ fn only_keys_in_a_scope_share_a_document_until_its_matter_is_deleted() {
     let create_body = |matter: &str, user: &str| json!({"metadata": {"matter": matter}, "user": user});
     let first_reply = send_document(&site, &alice, create_body("P-1", "alice"));
     let usage = send_document(&site, &bob, create_body("P-1", "bob"))["usage"].take();
-    assert_eq!(usage["prompt_tokens_details"]["cached_tokens"], DOCUMENT_TOKEN_COUNT);
+    assert_eq!(usage["prompt_tokens_details"]["cached_tokens"], DOCUMENT_TOKEN_COUNT / 64 * 64);
     assert!(!is_document_cached(&site, &carol, create_body("P-1", "alice")));
     assert!(!is_document_cached(&site, &bob, create_body("P-2", "bob")));
     assert!(!is_document_cached(&site, &bob, json!({"metadata": {"matter": "P-1"}, "cache_salt": "a"})));
@@ -56,6 +56,9 @@ fn only_keys_in_a_scope_share_a_document_until_its_matter_is_deleted() {
     run_command(&site, "keys withdraw dave matter=P-1 --name ws0");
     assert!(!is_document_cached(&site, &dave, create_body("P-1", "dave")));
     get_text(site.run_on_machine(0, "keys withdraw alice matter=p-1 --name ws0"), false);
+    run_command(&site, "keys withdraw dave matter=P-1 --name ws0");
+    run_command(&site, "keys grant bob matter=P-1 --name ws0");
+    assert!(get_text(site.run_on_machine(0, "keys withdraw bob matter=P-1 --name ws0"), false).contains("`matter=*`"));
 
     run_command(&site, "requests delete --label matter=P-1");
     assert!(!is_document_cached(&site, &alice, create_body("P-1", "alice")));
@@ -79,9 +82,23 @@ fn cache_hint_outlasts_the_retention_only_within_the_limit_of_its_key() {
 }
 
 #[test]
+fn unconfirmed_grant_leaves_the_earlier_grants() {
+    let mut site = Site::start(2, "mesh", "");
+    ["alice --cache-scope team", "alice"]
+        .iter()
+        .for_each(|arguments| _ = create_key(&site, 0, &format!("{arguments} --name ws0")));
+    let list_keys = |site: &Site| run_command(site, "keys list --name ws0");
+    let expected = list_keys(&site);
+    site.stop_node(1, Signal::KILL);
+    get_text(site.run_on_machine(0, "keys grant alice team --name ws0"), false);
+    assert_eq!(list_keys(&site), expected);
+}
+
+#[test]
 fn expired_key_is_refused_and_listed() {
     let site = Site::start(2, "mesh", "");
     get_text(site.run_on_machine(0, "keys create alice --expires 2020-01-01 --name ws0"), false);
+    get_text(site.run_on_machine(0, "keys create alice --expires 9999-12-31 --name ws0"), false);
     let keys = ["alice --expires 2s", "alice --expires 2999-01-01 --cache-scope team"]
         .map(|arguments| create_key(&site, 0, &format!("{arguments} --name ws0")));
     std::thread::sleep(Duration::from_secs(2));

@@ -46,6 +46,8 @@ pub enum KeyError {
     InvalidScope,
     #[error("the key has the cache scope `{0}` for all its requests; withdraw that first, or use LABEL=VALUE")]
     SecondDefaultScope(String),
+    #[error("nothing was withdrawn, because `{0}` would keep the key in this scope; withdraw that first")]
+    WildcardScope(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +85,7 @@ pub struct KeyLimits {
     pub max_waiting_count: Option<u32>,
     /// The key may only read the status and the metrics.
     pub is_monitoring_only: bool,
-    /// From this time on, the key starts no call.
+    /// From this time on, the key starts no call, and its open calls end.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_unix_s: Option<u64>,
     /// A request may ask to be kept this long, even beyond the group's retention, so that its prompt stays cached.
@@ -265,6 +267,21 @@ impl KeyList {
         let records = self.select_records(name_or_id).filter(|record| !record.is_revoked);
         let changed_counts = records.map(|record| record.cache_scopes.set_scope(scope, is_granted).map(usize::from));
         changed_counts.reduce(|sum, count| Ok(sum? + count?)).ok_or(KeyError::NotFound)?
+    }
+
+    /// Withdraws `scope` from those selected keys that lack it in `earlier_keys`. Returns how many changed.
+    pub fn undo_grant(&mut self, name_or_id: &str, scope: &ScopeName, earlier_keys: &Self) -> usize {
+        let had_scope = |id| earlier_keys.find_records(id).any(|(_, record)| record.cache_scopes.is_granted(scope));
+        let ids =
+            Vec::from_iter(self.find_records(name_or_id).filter(|(id, _)| !had_scope(id)).map(|(id, _)| id.to_owned()));
+        let records = self.0.iter_mut().filter(|(hash, _)| ids.iter().any(|id| id == get_key_id(hash)));
+        records.map(|(_, record)| usize::from(record.cache_scopes.toggle_scope(scope, false))).sum()
+    }
+
+    /// Returns the ID and the record of the key with this ID, or of each with this name.
+    pub fn find_records(&self, name_or_id: &str) -> impl Iterator<Item = (&str, &KeyRecord)> {
+        let name_or_id = name_or_id.trim().to_ascii_lowercase();
+        self.list_records().filter(move |(id, record)| record.name == name_or_id || *id == name_or_id)
     }
 
     fn select_records(&mut self, name_or_id: &str) -> impl Iterator<Item = &mut KeyRecord> {

@@ -33,6 +33,9 @@ use crate::submission::workers::{Priority, WorkerPool};
 
 /// While the disk is slower than this, requests use the keys in memory.
 const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);
+/// The expiry of a key follows the wall clock, which can jump, so one timer for the whole time would not do.
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const EXPIRY_MESSAGE: &str = "the API key has expired; ask for a new one";
 
 pub struct AccessPolicy {
     is_loopback: bool,
@@ -86,18 +89,24 @@ impl AccessPolicy {
         let _ = tokio::time::timeout(RELOAD_TIMEOUT, reload).await;
     }
 
-    /// Returns a future that yields an error when the key of `caller` is revoked. Without a key it never completes.
+    /// Returns a future that yields an error when the key of `caller` is revoked or expires. Without a key it never completes.
     pub fn watch_revocation(&self, caller: &Caller) -> impl Future<Output = ApiError> + use<> {
         let (mut keys, key_hash) = (self.keys.subscribe_keys(), caller.0.as_ref().map(|key| key.hash.clone()));
+        let limits = caller.get_limits();
         async move {
-            let is_revoked = keys
-                .wait_for(|keys| key_hash.as_ref().is_some_and(|hash| keys.get_active_record(hash).is_none()))
-                .await
-                .is_ok();
-            if !is_revoked {
-                std::future::pending::<()>().await;
-            }
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", "the API key was revoked")
+            let is_revoked =
+                |keys: &Arc<KeyList>| key_hash.as_ref().is_some_and(|hash| keys.get_active_record(hash).is_none());
+            let expiry = async {
+                while !limits.has_expired() {
+                    tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+                }
+            };
+            let message = tokio::select! {
+                true = async { keys.wait_for(is_revoked).await.is_ok() } => "the API key was revoked",
+                () = expiry, if limits.expires_unix_s.is_some() => EXPIRY_MESSAGE,
+                else => std::future::pending().await,
+            };
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         }
     }
 
@@ -148,7 +157,7 @@ impl AccessPolicy {
             Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
         };
         let message = match extract_key(headers).and_then(|key| find_key(hash_key(&key))) {
-            Some(key) if key.record.limits.has_expired() => "the API key has expired; ask for a new one",
+            Some(key) if key.record.limits.has_expired() => EXPIRY_MESSAGE,
             Some(key) => return Ok(Caller(Some(key))),
             None => "send `Authorization: Bearer KEY` with an active key from `caldera keys create`",
         };

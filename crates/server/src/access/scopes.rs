@@ -42,20 +42,45 @@ impl ScopeGrants {
         self.0.get(scope).is_some_and(|change_count| change_count % 2 == 1)
     }
 
+    /// Also true after a withdrawal.
+    pub fn has_had_scope(&self, ScopeName(scope): &ScopeName) -> bool {
+        self.0.contains_key(scope)
+    }
+
     fn find_default_scope(&self) -> Option<&str> {
         self.list_scopes().find(|scope| !scope.contains('='))
     }
 
     /// Returns whether that was a change.
-    pub(super) fn set_scope(&mut self, ScopeName(scope): &ScopeName, is_granted: bool) -> Result<bool, KeyError> {
-        if self.has_scope(scope) == is_granted {
-            return Ok(false);
+    pub(super) fn set_scope(
+        &mut self,
+        name @ ScopeName(scope): &ScopeName,
+        is_granted: bool,
+    ) -> Result<bool, KeyError> {
+        let wildcard = scope.split_once('=').map(|(name, _)| format!("{name}=*"));
+        if let Some(wildcard) = wildcard.filter(|wildcard| !is_granted && wildcard != scope && self.has_scope(wildcard))
+        {
+            return Err(KeyError::WildcardScope(wildcard));
         }
-        if let Some(other) = self.find_default_scope().filter(|_| is_granted && !scope.contains('=')) {
+        if let Some(other) =
+            self.find_default_scope().filter(|other| is_granted && other != scope && !scope.contains('='))
+        {
             return Err(KeyError::SecondDefaultScope(other.into()));
         }
-        *self.0.entry(scope.clone()).or_default() += 1;
-        Ok(true)
+        Ok(self.toggle_scope(name, is_granted))
+    }
+
+    /// `set_scope` without its checks.
+    pub(super) fn toggle_scope(&mut self, scope: &ScopeName, is_granted: bool) -> bool {
+        let is_change = self.is_granted(scope) != is_granted;
+        if is_change {
+            *self.0.entry(scope.0.clone()).or_default() += 1;
+        }
+        is_change
+    }
+
+    pub(super) fn is_granted(&self, ScopeName(scope): &ScopeName) -> bool {
+        self.has_scope(scope)
     }
 
     pub(super) fn merge_grants(&mut self, other: &Self) {

@@ -23,8 +23,15 @@ use crate::submission::overflow::refuse_certain_overflow;
 use crate::submission::tokenize::join_token_texts;
 use crate::{KeyLimits, Services};
 
-/// How long a request with `store: false` can be resumed after it stops running, unless a cache hint asks for longer.
+/// How long a request with `store: false` can be resumed after it stops running, unless its key allows a longer cache hint.
 const UNSTORED_RETENTION_S: u32 = 900;
+
+/// Returns (`RequestMetadata::min_retention_s`, `NewRequest::max_retention_s`). Clients send cache hints by default, so only
+/// the administrator's limit lets `hint_s` keep text longer.
+fn compute_retention(hint_s: u32, limits: KeyLimits, is_stored: bool) -> (u32, Option<u32>) {
+    let min_retention_s = hint_s.min(limits.max_cache_retention_s);
+    (min_retention_s, (!is_stored).then_some(UNSTORED_RETENTION_S.max(min_retention_s)))
+}
 
 pub struct Submission {
     pub endpoint: Endpoint,
@@ -181,6 +188,7 @@ pub fn prepare_call(
         model_name,
         history,
     } = submission;
+    let (min_retention_s, max_retention_s) = compute_retention(parsed.cache.retention_s, limits, parsed.is_stored);
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
@@ -250,11 +258,11 @@ pub fn prepare_call(
                 labels: parsed.labels.clone(),
                 choice_count: if choice_count > 1 { choice_count as u32 } else { 0 },
                 has_shared_cache: cache_scope.is_some(),
-                min_retention_s: parsed.cache.retention_s.min(limits.max_cache_retention_s),
+                min_retention_s,
                 ..RequestMetadata::default()
             },
             constraint_json,
-            max_retention_s: (!parsed.is_stored).then_some(UNSTORED_RETENTION_S.max(parsed.cache.retention_s)),
+            max_retention_s,
         };
         let mut choice = PreparedChoice { request, presentation: presentation.clone() };
         choice.presentation.retained_messages = retainable_messages
@@ -378,4 +386,18 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
             (token_ids, output_options)
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_hint_lengthens_an_unstored_request_only_up_to_the_limit_of_its_key() {
+        for (max_cache_retention_s, expected) in [(0, 900), (60, 900), (3600, 3600), (u32::MAX, 86_400)] {
+            let limits = KeyLimits { max_cache_retention_s, ..KeyLimits::default() };
+            assert_eq!(compute_retention(86_400, limits, false).1, Some(expected));
+            assert_eq!(compute_retention(0, limits, false).1, Some(900));
+        }
+    }
 }

@@ -120,6 +120,19 @@ async fn revocation_ends_streams_and_cancels_the_requests_of_an_owner_without_a_
 }
 
 #[tokio::test]
+async fn expiry_of_a_key_ends_its_open_stream() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    server.lock_script().stall_index = Some(1);
+    let expires_unix_s = Some(std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5);
+    let limits = caldera_server::KeyLimits { expires_unix_s, ..Default::default() };
+    let key = KeyFile::new(server.directory.path()).update(|keys| keys.create_limited_key("a", None, limits)).unwrap();
+    let stream = EventStream::open(server.post(COMPLETIONS, json!({"stream": true})).bearer_auth(key)).await;
+    let error = stream.read_to_end().await.pop().unwrap()["error"].take();
+    assert_eq!((&error["code"], &error["last_delivered_index"]), (&json!("invalid_api_key"), &json!(0)));
+    assert!(limits.has_expired());
+}
+
+#[tokio::test]
 async fn new_key_does_not_prevent_a_cancellation_and_its_rotation_causes_none() {
     let server = TestServer::start(Setup::new(&["a", "b"])).await;
     server.lock_script().stall_index = Some(1);
