@@ -26,7 +26,7 @@ SESSIONS_PER_STEP = 15
 class Scenario(NamedTuple):
     settings: Settings
     steps: list[Callable[[Operator], Awaitable[None]]]
-    # One node has the model and a draft model, the KV has 8 bits, and `memory_limit` is tight.
+    # One node of each group has the model and a draft model, the KV has 8 bits, and `memory_limit` is tight.
     combines_features: bool = False
 
 
@@ -105,9 +105,10 @@ SCENARIOS = {
             Operator.kill_all,
             Operator.drain_group,
         ],
+        combines_features=True,
     ),
 }
-DEFAULT_SCENARIO_NAMES = [name for name in SCENARIOS if name not in ("combined", "groups")]
+DEFAULT_SCENARIO_NAMES = [name for name, scenario in SCENARIOS.items() if not scenario.combines_features]
 
 
 async def wait_for_sessions(workload: Workload) -> None:
@@ -157,7 +158,7 @@ async def record_history(scenario: Scenario, binary: Path, history_path: Path, s
     if scenario.combines_features:
         group.settings |= {"kv_type": '"all8"', "memory_limit": '"200MiB"'}
         group.add_draft_model("tiny")
-        group.restrict_model_files(source_rank=3)
+        group.restrict_model_files([1, 3, 7] if scenario.settings.has_several_groups else [3])
     with history_path.open("w") as history_file:
         write_entry(history_file, scenario.settings)
         try:

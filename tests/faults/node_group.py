@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 from history import Sample
@@ -48,12 +48,12 @@ class NodeGroup:
         subprocess.run([self.binary, "generate-model", path, "--shape", *shape.split()], check=True)
         self.settings["draft_model"] = json.dumps(str(path))
 
-    def restrict_model_files(self, source_rank: int) -> None:
+    def restrict_model_files(self, source_ranks: Collection[int]) -> None:
         """The other ranks have nothing at their paths of the models, so they fetch slices."""
         for key in self.settings.keys() & {"model", "draft_model"}:
             absent_path = self.directory / "absent" / Path(json.loads(self.settings[key])).name
-            self.node_settings[key] = [json.dumps(str(absent_path))] * len(RANKS)
-            self.node_settings[key][source_rank] = self.settings[key]
+            values = [json.dumps(str(absent_path)), self.settings[key]]
+            self.node_settings[key] = [values[rank in source_ranks] for rank in RANKS]
 
     def get_api_port(self, rank: int) -> int:
         return self.api_ports[rank]

@@ -118,7 +118,7 @@ def main() -> int:
     if arguments.draft_shape:
         group.add_draft_model(arguments.draft_shape)
     if arguments.source_rank is not None:
-        group.restrict_model_files(arguments.source_rank)
+        group.restrict_model_files([arguments.source_rank])
     for key, values in (setting.split("=", 1) for setting in arguments.node_setting):
         group.node_settings[key] = values.split(",")
     asyncio.run(record_history(arguments, group, history_path))
