@@ -354,20 +354,11 @@ impl Leader {
         self.send_group_command(session_id, GroupCommand::Start { id, request_id, body, generated, needs_permit });
     }
 
-    /// Ends the streams that have waited `RequestOptions::grace_period` for a group. A resume continues their requests.
-    pub(super) fn interrupt_streams_without_group(&mut self) {
+    /// Ends the streams that have waited `RequestOptions::grace_period` for a group.
+    pub(super) fn end_streams_without_group(&mut self) {
         let deadline = self.groups.changed_at.saturating_add(self.settings.options.grace_period);
-        if self.now < deadline || self.groups.get_stable_since().is_some() {
-            return;
-        }
-        let entries = self.entries.values().filter(|entry| {
-            entry.state.is_running()
-                && !entry.state.is_cancelling
-                && !entry.is_background()
-                && !entry.is_running_without_stream()
-        });
-        for (id, token_count) in Vec::from_iter(entries.map(|entry| (entry.id, entry.tokens.len()))) {
-            self.write_phase(id, Phase::Interrupted { last_delivered_index: token_count as i64 - 1 });
+        if self.now >= deadline && self.groups.get_stable_since().is_none() {
+            self.end_waiting_streams();
         }
     }
 }

@@ -259,7 +259,7 @@ impl Leader {
         self.continue_delayed_cancellations();
         self.advance_trials();
         self.interrupt_overdue_requests();
-        self.interrupt_streams_without_group();
+        self.end_streams_without_group();
         self.answer_cancel_calls();
         self.save_tokens_if_due();
         let entries = self.entries.values_mut().filter(|entry| !entry.is_backed_up());

@@ -85,6 +85,20 @@ impl Leader {
         }
     }
 
+    /// Ends each stream that has all tokens of a running request. An outage is a fault, so that request keeps running.
+    pub(super) fn end_waiting_streams(&mut self) {
+        for entry in self.entries.values_mut().filter(|entry| entry.state.is_running()) {
+            let token_count = entry.get_visible_count() as u32;
+            let is_waiting =
+                |subscriber: &mut Subscriber| subscriber.is_stream() && subscriber.window.first_index >= token_count;
+            for Subscriber { rank, call_id, .. } in entry.subscribers.extract_if(.., is_waiting) {
+                let status = RequestStatus::Failed(RequestError::Unavailable);
+                let event = Event::Ended { status, cached_token_count: 0, may_have_lost_tokens: false };
+                self.rank_events[rank].push((call_id, event));
+            }
+        }
+    }
+
     /// Sends the released tokens that fit in each window, and the final state after the last of them.
     pub(super) fn update_subscribers(&mut self, id: RequestId) {
         let entry = self.entries.get_mut(&id).expect("the caller has the entry");

@@ -10,6 +10,7 @@ use rand::prelude::*;
 use super::create_id;
 use super::engine::{LIMITS, OWNER, ScriptedEngine, compute_reference, create_request, create_settings};
 use super::group::{CallHandle, Group, STEP_DURATION};
+use super::scenarios::read_stream;
 use crate::api::{NewRequest, Owner, RequestError, RequestId, RequestStatus, StreamEvent, Token};
 use crate::group_session::{GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker};
 use crate::leader::Leader;
@@ -412,6 +413,31 @@ fn unrelated_losses_of_groups_fail_no_request() {
         }
         let status = cluster.store.get_snapshot(create_id(1)).unwrap().status;
         assert!(matches!(status, RequestStatus::Completed(_)), "{status:?} with a mean of {mean_step_count} steps");
+    }
+}
+
+#[test]
+fn outage_of_all_groups_ends_each_stream_and_interrupts_no_request() {
+    for is_background in [false, true] {
+        let (mut cluster, request) = (Cluster::start_serving(), NewRequest { is_background, ..create_request(1, 30) });
+        let call = cluster.store.start_submission(1, request).unwrap();
+        (0..12).for_each(|_| cluster.run_step());
+        cluster.store.poll_reply(call).unwrap().unwrap();
+        for index in 0..GROUP_COUNT {
+            cluster.restart_group(index);
+            let session_id = cluster.groups[index].connections[0].id;
+            cluster.update_leader(|leader| leader.close_group_session(session_id));
+        }
+        cluster.store.run_steps(5);
+        cluster.store.advance_clock(RequestOptions::default().grace_period);
+        cluster.store.run_steps(5);
+        let (tokens, end) = read_stream(&mut cluster.store, call);
+        assert_eq!(end, Some(Err((RequestError::Unavailable, tokens.len() as i64 - 1))));
+        cluster.store.close_call(call);
+        cluster.connect_group(0);
+        (0..100).for_each(|_| cluster.run_step());
+        let status = cluster.store.get_snapshot(create_id(1)).unwrap().status;
+        assert!(matches!(status, RequestStatus::Completed(_)), "{status:?}");
     }
 }
 
