@@ -243,4 +243,4 @@ column, the model had been fitted to 600 steps of the original costs. None of th
 | The same with 16 samples' weight | 96.9 | 88.5 | 96.7 | 95.7 |
 
 So a new process finds its costs, but old samples mislead it after a change. Forgetting them also forgets what prompt rows cost, which bounds
-the gaps, and one stalled step would trigger it. That has to be measured first.
+the gaps, and one stalled step would trigger it. That has to be measured first. The model [now tracks the machines' speed](served-step.md#the-cost-model-mistook-the-machines-speed-for-the-cost-of-rows) instead.

@@ -64,7 +64,7 @@ pub struct CostModel {
     /// For steps without and with prefill.
     corrections: [f64; 2],
     /// The factor by which the machines are now slower than in the fit. Samples are divided by it, since the fit would
-    /// attribute a change of their speed to the loads of the latest steps. See journal/cost-model.md.
+    /// attribute a change of their speed to the loads of the latest steps. See journal/served-step.md.
     slowdown: f64,
     fitted_step_count: u64,
     outlier_count: u32,
