@@ -47,7 +47,7 @@ with that layout, which had about 31 rows and took 179.9 ms.
 | Of those: CPU time, latency and skew | 13.9, 3.3, 2.3 | 13.9, 4.2, 4.2 | 15.4, 9.8, 1.4 |
 
 **Wrong guess: the hops outside the layers and the serial drafter are large losses.** Everything outside the forward pass takes 8 ms on the mesh and 12 on
-`cliques`, or 4 to 6% of a step. The target needs a step that is 21% shorter. The experts take half of it, at about 115 GB/s for all ranks together.
+`cliques`, or 4 to 6% of a step. The target needs a step that is 21% shorter. The experts take half of it, at about 115 GB/s for all ranks together, where [a plain read](expert-roofline.md#roofline) reaches 121.
 The token sync runs outside the step and was not timed. No host with AVX-512 was traced.
 
 **Wrong guess: the layout is chosen badly.** A further run with `all8` on the mesh chose a layout at random for each step. Cells are median ms of 14 to 17 steps of about 32 rows.
