@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use caldera_cluster::ClusterConfig;
-use caldera_cluster::network::{Configurator, Credentials, Membership, StoreClient};
+use caldera_cluster::network::{Configurator, Credentials, Membership, StoreClient, compute_system_fingerprint};
 use caldera_cluster::resources::{get_available_disk, lock_directory};
 use caldera_cluster::{check_data_directory, claim_data_directory};
 use caldera_engine::KvDisk;
@@ -219,6 +219,11 @@ impl Node {
 
     pub fn get_text_model(&self) -> Arc<TextModel> {
         Arc::clone(&self.0.setups.borrow().text_model)
+    }
+
+    /// Returns that of `get_text_model`. The status has none while a new configuration starts.
+    pub fn get_system_fingerprint(&self) -> String {
+        compute_system_fingerprint(&self.0.setups.borrow().list_identity())
     }
 
     /// Returns the configuration whose text model and identity are in effect, and this node's rank in it, once its

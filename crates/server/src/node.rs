@@ -161,7 +161,7 @@ fn create_services(node: &Node, view: &NodeView) -> Services {
         text: node.get_text_model(),
         grammars: node.get_requests().get_grammars(),
         model_name: model.name,
-        system_fingerprint: status.system_fingerprint.unwrap_or_default(),
+        system_fingerprint: node.get_system_fingerprint(),
         weight_type: status.weight_type,
         context_length: model.context_length,
         vocabulary_size: model.vocabulary_size,

@@ -40,6 +40,7 @@ pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
 pub use reconfiguration::{
     Compatibility, ConfigurationSession, ConfigurationState, Configurator, Preparation, StagedChange,
 };
+pub use status_view::compute_system_fingerprint;
 pub use store_client::{StoreClient, add_other_groups};
 pub use tls::Credentials;
 pub use wire::{LinkReport, NodeReport, PROTOCOL_VERSION};

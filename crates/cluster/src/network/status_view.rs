@@ -17,6 +17,11 @@ use crate::status::{
 /// A refused peer retries several times a second, so an older refusal is of a process that has stopped.
 const REFUSAL_LIFETIME_NS: u64 = 2_000_000_000;
 
+/// Takes the argument of `Membership::report_identity`.
+pub fn compute_system_fingerprint(identity: &[(String, String)]) -> String {
+    format!("fp_{}", &blake3::hash(&encode_frame(&identity)).to_hex()[..16])
+}
+
 impl Membership {
     pub fn get_status(&self) -> ClusterStatus {
         let (state, now_ns) = (self.lock_state(), get_monotonic_ns());
@@ -69,7 +74,7 @@ impl Membership {
             model: self.local.get_model_name().unwrap_or_else(|| self.model_name.clone()),
             weight_type: self.local.get_weight_type().to_owned(),
             system_fingerprint: (state.reports[self.rank].as_ref().filter(|report| !report.identity.is_empty()))
-                .map(|report| format!("fp_{}", &blake3::hash(&encode_frame(&report.identity)).to_hex()[..16])),
+                .map(|report| compute_system_fingerprint(&report.identity)),
             epoch: own.epoch.as_ref().map(|epoch| epoch.counter),
             ended_epoch_count: state.ended_epoch_count,
             last_epoch_end: own.last_end.as_ref().map(|reason| EpochEnd {
