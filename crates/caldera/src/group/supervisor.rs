@@ -87,15 +87,18 @@ impl LocalGroup {
 
     /// Returns once every node is healthy, or with the error of a node that cannot start.
     pub async fn wait_until_serving(&self) -> Result<()> {
+        let has_served = || self.supervisor.lock_state().has_served;
         for rank in 0..self.supervisor.cluster.config.nodes.len() {
             let client = Client::for_local_node(self.get_url(rank))?;
-            while !client.is_healthy().await {
+            while !has_served() && !client.is_healthy().await {
                 self.wait_for_next_poll().await?;
             }
         }
         if self.supervisor.cluster.config.has_several_groups() {
             let client = OperatorClient::new(self.supervisor.cluster.config.clone())?;
-            while !client.get_status(0).await.is_ok_and(|status| status.groups.iter().all(|group| group.is_computing)) {
+            while !has_served()
+                && !client.get_status(0).await.is_ok_and(|status| status.groups.iter().all(|group| group.is_computing))
+            {
                 self.wait_for_next_poll().await?;
             }
         }
@@ -143,6 +146,21 @@ impl Supervisor {
         self.stopping.cancel();
     }
 
+    /// Clients can use the nodes before the next poll of `wait_until_serving`, so this asks whether any has had an epoch.
+    async fn update_has_served(&self) {
+        let Ok(client) = OperatorClient::new(self.cluster.config.clone()) else { return };
+        for rank in 0..self.cluster.config.nodes.len() {
+            if client
+                .get_status(rank)
+                .await
+                .is_ok_and(|status| status.epoch.is_some() || status.last_epoch_end.is_some())
+            {
+                self.lock_state().has_served = true;
+                return;
+            }
+        }
+    }
+
     async fn supervise_node(self: Arc<Self>, rank: usize) {
         let nodes = &self.cluster.config.nodes;
         let name = &nodes[rank].name;
@@ -159,6 +177,9 @@ impl Supervisor {
             };
             if self.stopping.is_cancelled() {
                 return;
+            }
+            if !has_failed && !self.options.restarts_nodes && !self.lock_state().has_served {
+                self.update_has_served().await;
             }
             if (has_failed || !self.options.restarts_nodes) && !self.lock_state().has_served {
                 return self.fail_group(anyhow!("{name}: {cause}"));
