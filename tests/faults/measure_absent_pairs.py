@@ -1,6 +1,7 @@
 """Measures what 16 streams see when two of eight nodes with `max_missing_nodes = 2` get SIGKILL at once.
 
 Stream i uses node i mod 8, and resumes on the next node that accepts a connection. Each pair gets new seeds.
+A node that is killed repeatedly is readmitted ever later, so run many pairs in separate calls.
 The output directory gets `records-A-B.jsonl` for `caldera reference`, and `times-A-B.json` with each token's time.
 """
 
