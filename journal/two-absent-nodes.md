@@ -65,7 +65,8 @@ the KV sets are nodes 0 to 3 and 4 to 7. Every pair holds two of the three copie
 | 3 and 4 | Consecutive nodes of two sets | 297 | 14.2, 9.9 | 69% |
 | 0 and 4 | Two sets | 318 | 11.9, 11.9 | 100% |
 
-The tokens of these runs were not compared with the reference.
+Of the 144 records, 29 were checked, and their 7,450 tokens equal the reference: the three shortest contexts of every run,
+and the longest of the runs without 2 and 3, and without 3 and 4.
 
 **These ratios do not establish 60% on separate machines.** Six nodes have 75% of the cores, so a higher ratio means that
 the cores were not the limit. The likely causes are the shared memory bus and noise: builds ran on the same cores at times,
