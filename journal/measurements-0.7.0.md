@@ -4,7 +4,7 @@ The runs of `peak-16`, on ba558832, are in [served-step.md](served-step.md), wit
 
 ## `drafting` and `tool-results` on 32a3fb0e
 
-**The host disturbed all but four of these 15 runs, so they establish no ratio.** A steal time above 1% distorts every figure.
+**The host disturbed all but five of these 15 runs, so they establish no ratio.** A steal time above 1% distorts every figure.
 
 Release builds ran alternately on 32 AVX2 vCPUs, as 8 ranks with default settings. Each round had a fresh seed, which all versions shared. No run had an error or a refusal.
 In each round, all versions gave the same tokens for every request. Cells list the three rounds in order.
@@ -32,6 +32,20 @@ All 96 records of 32a3fb0e equal the reference. In the one undisturbed round, it
 
 Ten of the 96 records of 32a3fb0e were compared with the reference, the longest document's among them, and were equal. That is less than a quarter.
 The targets, a latest first token 1.5 times as soon at 1.2 times the rate, are not shown. The warm-up after a restart took longer in both rounds, and the cause was not examined.
+
+## `peak-16` on 5db68ded
+
+Release builds alternated on 32 AVX2 vCPUs, with two layers of `full-width`, `full-width-draft`, the mesh and default numerics. Each round had
+a fresh seed. The third run of 0.6.0 was not made. In both complete rounds, the versions gave the same tokens. No record was compared with the reference.
+
+| | 0.6.0 | 5db68ded |
+|---|---|---|
+| Steal, % | 0.2, 0.3 | 7.5, 0.7, 0.1 |
+| Slowest request, tokens/s | 15.05, 14.13 | 6.8, 14.2, 15.53 |
+| Longest gap, ms | 213, 207 | 1,253, 275, 231 |
+| Warm-up after a restart, s | 1.7 | 13.0, 17.0 |
+
+The one undisturbed pair shows no gain. The slower warm-up also occurred with `tool-results`, and its cause was not examined.
 
 ## Not run
 
