@@ -117,7 +117,7 @@ impl NodeMemory {
 }
 
 /// Returns the address of a byte of the output head of machine `index`, which ends the arena.
-fn find_output_weight(site: &Site, memory: &NodeMemory, index: usize) -> u64 {
+pub fn find_output_weight(site: &Site, memory: &NodeMemory, index: usize) -> u64 {
     let statistics = site.get_status(index).nodes[index].statistics.clone().unwrap();
     memory.find_embedding(site, 0) + statistics.weight_byte_count as u64 - 20_000
 }

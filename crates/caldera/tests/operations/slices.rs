@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use caldera_cluster::SliceStatus;
 use rustix::process::Signal;
 
-use crate::memory_errors::{NodeMemory, send_until_acknowledged};
+use crate::memory_errors::{NodeMemory, find_output_weight, send_until_acknowledged};
 use crate::site::*;
 
 const SOURCE_INDEX: usize = 1;
@@ -110,8 +110,8 @@ fn memory_error_is_repaired_from_the_peers_if_the_slices_on_disk_are_damaged() {
     for path in list_slice_files(&site, 2) {
         fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
     }
-    // The prompt starts with this token.
-    memory.flip_bits(memory.find_embedding(&site, 300) + 5, 1);
+    // Every step that samples a token reads each rank's output head. Only one rank may read a prompt row's embedding.
+    memory.flip_bits(find_output_weight(&site, &memory, 2), 1);
     let stream = site.submit_stream(100, 20, |body| send_until_acknowledged(&site, 0, body));
     site.finish_stream(stream);
     site.verify_outputs();
