@@ -35,16 +35,22 @@ pub fn follow_cycle(generated: &[u32]) -> Result<Option<TokenSet>, MaskError> {
 
 #[test]
 fn masks_and_penalties_give_the_reference_output_with_drafts() {
+    const MAX_ROUND_COUNT: u64 = 20;
     let model = TestModel::generate(MODEL_NAMES[0]);
-    let mut generations = [1, 2, 3].map(|id| add_constraint(create_generation(id, 20, 90), follow_cycle));
-    generations[0].sampling.frequency_penalty = 0.1;
-    generations[1].sampling.repetition_penalty = 1.5;
     let mut group = Group::load_mesh(&model);
-    let streams = group.run_generations(&generations);
-    assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
-    assert!(streams.iter().flat_map(|stream| &stream.tokens).all(|(token_id, _)| (700..707).contains(token_id)));
-    let statistics = group.get_statistics();
-    assert!((1..statistics.drafted_token_total).contains(&statistics.accepted_draft_token_total), "{statistics:?}");
+    // Measured step times decide which drafts are verified, so one round may have no accepted or no rejected draft.
+    let has_both_outcomes = (0..MAX_ROUND_COUNT).any(|round_index| {
+        let mut generations =
+            [1, 2, 3].map(|id| add_constraint(create_generation(3 * round_index + id, 20, 90), follow_cycle));
+        generations[0].sampling.frequency_penalty = 0.1;
+        generations[1].sampling.repetition_penalty = 1.5;
+        let streams = group.run_generations(&generations);
+        assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
+        assert!(streams.iter().flat_map(|stream| &stream.tokens).all(|(token_id, _)| (700..707).contains(token_id)));
+        let statistics = group.get_statistics();
+        (1..statistics.drafted_token_total).contains(&statistics.accepted_draft_token_total)
+    });
+    assert!(has_both_outcomes, "{:?}", group.get_statistics());
 }
 
 #[test]
