@@ -154,3 +154,27 @@ fn directory_of_version_0_5_0_is_refused_only_if_the_upgrade_has_not_merged_it()
     );
     group.restart(1, &[]);
 }
+
+#[test]
+fn smaller_group_has_the_writes_of_the_node_that_remained_after_apply_removed_the_first() {
+    let mut group = TestGroup::start(2, &["--no-restart"]);
+    let submit_request = |group: &TestGroup| {
+        let body = json!({"prompt": [5], "max_tokens": 2});
+        let completion: Value = group.send_post(1, "/v1/completions", &body).json().unwrap();
+        format!("/v1/requests/{}", completion["id"].as_str().unwrap())
+    };
+    let (deleted_path, url) = (submit_request(&group), group.get_url(1));
+    let mut config = caldera_cluster::ClusterConfig::load(&group.get_data_directory()).unwrap();
+    config.nodes.remove(0);
+    config.cables.clear();
+    config.save(&config.directory).unwrap();
+    let output = create_command().args(["apply", "--config"]).arg(group.get_data_directory()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let request = group.client.post(format!("{url}/v1/completions")).json(&json!({"prompt": [6], "max_tokens": 2}));
+    let completion: Value = request.send().unwrap().json().unwrap();
+    let saved_path = format!("/v1/requests/{}", completion["id"].as_str().unwrap());
+    assert_eq!(group.client.delete(url + &deleted_path).send().unwrap().status(), 200);
+
+    group.restart(1, &[]);
+    assert_eq!([saved_path, deleted_path].map(|path| group.send_get(0, &path).unwrap().status()), [200, 404]);
+}

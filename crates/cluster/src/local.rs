@@ -104,7 +104,9 @@ pub fn write_local_cluster(
     names.iter().try_for_each(|name| check_directory_unlocked(&directory.join(name)))?;
     let mut previous_rank_count = MAX_LOCAL_NODE_COUNT;
     if let Some(previous) = load_previous_config(&directory)? {
-        previous_rank_count = previous.nodes.len();
+        // `caldera apply` may have removed a node with a lower index.
+        let last_index = names.iter().rposition(|name| previous.get_rank(name).is_ok());
+        previous_rank_count = last_index.map_or(0, |index| index + 1);
         (0..previous.nodes.len()).try_for_each(|rank| check_directory_unlocked(&previous.get_data_directory(rank)))?;
         ensure!(
             previous.nodes.iter().all(|node| names.contains(&node.name) && node.control.ip().is_loopback()),
