@@ -1,23 +1,34 @@
 //! `caldera store`: works on the data directory of a stopped node.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use caldera_cluster::resources::lock_directory;
-use caldera_cluster::{check_data_directory, remove_authority_ids};
-use caldera_requests::{OfflineStore, RequestOptions, is_unmerged_legacy_store};
+use caldera_cluster::{
+    ClusterConfig, check_data_directory, create_private_directory, remove_authority_ids, replace_file,
+};
+use caldera_engine::{KvDisk, KvDiskOptions};
+use caldera_requests::{MERGED_EPOCH_FILE_NAME, OfflineStore, RequestOptions, is_unmerged_legacy_store};
 use caldera_server::KeyFile;
 use clap::Subcommand;
 
 use super::requests::format_listings;
 use super::status::ClusterArguments;
 
+/// The prefixes of the names that stay in an imported directory, beside those in `KEPT_NAMES`. The API keys are disabled.
+const KEPT_PREFIXES: [&str; 3] = ["requests.", "api-keys.", EXCLUDED_DIRECTORY_PREFIX];
+/// The last two make a node refuse the directory, so they stay until the import is complete. The KV pages are erased.
+const KEPT_NAMES: [&str; 6] =
+    ["lock", "lost+found", "kv-pages", MERGED_EPOCH_FILE_NAME, "authority-id", "unmerged-legacy-store"];
+const EXCLUDED_DIRECTORY_PREFIX: &str = "not-imported-";
+
 #[derive(Subcommand)]
 pub enum StoreCommand {
     /// List the requests in a data directory that the group refuses, and with --yes, let its node join with them
     ///
-    /// The directory's API keys are never imported. Without --yes, it exits with 1.
+    /// Nothing else is imported: no API key, setting, certificate or slice. Without --yes, it exits with 1.
     Import {
         /// The data directory of a stopped node
         directory: PathBuf,
@@ -57,8 +68,14 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
          confirm that, repeat this command with --yes",
         listings.len()
     );
-    // The directory stays refused until its keys are gone.
+    // The directory stays refused until it has nothing but its requests.
     key_file.disable_files()?;
+    erase_kv_pages(&directory)?;
+    if let Some(path) = move_excluded_files(&directory, &config)? {
+        println!("The directory's other files are now in {}, which no node reads.", path.display());
+    }
+    // The store has merged with no epoch of this group.
+    replace_file(&directory.join(MERGED_EPOCH_FILE_NAME), "0", 0o600)?;
     remove_authority_ids(&directory)?;
     store.permit_merge()?;
     println!(
@@ -66,4 +83,51 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
         listings.len()
     );
     Ok(())
+}
+
+/// They derive from client text, and no deletion would reach them in another directory.
+fn erase_kv_pages(directory: &Path) -> Result<()> {
+    let options = KvDiskOptions {
+        data_directory: directory.to_owned(),
+        capacity_byte_count: 0,
+        fingerprint: [0; 32],
+        min_free_byte_count: 0,
+        queue_byte_count: 0,
+    };
+    KvDisk::open(options).map(drop).with_context(|| format!("cannot erase the KV pages in {}", directory.display()))
+}
+
+/// Returns the paths that the operator has put into `config`, with symbolic links resolved.
+fn list_configured_paths(config: &ClusterConfig) -> Vec<PathBuf> {
+    let list_node_paths = |rank: usize| {
+        let settings = config.get_settings(rank);
+        let certificate_directory = Some(config.get_installed_certificate_directory(rank));
+        [settings.model, settings.draft_model, settings.chat_template, settings.data_directory, certificate_directory]
+    };
+    let paths = (0..config.nodes.len()).flat_map(list_node_paths).flatten();
+    let file_paths = [config.get_path(), config.directory.join(caldera_cluster::CLUSTER_FILE_NAME)];
+    paths.chain(file_paths).filter_map(|path| path.canonicalize().ok()).collect()
+}
+
+/// Moves every entry that is not known to be harmless into a new subdirectory, and returns that. Nothing is deleted,
+/// because slices may be the only copy of a model.
+fn move_excluded_files(directory: &Path, config: &ClusterConfig) -> Result<Option<PathBuf>> {
+    let (directory, configured_paths) = (directory.canonicalize()?, list_configured_paths(config));
+    let target = directory.join(format!("{EXCLUDED_DIRECTORY_PREFIX}{:016x}", rand::random::<u64>()));
+    for entry in directory.read_dir()?.collect::<Result<Vec<_>, _>>()? {
+        let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+        let is_kept = KEPT_NAMES.contains(&name.as_str())
+            || KEPT_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            || configured_paths.iter().any(|configured_path| configured_path.starts_with(&path));
+        if !is_kept {
+            create_private_directory(&target)?;
+            std::fs::rename(&path, target.join(entry.file_name()))
+                .with_context(|| format!("cannot move {} to {}", path.display(), target.display()))?;
+        }
+    }
+    if !target.exists() {
+        return Ok(None);
+    }
+    [&target, &directory].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
+    Ok(Some(target))
 }

@@ -255,3 +255,38 @@ fn change_that_one_member_cannot_save_has_no_effect_also_after_a_restart() {
     site.wait_until_serving();
     assert_apply(&site, true, "settings.peak_sessions: default -> 3");
 }
+
+#[test]
+fn imported_directory_contributes_only_its_requests() {
+    let mut trial = start_site(1, 0);
+    edit_site_config(&trial, |config| config.settings.request_retention_s = Some(600));
+    assert_apply(&trial, true, "serves with configuration 1");
+    let imported_id = trial.open_stream(0, 5, 2).id;
+    trial.stop_node(0, Signal::KILL);
+    let backup = tempfile::tempdir().unwrap();
+    fs::rename(trial.get_path("data/ws0"), backup.path().join("data")).unwrap();
+    drop(trial);
+
+    let mut site = start_site(2, 0);
+    let own_id = site.open_stream(0, 6, 2).id;
+    site.stop_node(1, Signal::KILL);
+    let directory = site.get_path("data/ws1");
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(backup.path().join("data"), &directory).unwrap();
+    let excluded_names = ["ws1.own-api.pem", "slices/foreign", "file-of-a-later-version"];
+    fs::create_dir_all(directory.join("slices")).unwrap();
+    excluded_names.iter().for_each(|name| fs::write(directory.join(name), name).unwrap());
+    let text = get_text(site.run_on_machine(1, "store import data/ws1 --yes"), true);
+    let excluded_directory = text.split([' ', ',']).find(|word| word.contains("not-imported-")).unwrap();
+    for name in excluded_names {
+        assert!(!directory.join(name).exists(), "{name}");
+        assert_eq!(fs::read_to_string(format!("{excluded_directory}/{name}")).unwrap(), name);
+    }
+    site.start_node(1);
+    wait_until_full(&site, 1, 2);
+    assert!(get_text(site.run_on_machine(1, "apply --show"), true).starts_with("# Applied configuration 0"));
+    assert!(site.get_status(1).nodes.iter().all(|node| node.request_retention_s == Some(86_400)));
+    for id in [imported_id, own_id] {
+        assert_eq!(site.send_get(1, &format!("/v1/requests/{id}")).unwrap().status(), 200);
+    }
+}

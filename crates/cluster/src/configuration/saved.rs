@@ -151,6 +151,8 @@ impl SavedConfiguration {
 pub fn load_applied_config(path: &Path) -> Result<ClusterConfig> {
     let file = ClusterConfig::load(path)?;
     let resolve_node = |rank: usize| {
+        // The record in another installation's directory has no effect.
+        crate::check_data_directory(&file, rank).ok()?;
         let saved = SavedConfiguration::load_file(&file.get_data_directory(rank)).ok()?;
         Some((saved.record.version, saved.resolve_file(&file, &file.nodes[rank].name).ok()?))
     };
