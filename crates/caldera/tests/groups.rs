@@ -207,3 +207,25 @@ fn reduced_group_computes_and_readmits_its_node() {
         wait_until("the node has returned", has_all_nodes);
     }
 }
+
+#[test]
+fn cancellation_of_one_drain_does_not_end_the_other_when_a_store_node_restarts() {
+    let group_options = ["--group", "group-2"];
+    for (cancelled_options, expected_states) in [(&group_options[..], [true, false]), (&[], [false, true])] {
+        let cluster = start_cluster(&[]);
+        run_command(&cluster, &[&["drain"], &group_options[..]].concat());
+        run_command(&cluster, &["drain"]);
+        run_command(&cluster, &[&["drain", "--cancel"], cancelled_options].concat());
+        let process_id = cluster.get_process_id(5);
+        send_signal(process_id, Signal::KILL);
+        let mut status = Value::Null;
+        wait_until("the node has rejoined its group and the store", || {
+            status = cluster.send_get(5, "/v1/cluster").and_then(|response| response.json()).unwrap_or_default();
+            status["nodes"][5]["pid"] != process_id && status["store"]["unreached_nodes"] == json!([])
+        });
+        assert_eq!(
+            [&status["store"]["is_draining"], &status["groups"][2]["is_draining"]],
+            expected_states.map(Value::from).each_ref()
+        );
+    }
+}

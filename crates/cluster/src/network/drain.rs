@@ -18,6 +18,8 @@ use crate::durable_file::replace_file;
 use crate::formation::Epoch;
 use crate::status::ClusterStatus;
 
+const CANCELLATION_FILE_NAME: &str = "drain-cancellation";
+const HOLDER_FILE_NAME: &str = "drain-holders";
 /// Below the operator's timeout. On a slower disk, the node replies while the write continues.
 const CANCELLATION_SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -61,8 +63,10 @@ impl Membership {
         self.find_drain_command(&self.lock_state()).is_draining
     }
 
-    fn get_cancellation_path(&self) -> PathBuf {
-        self.config.get_data_directory(self.rank).join("drain-cancellation")
+    /// A store node of several groups has one data directory for two drains: the store's and its group's.
+    fn get_drain_path(&self, file_name: &str) -> PathBuf {
+        let prefix = if self.config.whole_cluster.is_some() && !self.config.is_store() { "group-" } else { "" };
+        self.config.get_data_directory(self.rank).join(format!("{prefix}{file_name}"))
     }
 
     fn join_node_names(&self) -> String {
@@ -74,19 +78,22 @@ impl Membership {
         let known = &state.reports[self.rank].as_ref().expect("a node has its own report").drain_holders;
         let holders = known.add_holders(command, nodes.iter(), &state.formation);
         if holders != *known && !state.formation.get_members().is_empty() {
-            let directory = self.config.get_data_directory(self.rank);
-            state.drain_holder_file.save_holders(&holders, &directory, &self.join_node_names());
+            state.drain_holder_file.save_holders(
+                &holders,
+                self.get_drain_path(HOLDER_FILE_NAME),
+                &self.join_node_names(),
+            );
             self.get_own_report(state).drain_holders = holders;
         }
     }
 
     /// Also loads the holders. Must be called before the first `report_prepared`. A missing or damaged file has no effect.
     pub async fn load_drain_cancellation(&self) {
-        let (directory, node_names) = (self.config.get_data_directory(self.rank), self.join_node_names());
-        if let Ok(holders) = spawn_blocking(move || HolderFile::load_holders(&directory, &node_names)).await {
+        let (path, node_names) = (self.get_drain_path(HOLDER_FILE_NAME), self.join_node_names());
+        if let Ok(holders) = spawn_blocking(move || HolderFile::load_holders(&path, &node_names)).await {
             self.get_own_report(&mut self.lock_state()).drain_holders = holders;
         }
-        let path = self.get_cancellation_path();
+        let path = self.get_drain_path(CANCELLATION_FILE_NAME);
         let read_sequence = move || parse_cancellation(&std::fs::read_to_string(path).ok()?);
         if let Ok(Some(sequence)) = spawn_blocking(read_sequence).await {
             let mut state = self.lock_state();
@@ -99,7 +106,7 @@ impl Membership {
     pub(super) async fn handle_drain_command(&self, command: DrainCommand) -> DrainReply {
         let reply = self.apply_drain_command(command);
         if !command.is_draining && command != DrainCommand::default() && command == reply.command {
-            let path = self.get_cancellation_path();
+            let path = self.get_drain_path(CANCELLATION_FILE_NAME);
             let save_sequence = move || {
                 if let Err(error) = replace_file(&path, &format_cancellation(command.sequence), 0o600) {
                     tracing::warn!("{error:#}");

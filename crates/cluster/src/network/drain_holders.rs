@@ -75,21 +75,17 @@ pub struct HolderFile {
     write_lock: Mutex<()>,
 }
 
-fn get_path(data_directory: &Path) -> PathBuf {
-    data_directory.join("drain-holders")
-}
-
 impl HolderFile {
     /// Blocks. A missing or damaged file has no holders.
-    pub fn load_holders(data_directory: &Path, node_names: &str) -> DrainHolders {
-        let text = std::fs::read_to_string(get_path(data_directory)).unwrap_or_default();
+    pub fn load_holders(path: &Path, node_names: &str) -> DrainHolders {
+        let text = std::fs::read_to_string(path).unwrap_or_default();
         DrainHolders::parse_text(&text, node_names).unwrap_or_default()
     }
 
     /// Writes in the background. A failure is only logged, since the other members save the holders too.
-    pub fn save_holders(self: &Arc<Self>, holders: &DrainHolders, data_directory: &Path, node_names: &str) {
+    pub fn save_holders(self: &Arc<Self>, holders: &DrainHolders, path: PathBuf, node_names: &str) {
         *self.pending_text.lock().unwrap_or_else(PoisonError::into_inner) = Some(holders.format_text(node_names));
-        let (file, path) = (Arc::clone(self), get_path(data_directory));
+        let file = Arc::clone(self);
         tokio::task::spawn_blocking(move || {
             let _guard = file.write_lock.lock();
             let text = file.pending_text.lock().unwrap_or_else(PoisonError::into_inner).take();
