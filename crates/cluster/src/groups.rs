@@ -24,9 +24,13 @@ pub fn repeat_cables(cables: &[(usize, usize)], group_size: usize, node_count: u
 /// Takes the group of each node, and returns the ranks for the store, spread over the groups. It prefers each group's last
 /// nodes, since its first one leads.
 pub(crate) fn choose_store_ranks<T: Ord>(groups: &[T]) -> Vec<usize> {
+    choose_enough_store_ranks(groups, 3)
+}
+
+fn choose_enough_store_ranks<T: Ord>(groups: &[T], min_count: usize) -> Vec<usize> {
     let mut ranks = Vec::from_iter(0..groups.len());
     ranks.sort_by_cached_key(|&rank| groups[rank + 1..].iter().filter(|&group| *group == groups[rank]).count());
-    let max_count = std::collections::BTreeSet::from_iter(groups).len().max(3).min(groups.len());
+    let max_count = std::collections::BTreeSet::from_iter(groups).len().max(min_count).min(groups.len());
     ranks.truncate(STORE_COUNTS.into_iter().rfind(|&count| count <= max_count).unwrap_or(0));
     ranks
 }
@@ -92,8 +96,10 @@ impl ClusterConfig {
     }
 
     /// Puts the store on the nodes of `choose_store_ranks`, each with the port after that of its control address.
+    /// A group that grows must keep `max_missing_nodes` + 1 of its stores, so a setting above 1 adds nodes.
     pub fn assign_store_addresses(&mut self) {
-        for rank in choose_store_ranks(&Vec::from_iter(self.nodes.iter().map(NodeConfig::get_group_name))) {
+        let groups = Vec::from_iter(self.nodes.iter().map(NodeConfig::get_group_name));
+        for rank in choose_enough_store_ranks(&groups, 2 * self.get_max_missing_count().max(1) + 1) {
             let NodeConfig { control, store, .. } = &mut self.nodes[rank];
             *store = Some(SocketAddr::new(control.ip(), control.port().wrapping_add(1)));
         }

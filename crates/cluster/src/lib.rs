@@ -15,6 +15,7 @@ mod port;
 pub mod resources;
 mod settings;
 mod status;
+mod store_nodes;
 
 use caldera_system::panic_guard;
 pub use certificates::{Authority, CertificatePaths, CertificateUse, create_private_directory, format_id_name};
@@ -31,3 +32,4 @@ pub use own_thread::run_on_own_thread;
 pub use port::PortReservation;
 pub use settings::{ByteSize, Settings};
 pub use status::*;
+pub use store_nodes::StoreNodes;

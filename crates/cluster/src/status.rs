@@ -165,6 +165,9 @@ pub struct StoreStatus {
     pub is_draining: bool,
     /// A store node whose disk is too full for new requests.
     pub full_node: Option<String>,
+    /// What keeps the store from serving, according to one of its nodes.
+    #[serde(default)]
+    pub problem: Option<String>,
 }
 
 impl NodeStatus {

@@ -3,12 +3,13 @@
 mod merged_epoch;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use caldera_cluster::ClusterConfig;
 use caldera_cluster::formation::EndCause;
 use caldera_cluster::network::{DataLink, EpochSession, Membership, StoreClient};
+use caldera_cluster::{ClusterConfig, StoreNodes};
 use caldera_collective::{
     CollectiveError, Communicator, CommunicatorOptions, Link, LinkEmulation, LinkError, LinkKeys, Topology,
 };
@@ -16,6 +17,7 @@ use caldera_engine::EpochError;
 use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress, StoreState};
 use futures_util::FutureExt;
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::merged_epoch::MergedEpochFile;
@@ -44,6 +46,8 @@ pub struct EpochRunner {
     pub membership: Arc<Membership>,
     pub requests: RequestService,
     pub observer: Arc<Observer>,
+    /// The data directory has the `StoreNodes` of `config`.
+    pub has_saved_store_nodes: AtomicBool,
 }
 
 impl EpochRunner {
@@ -58,8 +62,12 @@ impl EpochRunner {
         self.membership.load_drain_cancellation().await;
         let merged_epoch_file = self.get_merged_epoch_file();
         if self.store_client.is_none() {
-            self.membership
-                .report_merged_epoch(merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await);
+            let counter = merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await;
+            let directory = self.config.get_data_directory(self.membership.get_rank());
+            let store_nodes = spawn_blocking(move || StoreNodes::load_file(&directory)).await?;
+            self.has_saved_store_nodes
+                .store(store_nodes == Some(StoreNodes::from_config(&self.config)), Ordering::Relaxed);
+            self.membership.report_merged_epoch(counter, store_nodes.as_ref());
         }
         if let Some(rank_thread) = &mut rank_thread {
             stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
@@ -119,6 +127,15 @@ impl EpochRunner {
 
     fn get_merged_epoch_file(&self) -> MergedEpochFile {
         MergedEpochFile::new(&self.config.get_data_directory(self.membership.get_rank()))
+    }
+
+    async fn save_store_nodes(&self) {
+        if !self.has_saved_store_nodes.load(Ordering::Relaxed) {
+            let directory = self.config.get_data_directory(self.membership.get_rank());
+            let store_nodes = StoreNodes::from_config(&self.config);
+            let result = timeout(STOP_TIMEOUT, spawn_blocking(move || store_nodes.save_file(&directory))).await;
+            self.has_saved_store_nodes.store(matches!(result, Ok(Ok(true))), Ordering::Relaxed);
+        }
     }
 
     async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {
@@ -244,6 +261,7 @@ impl EpochRunner {
             while !self.requests.is_serving() {
                 sleep(POLL_INTERVAL).await;
             }
+            self.save_store_nodes().await;
             let save_timeout = if self.membership.has_merged_store() { MERGED_EPOCH_TIMEOUT } else { STOP_TIMEOUT };
             let _ = timeout(save_timeout, self.get_merged_epoch_file().save_counter(counter)).await;
             self.membership.report_joined(id);

@@ -18,13 +18,14 @@ pub struct FailoverArguments {
     #[command(flatten)]
     cluster: ClusterArguments,
     /// A node that is down. Repeat it for up to `max_missing_nodes` nodes. All others must be running
-    #[arg(long, value_name = "NAME", required = true)]
+    #[arg(long, value_name = "NAME", required_unless_present = "accept_stale_stores")]
     without: Vec<String>,
     /// With several groups, the one to form. Without it, the command applies to the store
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
     /// Form the group even if too few of its request stores are current. Until the absent node returns, acknowledged
-    /// requests may then be missing, and deleted requests and revoked keys may be back
+    /// requests may then be missing, and deleted requests and revoked keys may be back. Without --without, it accepts a
+    /// cluster file that keeps too few nodes of the previous store, whose other nodes must never run again
     #[arg(long)]
     accept_stale_stores: bool,
     /// Exit with 1 if the group has not formed after this many seconds. It may still form later
@@ -50,7 +51,8 @@ pub async fn run(
     }
     let members = Vec::from_iter(quorum.nodes - absent_nodes);
     let get_status = async |&node: &usize| {
-        let context = || format!("{} does not answer, and all nodes but {absent_name} must run", nodes[node].name);
+        let exception = if absent_nodes.is_empty() { String::new() } else { format!(" but {absent_name}") };
+        let context = || format!("{} does not answer, and all nodes{exception} must run", nodes[node].name);
         client.get_status(node).await.with_context(context)
     };
     // No node gets the waiver unless all of them can.
@@ -67,6 +69,7 @@ pub async fn run(
     loop {
         let statuses = try_join_all(members.iter().map(get_status)).await?;
         match statuses.iter().find(|status| status.state == GroupState::Forming) {
+            None if absent_nodes.is_empty() => println!("The group serves."),
             None if statuses[0].excluded_rank.is_none() => {
                 println!("{absent_name} has returned, and the full group serves.")
             }

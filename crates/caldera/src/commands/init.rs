@@ -9,7 +9,7 @@ use caldera_checkpoint::GeneratedModel;
 use caldera_cluster::resources::check_directory_unlocked;
 use caldera_cluster::{
     Authority, CLUSTER_FILE_NAME, CableConfig, CableEnd, CertificateUse, ClusterConfig, InstallationHistory,
-    NodeConfig, Settings, create_private_directory, format_id_name, normalize_name, replace_file,
+    NodeConfig, Settings, StoreNodes, create_private_directory, format_id_name, normalize_name, replace_file,
 };
 use caldera_collective::TopologyKind;
 use caldera_kernels::KvType;
@@ -97,6 +97,10 @@ pub struct InitArguments {
     /// the new api-ca.crt
     #[arg(long, conflicts_with = "nodes")]
     rotate: bool,
+    /// With several groups, write the bundles even if they keep too few of the store's nodes to prove that it has every
+    /// request. The store then waits for `caldera failover --accept-stale-stores`
+    #[arg(long, conflicts_with = "nodes")]
+    accept_stale_stores: bool,
 }
 
 fn parse_assignment<T: std::str::FromStr>(text: &str) -> Result<(String, T), String> {
@@ -141,7 +145,9 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     check_nodes_stopped(&config)?;
     let had_several_groups = config.has_several_groups();
     let max_missing_nodes = arguments.max_missing_nodes.or(config.settings.max_missing_nodes);
-    if add.len() + replace.len() + remove.len() > 0 || max_missing_nodes != config.settings.max_missing_nodes {
+    let is_edited =
+        add.len() + replace.len() + remove.len() > 0 || max_missing_nodes != config.settings.max_missing_nodes;
+    if is_edited {
         config.settings.max_missing_nodes = max_missing_nodes;
         for name in remove {
             let node = config.nodes.remove(config.get_rank(name)?);
@@ -158,6 +164,12 @@ pub fn run(arguments: InitArguments) -> Result<()> {
         if config.has_several_groups() && !had_several_groups {
             config.assign_store_addresses();
         }
+        config.validate()?;
+    }
+    if !arguments.accept_stale_stores {
+        check_store_change(output, &config)?;
+    }
+    if is_edited {
         config.save(output)?;
     }
     let authority_directory = output.join(AUTHORITY_DIRECTORY_NAME);
@@ -186,6 +198,30 @@ pub fn run(arguments: InitArguments) -> Result<()> {
     }
     println!("Give {} to clients.", CertificateUse::Api.get_authority_path(&authority_directory).display());
     println!("Keep {} private: its keys can admit a machine to the group.", authority_directory.display());
+    Ok(())
+}
+
+/// Fails if the nodes would refuse to change from the bundles in `output` to `config`. The changes of a single group are
+/// left to `caldera apply`, which knows the current stores.
+fn check_store_change(output: &Path, config: &ClusterConfig) -> Result<()> {
+    let bundles = std::fs::read_dir(output.join("bundles")).into_iter().flatten().flatten();
+    let previous = bundles.filter_map(|bundle| ClusterConfig::load(&bundle.path()).ok()).next();
+    let Some(previous) = previous.filter(|previous| previous.has_several_groups() || config.has_several_groups())
+    else {
+        return Ok(());
+    };
+    let (old, new) = (previous.select_store(), config.select_store());
+    if let Some(change) = StoreNodes::from_config(&old).find_change(&new) {
+        let [old_names, new_names] = [&old, &new].map(|store| store.join_names(0..store.nodes.len()));
+        ensure!(
+            change.kept_nodes.len() >= change.witness_count,
+            "the store is on {old_names}, and would be on {new_names}, so it could lose acknowledged requests and API keys. \
+             Each change must keep {} of its nodes: first give `store` addresses to nodes that remain, and restart, as \
+             \"Changing the store's nodes\" in docs/groups.md describes. If that is impossible, or no node has run yet, add \
+             --accept-stale-stores",
+            change.witness_count
+        );
+    }
     Ok(())
 }
 

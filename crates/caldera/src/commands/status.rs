@@ -110,6 +110,9 @@ fn print_groups(status: &ClusterStatus, store: &StoreStatus) {
     let computing_count = groups.iter().filter(|group| group.is_computing).count();
     println!("{model} on {computing_count} of {} groups (as seen by {reporting_node})", groups.len());
     println!("store: on {}, led by {}", store.nodes.join(", "), store.leader.as_deref().unwrap_or("no reachable node"));
+    if let Some(problem) = &store.problem {
+        println!("problem: {problem}");
+    }
     if store.leader.is_some() && !store.absent_nodes.is_empty() {
         println!("warning: the store serves without {}", store.absent_nodes.join(", "));
     }

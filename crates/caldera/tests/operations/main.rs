@@ -21,3 +21,4 @@ mod pauses;
 mod site;
 mod slices;
 mod start;
+mod store_nodes;

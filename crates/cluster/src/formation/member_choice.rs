@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use caldera_system::{NodeId, NodeSet};
 
-use super::messages::Announcement;
+use super::messages::{Announcement, PreviousStore};
 use super::store_quorum::StoreQuorum;
 
 /// What the cluster file says about groups. Equal on all nodes.
@@ -41,6 +41,8 @@ pub enum Obstacle {
     StartDelay,
     /// The members' stores are evidently not those with which they last served, and no waiver accepts that.
     StaleStores,
+    /// The members have too few stores of the previous nodes, and no waiver accepts that.
+    UnprovenChange(PreviousStore),
 }
 
 impl GroupRules {
@@ -83,7 +85,7 @@ impl GroupRules {
         }
         let absent_nodes = self.get_all_nodes() - members;
         if absent_nodes.is_empty() {
-            return Ok(());
+            return self.store_quorum.check_members(members, announcements);
         }
         self.store_quorum.check_member_count(members)?;
         // The store of several groups has no cables.

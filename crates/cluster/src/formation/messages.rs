@@ -73,6 +73,16 @@ pub fn hash_bytes(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(prefix)
 }
 
+/// The nodes with which a store last served, if the cluster file now has others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PreviousStore {
+    /// Those that still hold a store, by their current IDs.
+    pub kept_nodes: NodeSet,
+    pub node_count: usize,
+    /// Any this many of the previous nodes have every confirmed write, and the others cannot serve without them.
+    pub witness_count: usize,
+}
+
 /// The operator's permission for a group without `absent_nodes`. It is valid while all members hold it, and a node
 /// drops it when it restarts, loses its store or serves in a full group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,7 +90,7 @@ pub struct Waiver {
     pub absent_nodes: NodeSet,
     /// Drawn at random for each command.
     pub id: u64,
-    /// Also permits a group with `Obstacle::StaleStores`.
+    /// Also permits a group with `Obstacle::StaleStores` or `Obstacle::UnprovenChange`, even a full one.
     pub accepts_stale_stores: bool,
 }
 
@@ -246,6 +256,8 @@ pub struct Announcement {
     pub is_caught_up: bool,
     /// Of the latest epoch whose merge the store has completed. 0 if there is none, or if the store has lost data since.
     pub merged_epoch_counter: u64,
+    /// `None` once this process has served.
+    pub previous_store: Option<PreviousStore>,
     /// This process has joined an epoch with `may_lack_writes`, and has since served in none without it.
     pub has_unproven_merge: bool,
     /// Of the latest epoch without a pending change in which this process has served.

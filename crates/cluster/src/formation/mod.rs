@@ -216,6 +216,12 @@ impl Formation {
         self.rules.check_members(self.rules.get_all_nodes() - absent_nodes, &self.list_announcements())
     }
 
+    /// Returns whether the connected nodes fail `StoreQuorum::check_node_change`, while this node is in no epoch.
+    pub fn has_unproven_change(&self) -> bool {
+        let result = self.rules.store_quorum.check_node_change(self.rules.get_all_nodes(), &self.list_announcements());
+        self.own.epoch.is_none() && result.is_err()
+    }
+
     pub fn get_store_quorum(&self) -> StoreQuorum {
         self.rules.store_quorum
     }
@@ -318,6 +324,12 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
+    /// Must precede the first `handle_prepared`.
+    pub fn handle_previous_store(&mut self, previous_store: Option<PreviousStore>, now_ns: u64) {
+        self.own.previous_store = previous_store;
+        self.update_and_announce(now_ns, |_| false);
+    }
+
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn handle_prepared(&mut self, store: StoreState, now_ns: u64) {
         if matches!(self.own.stage, Stage::Loading | Stage::Stopping) {
@@ -343,7 +355,7 @@ impl Formation {
         if self.own.stage == Stage::Joining {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
             (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
-            self.own.has_unproven_merge = self.may_lack_writes();
+            (self.own.has_unproven_merge, self.own.previous_store) = (self.may_lack_writes(), None);
             if !self.has_pending_change() {
                 self.own.served_epoch_counter = self.own.last_epoch_counter;
             }

@@ -6,7 +6,7 @@
 use caldera_system::NodeSet;
 
 use super::member_choice::Obstacle;
-use super::messages::Announcement;
+use super::messages::{Announcement, PreviousStore};
 
 /// A restarted process waits this long for all nodes, before its store counts for a group that lacks some. Machines
 /// boot and load at different speeds, and only a full group is certain to have every write.
@@ -44,10 +44,6 @@ impl StoreQuorum {
     /// `announcements` is by node.
     pub fn check_members(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
         let absent_nodes = self.nodes - members;
-        // One surviving disk must be able to restore a group.
-        if absent_nodes.is_empty() {
-            return Ok(());
-        }
         self.check_member_count(members)?;
         let stores = self.list_stores(members, announcements);
         let waiver = stores.first().and_then(|store| store.waiver).filter(|waiver| {
@@ -55,8 +51,12 @@ impl StoreQuorum {
         });
         let caught_up_count = stores.iter().filter(|store| store.is_caught_up).count();
         let merged_count = stores.iter().filter(|store| is_merged(store) && store.has_start_delay_ended).count();
+        let change_result = self.check_node_change(members, announcements);
         match waiver {
             Some(waiver) if waiver.accepts_stale_stores => Ok(()),
+            _ if change_result.is_err() => change_result,
+            // One surviving disk must be able to restore a group.
+            _ if absent_nodes.is_empty() => Ok(()),
             _ if self.has_stale_stores(&stores) => Err(Obstacle::StaleStores),
             Some(_) => Ok(()),
             None if self.max_missing_count == 0 => Err(Obstacle::NotPermitted),
@@ -67,6 +67,21 @@ impl StoreQuorum {
             }
             None => Err(Obstacle::NotCaughtUp),
         }
+    }
+
+    /// Fails if the newest stores last served with other nodes, unless `members` have all of those or enough of their
+    /// merged stores. Otherwise the other previous nodes may have later writes, and may still be confirming more.
+    pub fn check_node_change(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
+        let stores = self.list_stores(members, announcements);
+        let max_counter = stores.iter().map(|store| store.merged_epoch_counter).max();
+        let is_unproven = |previous: &PreviousStore| {
+            let kept_stores = self.list_stores(members & previous.kept_nodes, announcements);
+            kept_stores.len() < previous.node_count
+                && kept_stores.iter().filter(|store| is_merged(store)).count() < previous.witness_count
+        };
+        let newest_stores = stores.iter().filter(|store| Some(store.merged_epoch_counter) == max_counter);
+        let change = newest_stores.filter_map(|store| store.previous_store).find(is_unproven);
+        change.map_or(Ok(()), |previous| Err(Obstacle::UnprovenChange(previous)))
     }
 
     /// Returns `Epoch::may_lack_writes` for `members`. No store proves that it is current, since it may be a restored copy.

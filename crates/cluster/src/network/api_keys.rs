@@ -158,6 +158,9 @@ impl Membership {
         let get_digest =
             |report: &NodeReport| report.api_key_digest.filter(|&digest| report.saved_api_key_digest == Some(digest));
         let state = self.lock_state();
+        if state.formation.has_unproven_change() {
+            return None;
+        }
         let unmerged_node = state.formation.get_excluded_nodes().first().filter(|_| state.formation.may_lack_writes());
         let digest = state.find_common_digest(get_digest).filter(|_| state.get_confirmation_delay().is_zero())?;
         let unreadable_file_node = state.reports[self.rank].as_ref()?.unreadable_key_file_nodes.first();

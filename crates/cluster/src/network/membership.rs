@@ -35,6 +35,7 @@ use crate::formation::{
     StoreState, Waiver, hash_bytes,
 };
 use crate::panic_guard::exit_on_panic;
+use crate::store_nodes::StoreNodes;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_nanos(HEARTBEAT_INTERVAL_NS);
 /// How long a follower waits past the interval for the leader's heartbeat, before it ticks by its own timer.
@@ -302,9 +303,11 @@ impl Membership {
         self.apply_event(&mut state, |formation, now_ns| formation.handle_identity(hash, now_ns));
     }
 
-    /// Sets `Announcement::merged_epoch_counter` from the disk, before the first `report_prepared`.
-    pub fn report_merged_epoch(&self, counter: u64) {
+    /// Announces what the disk has saved about the latest merge, before the first `report_prepared`.
+    pub fn report_merged_epoch(&self, counter: u64, store_nodes: Option<&StoreNodes>) {
+        let previous_store = store_nodes.and_then(|nodes| nodes.find_change(&self.config));
         let mut state = self.lock_state();
+        self.apply_event(&mut state, |formation, now_ns| formation.handle_previous_store(previous_store, now_ns));
         state.drain_epoch_counter = state.drain_epoch_counter.max(counter);
         self.apply_event(&mut state, |formation, now_ns| formation.handle_merged_epoch(counter, now_ns));
     }
@@ -369,6 +372,9 @@ impl Membership {
         match state.formation.check_group_without_nodes(waiver.absent_nodes) {
             Err(Obstacle::StaleStores) if !waiver.accepts_stale_stores => {
                 Err(self.describe_stale_stores(&state, waiver.absent_nodes))
+            }
+            Err(Obstacle::UnprovenChange(previous)) if !waiver.accepts_stale_stores => {
+                Err(self.describe_unproven_change(previous, waiver.absent_nodes))
             }
             _ => Ok(()),
         }

@@ -4,7 +4,9 @@ use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
 
 use super::membership::{Membership, State};
 use crate::config::ClusterConfig;
-use crate::formation::{CableFault, ChannelId, ChannelKind, EndCause, EndReason, Obstacle, START_DELAY_NS};
+use crate::formation::{
+    CableFault, ChannelId, ChannelKind, EndCause, EndReason, Obstacle, PreviousStore, START_DELAY_NS,
+};
 use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
 
 const MAX_NAMED_CABLE_COUNT: usize = 4;
@@ -29,7 +31,12 @@ impl Membership {
             let cause = cause.unwrap_or_else(|| describe_copy(state, self.rank));
             return format!("the other nodes serve without {}: {cause}", self.credentials.name);
         }
-        let Some(cause) = cause else { return joining() };
+        let Some(cause) = cause else {
+            return match state.formation.check_group_without_nodes(NodeSet::EMPTY) {
+                Err(Obstacle::UnprovenChange(previous)) => self.describe_unproven_change(previous, NodeSet::EMPTY),
+                _ => joining(),
+            };
+        };
         match self.describe_failover_obstacle(state, &nodes) {
             Some(obstacle) => format!("{cause}; {obstacle}"),
             None => cause,
@@ -147,6 +154,7 @@ impl Membership {
                 format!("restarted nodes wait {} s for a full group first", START_DELAY_NS / 1_000_000_000)
             }
             Obstacle::StaleStores => self.describe_stale_stores(state, absent_nodes),
+            Obstacle::UnprovenChange(previous) => self.describe_unproven_change(previous, absent_nodes),
         };
         Some(format!("no group forms without {name}, because {cause}"))
     }
@@ -154,6 +162,18 @@ impl Membership {
     fn describe_failover_command(&self, absent_nodes: NodeSet) -> String {
         let options = absent_nodes.iter().map(|node| format!(" --without {}", self.config.nodes[node].name));
         format!("caldera failover{}", options.collect::<String>())
+    }
+
+    pub(super) fn describe_unproven_change(&self, previous: PreviousStore, absent_nodes: NodeSet) -> String {
+        format!(
+            "the store last served on other nodes, and fewer than {} of those {} are present with intact data, so \
+             acknowledged requests may be missing and deleted ones may return; start with the previous cluster file and \
+             follow \"Changing the store's nodes\" in docs/groups.md, or stop the other previous nodes permanently and run \
+             `{} --accept-stale-stores`",
+            previous.witness_count,
+            previous.node_count,
+            self.describe_failover_command(absent_nodes)
+        )
     }
 
     pub(super) fn describe_stale_stores(&self, state: &State, absent_nodes: NodeSet) -> String {

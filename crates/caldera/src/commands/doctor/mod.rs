@@ -7,6 +7,7 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use caldera_cluster::network::add_other_groups;
 use caldera_cluster::network::operator::{
     Diagnosis, OperatorClient, describe_file_mismatch, describe_identity_mismatch,
 };
@@ -83,7 +84,7 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
         if config.has_several_groups()
             && let Ok(status) = client.get_any_status().await
         {
-            check_store(&status, &mut findings);
+            check_store(&add_other_groups(&client, status).await, &mut findings);
         }
     }
     println!("\nFailures: {}. Warnings: {}.", findings.failure_count, findings.warning_count);
@@ -93,9 +94,10 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
 
 fn check_store(status: &ClusterStatus, findings: &mut Findings) {
     const FIX: &str = "start the nodes, and check their model and the path to each store address";
+    let fix = status.store.as_ref().and_then(|store| store.problem.as_deref()).unwrap_or(FIX);
     match status.store.iter().flat_map(|store| store.absent_nodes.clone()).collect::<Vec<_>>().join(", ") {
         names if names.is_empty() => findings.add_success("store", "it serves with all its nodes"),
-        names => findings.add_failure("store", format!("it does not serve on {names}"), FIX),
+        names => findings.add_failure("store", format!("it does not serve on {names}"), fix),
     }
     for group in status.groups.iter().filter(|group| !group.is_computing) {
         findings.add_failure(&group.name, "it has no session with the store", FIX);

@@ -13,6 +13,7 @@ use caldera_system::NodeSet;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use self::keys::KeyRounds;
@@ -23,6 +24,7 @@ use super::relay::run_session;
 use super::tls::{ClientStream, DialRoute};
 use super::wire::Purpose;
 use crate::config::ClusterConfig;
+use crate::store_nodes::StoreNodes;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -83,9 +85,15 @@ impl StoreClient {
 
     /// Carries the calls of a node without a store through a member of the store's epoch.
     pub async fn relay_calls(&self, requests: &RequestService) -> Infallible {
+        let mut unsaved_nodes = Some(StoreNodes::from_config(&self.store_config));
         loop {
             let run_relay = async {
                 let stream = self.connect_to_any_store(Purpose::StoreRelay).await?;
+                // If a later cluster file gives this node a store, that store must not pass for a first one.
+                if let Some(nodes) = unsaved_nodes.take() {
+                    let directory = self.group.config.get_data_directory(self.group.rank);
+                    spawn_blocking(move || nodes.save_file(&directory));
+                }
                 run_session(stream, |link| requests.relay_calls(link)).await
             };
             let Err(error) = run_relay.await;

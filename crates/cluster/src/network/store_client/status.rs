@@ -43,6 +43,7 @@ impl StoreClient {
                 unreached_nodes: self.list_absent_nodes(),
                 is_draining,
                 full_node,
+                problem: None,
             }),
             ..self.group.get_status()
         }
@@ -65,6 +66,8 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
         async move {
             let status = match own {
                 Some(own) => own,
+                // The reporting node may have another cluster file.
+                None if ranks.is_empty() => return None,
                 None => select_ok(ranks.iter().map(|&rank| Box::pin(client.get_status(rank)))).await.ok()?.0,
             };
             (status.nodes.len() == ranks.len()).then(|| map_ranks(status, &ranks))
@@ -73,6 +76,9 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
     let views = join_all(Vec::from_iter(own.groups.iter().map(|group| query_group(&group.name)))).await;
     let mut status =
         views.iter().flatten().find(|view| view.reporting_node == own.reporting_node).cloned().unwrap_or(own);
+    if let Some(store) = status.store.as_mut().filter(|store| store.leader.is_none()) {
+        store.problem = client.select_store().get_any_status().await.ok().and_then(|view| view.problem);
+    }
     status.nodes =
         config.nodes.iter().enumerate().map(|(rank, node)| NodeStatus::for_missing_node(node, rank)).collect();
     (status.links, status.missing_ranks, status.covered_ranks) =
