@@ -465,7 +465,8 @@ impl Membership {
 
     pub(super) fn create_hello(&self, purpose: Purpose) -> Hello {
         let (name, membership_entries) = (self.credentials.name.clone(), self.membership_entries.clone());
-        let upgrade_state = self.get_own_report(&mut self.lock_state()).upgrade_state.clone();
+        let NodeReport { upgrade_state, identity, request_retention_s, .. } =
+            self.get_own_report(&mut self.lock_state()).clone();
         Hello {
             name,
             incarnation: self.incarnation,
@@ -473,6 +474,8 @@ impl Membership {
             applied_version: self.config.applied_version,
             purpose,
             upgrade_state,
+            identity,
+            request_retention_s,
         }
     }
 

@@ -152,8 +152,18 @@ impl Credentials {
 
     /// Returns the first message of a connection that does not depend on the dialer's configuration.
     pub(super) fn create_operator_hello(&self, purpose: Purpose) -> Hello {
-        let (incarnation, membership_entries, applied_version, upgrade_state) = Default::default();
-        Hello { name: self.name.clone(), incarnation, membership_entries, applied_version, purpose, upgrade_state }
+        let (incarnation, membership_entries, applied_version, upgrade_state, identity, request_retention_s) =
+            Default::default();
+        Hello {
+            name: self.name.clone(),
+            incarnation,
+            membership_entries,
+            applied_version,
+            purpose,
+            upgrade_state,
+            identity,
+            request_retention_s,
+        }
     }
 
     /// Returns the connection and the peer's incarnation.

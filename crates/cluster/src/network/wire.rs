@@ -32,6 +32,9 @@ pub struct Hello {
     pub applied_version: u64,
     pub purpose: Purpose,
     pub upgrade_state: UpgradeState,
+    /// See `NodeReport`. An operator's `Hello` has neither.
+    pub identity: Vec<(String, String)>,
+    pub request_retention_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
