@@ -36,7 +36,7 @@ fn create_matrices(weight_type: WeightType, output_count: usize, input_count: us
     pack_matrix(layout, MatrixSource { bytes: &row, row_byte_count: 0, first_input: 0 }, &mut buffer[..byte_count]);
     (1..count).for_each(|index| buffer.copy_within(..byte_count, index * byte_count));
     let buffer = Arc::new(buffer);
-    (0..count).map(|index| Matrix::new(layout, Arc::clone(&buffer), index * byte_count)).collect()
+    (0..count).map(|index| Matrix::new(layout, 0, Arc::clone(&buffer), index * byte_count)).collect()
 }
 
 /// Collects the durations of the operations of a repetition.

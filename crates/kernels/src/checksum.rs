@@ -140,8 +140,6 @@ pub fn compute_checksum(bytes: &[u8]) -> u32 {
 /// Consecutive units of equal size, followed by the checksum of each: the panels of a matrix, or the rows of a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnitLayout {
-    /// The bytes before the first unit, which no checksum covers.
-    pub prefix_byte_count: usize,
     pub unit_byte_count: usize,
     pub unit_count: usize,
 }
@@ -153,8 +151,7 @@ impl UnitLayout {
     }
 
     pub fn locate_units(self, units: Range<usize>) -> Range<usize> {
-        let get_offset = |unit: usize| self.prefix_byte_count + unit * self.unit_byte_count;
-        get_offset(units.start)..get_offset(units.end)
+        units.start * self.unit_byte_count..units.end * self.unit_byte_count
     }
 
     pub fn locate_checksums(self, units: Range<usize>) -> Range<usize> {

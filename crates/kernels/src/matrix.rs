@@ -20,8 +20,8 @@
 //! | F32 | two per input |
 //!
 //! A lane of quants holds a *group* of 4 consecutive inputs. Lines alternate between the two vectors, and successive
-//! groups fill a byte from its low bits upwards. A K-quant panel starts with the f16 scales of its super-blocks. A
-//! K-quant matrix starts with one line that holds its *phase*, the index of its first block in the first super-block.
+//! groups fill a byte from its low bits upwards. A K-quant panel starts with the f16 scales of its super-blocks. The
+//! matrix's *phase* is the index of its first block in the first super-block. It follows from the first packed column.
 //! The checksum of each panel follows the last panel.
 
 use std::ops::Range;
@@ -117,7 +117,6 @@ impl MatrixLayout {
     /// A unit is a panel.
     pub fn get_unit_layout(self) -> UnitLayout {
         UnitLayout {
-            prefix_byte_count: self.get_prefix_line_count() * CACHE_LINE_BYTE_COUNT,
             unit_byte_count: self.get_panel_line_count() * CACHE_LINE_BYTE_COUNT,
             unit_count: self.get_panel_count(),
         }
@@ -129,10 +128,6 @@ impl MatrixLayout {
 
     pub(crate) fn get_block_count(self) -> usize {
         self.input_count / BLOCK_WIDTH
-    }
-
-    fn get_prefix_line_count(self) -> usize {
-        self.weight_type.get_header_line_count().min(1)
     }
 
     /// Has room for the super-blocks of any phase.
@@ -182,12 +177,14 @@ pub fn pack_matrix(layout: MatrixLayout, source: MatrixSource<'_>, target: &mut 
     unit_layout.write_checksums(target);
 }
 
+fn compute_phase(first_input: usize) -> usize {
+    first_input / BLOCK_WIDTH % SUPER_BLOCK_LENGTH
+}
+
 #[inline(always)]
 fn pack_panels(weight_type: WeightType, layout: MatrixLayout, source: MatrixSource<'_>, target: &mut [u8]) {
     let first_block = source.first_input / BLOCK_WIDTH;
-    let phase = first_block % SUPER_BLOCK_LENGTH;
-    let (prefix, panels) = target.as_chunks_mut().0.split_at_mut(layout.get_prefix_line_count());
-    prefix.fill([phase as u8; CACHE_LINE_BYTE_COUNT]);
+    let (phase, panels) = (compute_phase(source.first_input), target.as_chunks_mut().0);
     for (panel_index, panel) in panels.chunks_exact_mut(layout.get_panel_line_count().max(1)).enumerate() {
         let first_output = panel_index * PANEL_WIDTH;
         let (headers, blocks) = panel.split_at_mut(layout.get_panel_header_line_count());
@@ -289,18 +286,18 @@ pub struct Matrix {
 
 impl Matrix {
     /// `buffer` holds the output of `pack_matrix` at `byte_offset`, which for full speed is a multiple of 64.
+    /// `first_input` is that of its `MatrixSource`.
     ///
     /// Panics if the matrix does not fit in `buffer`.
-    pub fn new(layout: MatrixLayout, buffer: Arc<HugeBuffer>, byte_offset: usize) -> Self {
+    pub fn new(layout: MatrixLayout, first_input: usize, buffer: Arc<HugeBuffer>, byte_offset: usize) -> Self {
         layout.assert_valid();
         let bytes = &buffer[byte_offset..][..layout.get_byte_count()];
-        let phase = if layout.get_prefix_line_count() > 0 { bytes[0] % SUPER_BLOCK_LENGTH as u8 } else { 0 };
         Self {
             layout,
             bytes: byte_offset..byte_offset + bytes.len(),
             buffer,
             mismatch_flag: MismatchFlag::default(),
-            phase,
+            phase: compute_phase(first_input) as u8,
             panel_line_count: layout.get_panel_line_count() as u32,
             header_line_count: layout.get_panel_header_line_count() as u32,
         }
@@ -320,7 +317,7 @@ impl Matrix {
     pub fn from_source(layout: MatrixLayout, source: MatrixSource<'_>) -> std::io::Result<Self> {
         let mut buffer = HugeBuffer::new(layout.get_byte_count())?;
         pack_matrix(layout, source, &mut buffer);
-        Ok(Self::new(layout, Arc::new(buffer), 0))
+        Ok(Self::new(layout, source.first_input, Arc::new(buffer), 0))
     }
 
     /// Returns a BF16 copy of an F32 matrix whose values all fit that type. It gives the same products from half the bytes.
@@ -340,7 +337,7 @@ impl Matrix {
         layout.get_unit_layout().write_checksums(&mut buffer);
         // The copy has valid checksums even if this matrix is damaged.
         self.mismatch_flag.record_check(self.is_intact(Kernels::detect()));
-        Some(Self::new(layout, Arc::new(buffer), 0).with_mismatch_flag(&self.mismatch_flag))
+        Some(Self::new(layout, 0, Arc::new(buffer), 0).with_mismatch_flag(&self.mismatch_flag))
     }
 
     /// Returns whether all panels match their checksums.
@@ -361,8 +358,7 @@ impl Matrix {
     #[inline]
     pub(crate) fn get_panels(&self) -> Panels<'_> {
         let (lines, panel_count) = (self.get_bytes().as_chunks().0, self.layout.get_panel_count());
-        let (lines, checksum_lines) =
-            lines[self.header_line_count.min(1) as usize..].split_at(panel_count * self.panel_line_count as usize);
+        let (lines, checksum_lines) = lines.split_at(panel_count * self.panel_line_count as usize);
         Panels {
             lines,
             checksums: &checksum_lines.as_flattened().as_chunks().0[..panel_count],

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use caldera_checkpoint::{
-    Checkpoint, GeneratedShape, MixerTensors, OpenOptions, ReadBuffers, Tensor, WeightTypeMix, generate_model,
+    Checkpoint, CheckpointError, GeneratedShape, MixerTensors, OpenOptions, ReadBuffers, RowSource, Tensor, TensorArea,
+    WeightTypeMix, generate_model,
 };
 use caldera_kernels::{Matrix, MatrixSource, WeightType};
 use caldera_model::{LoadOptions, MixerWeights, Partition, RankShare, RankWeights, StandbyWeights};
@@ -190,4 +191,41 @@ fn standby_cache_is_read_only_if_it_is_intact_and_of_the_same_model_and_share() 
     assert!(!is_from_cache(&create_checkpoint(2), 2));
     StandbyWeights::remove_cache(directory.path());
     assert!(!path.exists() && directory.path().join("weights.shard").exists());
+}
+
+/// Reads the model's file, and flips one bit in the first read of each area, after the file's checksums were verified.
+#[derive(Debug)]
+struct FlippingSource {
+    tensors: Vec<Tensor>,
+    flipped_areas: Mutex<Vec<TensorArea>>,
+}
+
+impl RowSource for FlippingSource {
+    fn read_area(&self, area: &TensorArea, output: &mut [u8], _: &mut Vec<u8>) -> Result<(), CheckpointError> {
+        let tensor = self.tensors[area.tensor_index].select_rows(area.rows.clone());
+        output.copy_from_slice(tensor.read_rows(0..tensor.column_count, &mut ReadBuffers::default())?);
+        let mut flipped_areas = self.flipped_areas.lock().unwrap();
+        if !flipped_areas.contains(area) {
+            flipped_areas.push(area.clone());
+            output[0] ^= 1;
+        }
+        Ok(())
+    }
+
+    fn get_row_alignment(&self, _: usize) -> usize {
+        1
+    }
+}
+
+#[test]
+fn bit_that_flips_between_a_read_and_its_checksum_does_not_enter_the_weights() {
+    let checkpoint = create_checkpoint(1);
+    let source: Arc<dyn RowSource> =
+        Arc::new(FlippingSource { tensors: checkpoint.list_tensors(), flipped_areas: Mutex::default() });
+    let share = get_share(&checkpoint, 0, 1);
+    let [expected, actual] =
+        [&checkpoint, &checkpoint.with_row_source(&source)].map(|checkpoint| load_weights(checkpoint, &share, None));
+    for (index, (expected, actual)) in expected.list_buffers().into_iter().zip(actual.list_buffers()).enumerate() {
+        assert!(actual == expected, "buffer {index}");
+    }
 }

@@ -64,7 +64,7 @@ fn measure_thread_rates(kernels: Kernels, mut buffer: HugeBuffer, barrier: &Barr
     pack_matrix(layout, MatrixSource { bytes: &row, row_byte_count: 0, first_input: 0 }, &mut buffer[..byte_count]);
     (1..matrix_count).for_each(|index| buffer.copy_within(..byte_count, index * byte_count));
     let buffer = Arc::new(buffer);
-    let create_matrix = |index| Matrix::new(layout, Arc::clone(&buffer), index * byte_count);
+    let create_matrix = |index| Matrix::new(layout, 0, Arc::clone(&buffer), index * byte_count);
     let matrices: Vec<_> = (0..matrix_count).map(create_matrix).collect();
 
     let pool = create_single_thread_pool();

@@ -39,7 +39,7 @@ const THREAD_ACCUMULATOR_COUNT: usize = 2 * MAX_ROW_COUNT;
 struct Progress {
     /// `ChainedProduct::first_row_number` plus the count of rows whose accumulators are published.
     row_number: AtomicU64,
-    /// Of the panel's lines up to the end of the interval. It is published with the first rows.
+    /// Of the panel's lines up to the end of the interval. It is published with the last rows.
     checksum: AtomicU32,
 }
 
@@ -201,17 +201,10 @@ fn locate_accumulators(thread_index: usize, part_index: usize, rows: &Range<usiz
 }
 
 impl<'a> ChainedProduct<'_, 'a> {
-    /// Returns when thread `predecessor` has published `rows`. Meanwhile it loads their inputs, and then advances `verifier`,
-    /// which loads the weights and takes that work out of the chain.
+    /// Returns when thread `predecessor` has published `rows`. Meanwhile it loads their inputs, and then `unloaded_lines`,
+    /// which takes that work out of the chain.
     #[inline(always)]
-    fn wait_for_rows<S: Simd>(
-        &self,
-        simd: S,
-        predecessor: usize,
-        segment: &Segment,
-        rows: Range<usize>,
-        verifier: &mut PanelVerifier,
-    ) {
+    fn wait_for_rows(&self, predecessor: usize, segment: &Segment, rows: Range<usize>, unloaded_lines: &mut &[Line]) {
         let weight_type = segment.job.matrices[0].weight_type;
         let (mut input_rows, mut backoff) = (segment.job.rows[rows.clone()].iter(), Backoff::new(self.wait_policy));
         while self.progress[predecessor].row_number.load(Ordering::Acquire) < self.first_row_number + rows.end as u64 {
@@ -219,8 +212,12 @@ impl<'a> ChainedProduct<'_, 'a> {
                 Some(&row) => {
                     load_into_cache(self.input.get_block_bytes(weight_type, row as usize, segment.blocks.clone()))
                 }
-                None if verifier.get_unread_lines().is_empty() => backoff.wait(),
-                None => verifier.advance(simd, POLL_LINE_COUNT.min(verifier.get_unread_lines().len())),
+                None if unloaded_lines.is_empty() => backoff.wait(),
+                None => {
+                    let (lines, later_lines) = unloaded_lines.split_at(POLL_LINE_COUNT.min(unloaded_lines.len()));
+                    load_into_cache(lines.as_flattened());
+                    *unloaded_lines = later_lines;
+                }
             }
         }
     }
@@ -240,10 +237,10 @@ impl<'a> ChainedProduct<'_, 'a> {
         let (is_final, progress) = (blocks.end == panel.block_count as usize, &self.progress[thread_index]);
         let part_offsets = self.input.list_part_offsets(panel.weight_type);
         let mut products = [[PanelRow::default(); MAX_TILE_HEIGHT]; 2];
-        let mut verifier = PanelVerifier::new(Panels { lines, ..panel });
+        let (mut verifier, mut unloaded_lines) = (PanelVerifier::for_blocks(panel, blocks.clone()), lines);
         for tile in split_into_tiles(job.rows.len(), get_tile_height::<S>(panel)) {
             if let Some(predecessor) = predecessor {
-                self.wait_for_rows(simd, predecessor, segment, tile.clone(), &mut verifier);
+                self.wait_for_rows(predecessor, segment, tile.clone(), &mut unloaded_lines);
             }
             for (part_index, first_input_block) in part_offsets.clone().enumerate() {
                 let outputs = &mut products[part_index][..tile.len()];
@@ -252,11 +249,12 @@ impl<'a> ChainedProduct<'_, 'a> {
                     // SAFETY: the predecessor has published these rows, and writes them only once in this call.
                     outputs.copy_from_slice(unsafe { self.accumulators.get(indexes) });
                 }
-                // The first pass leaves no line unread.
-                let later_lines = verifier.get_unread_lines().get(STREAMED_LINE_COUNT..).unwrap_or_default();
-                // The verifier is ahead of the product by the lines that it has read in the wait.
+                // The first pass leaves no line unloaded.
+                let later_lines = std::mem::take(&mut unloaded_lines).get(STREAMED_LINE_COUNT..).unwrap_or_default();
+                // The prefetcher is ahead of the product by the lines that the wait has loaded.
                 let count_steps = || (blocks.len() * later_lines.len()).div_ceil(lines.len());
-                let mut verifier = (tile.start + part_index == 0).then_some(&mut verifier);
+                let is_last_pass = tile.end == job.rows.len() && part_index + 1 == part_offsets.len();
+                let mut verifier = is_last_pass.then_some(&mut verifier);
                 let section = Section { lines: later_lines, is_streamed: false };
                 PanelProduct {
                     panel,
@@ -295,6 +293,48 @@ impl<'a> ChainedProduct<'_, 'a> {
                     sums.add_remainder(remainder);
                 }
                 store(job, *panel_index, index, sums);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Once};
+
+    use caldera_system::{HugeBuffer, PoolOptions};
+
+    use super::*;
+    use crate::{ActivationForms, Matrix, MatrixLayout, MatrixSource, WeightType, pack_matrix};
+
+    #[test]
+    fn flip_after_the_first_tile_is_reported() {
+        let (kernels, pool) = (Kernels::detect(), ThreadPool::new(&PoolOptions::with_parked_threads(2)));
+        let (rows, input_count) = (Vec::from_iter(0..MAX_QUANTIZED_ROW_COUNT as u32), 4096);
+        let input = Activations::new(rows.len(), input_count, ActivationForms::ALL);
+        for weight_type in [WeightType::Q4_0, WeightType::Q4K, WeightType::IQ4XS] {
+            let layout = MatrixLayout { weight_type, output_count: 32, input_count };
+            let row = vec![0x1b; weight_type.get_row_byte_count(input_count)];
+            let panel = layout.get_unit_layout().locate_units(0..1);
+            // The first line of a K-quant is a header. The first thread may have read its blocks before the flip.
+            let header_offset = (weight_type != WeightType::Q4_0).then_some(panel.start);
+            for offset in [Some(panel.end - 1), header_offset, None] {
+                let mut buffer = HugeBuffer::new(layout.get_byte_count()).unwrap();
+                pack_matrix(layout, MatrixSource { bytes: &row, row_byte_count: 0, first_input: 0 }, &mut buffer);
+                let (buffer, flip) = (Arc::new(buffer), Once::new());
+                let matrix = Matrix::new(layout, 0, Arc::clone(&buffer), 0);
+                let plan = ColumnPlan::new(1, &|_| ([&matrix], &rows[..], 0), 2);
+                let split = ChainedSplit::new(kernels, &plan, 2).unwrap();
+                split.multiply_jobs(kernels, &pool, &input, |_, _, _, _| {
+                    let Some(offset) = offset else { return };
+                    // SAFETY: this breaks the aliasing rule as a memory error does. The kernels use the byte only as data.
+                    flip.call_once(|| unsafe { buffer.write_bytes(offset, &[buffer[offset] ^ 1]) });
+                });
+                assert_eq!(
+                    matrix.get_mismatch_flag().has_mismatch(),
+                    offset.is_some(),
+                    "{weight_type}, offset {offset:?}"
+                );
             }
         }
     }

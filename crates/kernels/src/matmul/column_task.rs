@@ -112,7 +112,7 @@ fn multiply_panel<S: Simd>(
     let height = get_tile_height::<S>(panel);
     let part_offsets = activations.list_part_offsets(panel.weight_type);
     let pass_count = split_into_tiles(rows.len(), height).count() * part_offsets.len();
-    let mut verifier = PanelVerifier::new(panel);
+    let mut verifier = PanelVerifier::for_blocks(panel, 0..panel.block_count as usize);
     for sections in list_section_runs(section_count, pass_count) {
         let blocks = split_panel.select_part(panel.block_count as usize, sections.clone());
         let next_section = match sections.end < section_count {

@@ -185,7 +185,7 @@ impl ReducedProduct<'_> {
             ),
             false => (panel_count, 1),
         };
-        let mut verifier = PanelVerifier::new(job.panels);
+        let mut verifier = PanelVerifier::for_panels(job.panels);
         for sections in list_section_runs(section_count, pass_count) {
             let get_panel = |section_index: usize| panel_count.min(section_index * section_length);
             let (panels, is_last) = (get_panel(sections.start)..get_panel(sections.end), sections.end == section_count);

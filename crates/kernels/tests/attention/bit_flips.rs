@@ -80,3 +80,25 @@ fn attention_reports_a_damaged_rope_frequency() {
     driver.run_batch(&[Chunk { qkv: &qkv, pages: &[0], positions: 0..1, heads: 0..1 }]);
     assert!(driver.cache.get_mismatch_flag().has_mismatch());
 }
+
+#[test]
+fn every_flipped_bit_of_a_grouped_page_is_reported_or_is_padding() {
+    for kv_type in KvType::ALL {
+        let layer = Layer::new(kv_type, 32, &[1], Halves);
+        let (qkv, mut driver) =
+            (generate_values(5, 65 * layer.get_row_width()), Driver::new(&layer, Kernels::detect(), 1, 2));
+        let run_chunk = |driver: &mut Driver, positions| {
+            driver.run_batch(&[Chunk { qkv: &qkv, pages: &[0, 1], positions, heads: 0..1 }]);
+            driver.cache.get_mismatch_flag().take_mismatch()
+        };
+        assert!(!run_chunk(&mut driver, 0..65));
+        let page_byte_count = driver.cache.get_shape().get_page_byte_count() / 2;
+        let start = LAYER_INDEX * driver.cache.get_page_count() * page_byte_count;
+        for (offset, bit) in (0..page_byte_count).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
+            driver.cache.get_bytes_mut()[start + offset] ^= 1 << bit;
+            let is_data = offset < page_byte_count - PADDING_BYTE_COUNT;
+            assert_eq!(run_chunk(&mut driver, 64..65), is_data, "{kv_type}, offset {offset}, bit {bit}");
+            driver.cache.get_bytes_mut()[start + offset] ^= 1 << bit;
+        }
+    }
+}

@@ -297,3 +297,32 @@ fn flipped_bit_is_reported_if_it_changes_an_output() {
         }
     }
 }
+
+/// No count of attended tokens is a multiple of 4, so each span has padding.
+#[test]
+fn every_flipped_bit_of_a_page_is_reported_or_changes_no_output() {
+    const POSITION: usize = PAGE_TOKEN_COUNT + 2;
+    let inputs = generate_values(8, (POSITION + 1) * ROW_WIDTH);
+    for (kind, kv_type) in [Kind::Latent, Kind::Sparse, Kind::Window(41)]
+        .into_iter()
+        .zip(KV_TYPES.into_iter().cycle())
+        .chain([(Kind::Sparse, KvType::K12V8), (Kind::Sparse, KvType::K16V16)])
+    {
+        let mut driver = Driver::new(kind, kv_type, Kernels::detect(), 1);
+        driver.selections = TokenSelections::new(5);
+        driver.store_tokens(&inputs, 0..POSITION);
+        let attend = |driver: &mut Driver| {
+            let outputs = convert_to_bits(&driver.attend_tokens(&inputs, POSITION..POSITION + 1));
+            (!driver.cache.get_mismatch_flag().take_mismatch()).then_some(outputs)
+        };
+        let (expected, page_byte_count) =
+            (attend(&mut driver).unwrap(), driver.cache.get_shape().get_page_byte_count());
+        let start = list_pages()[0] as usize * page_byte_count;
+        for (offset, bit) in (0..page_byte_count).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
+            driver.cache.get_bytes_mut()[start + offset] ^= 1 << bit;
+            let is_safe = attend(&mut driver).is_none_or(|outputs| outputs == expected);
+            assert!(is_safe, "{kind:?}, {kv_type}, offset {offset}, bit {bit}");
+            driver.cache.get_bytes_mut()[start + offset] ^= 1 << bit;
+        }
+    }
+}

@@ -6,7 +6,7 @@ use caldera_kernels::{
     ActivationForms, Activations, GatedProjection, Kernels, Matrix, Projection, ReducedProjection, WeightType,
     compute_checksum,
 };
-use caldera_system::{HugeBuffer, ThreadPool};
+use caldera_system::{HugeBuffer, PoolOptions, ThreadPool};
 
 use crate::support::*;
 
@@ -18,7 +18,7 @@ fn copy_with_mask(matrix: &Matrix, offset: usize, mask: u8) -> Matrix {
     let mut buffer = HugeBuffer::new(matrix.get_bytes().len()).unwrap();
     buffer.copy_from_slice(matrix.get_bytes());
     buffer[offset] ^= mask;
-    Matrix::new(matrix.get_layout(), Arc::new(buffer), 0)
+    Matrix::new(matrix.get_layout(), 0, Arc::new(buffer), 0)
 }
 
 /// Returns whether the product has set the mismatch flag of `matrix`.
@@ -117,5 +117,31 @@ fn checksum_detects_opposite_flips_of_one_bit_in_two_words_of_a_line() {
             compute_checksum(bytemuck::cast_slice(&words))
         });
         assert_eq!(std::collections::HashSet::<u32>::from_iter(checksums).len(), 16, "bit {bit}");
+    }
+}
+
+/// The inputs start inside a super-block, and the second panel has padding outputs.
+#[test]
+fn every_flipped_bit_of_a_matrix_is_reported_or_changes_no_product() {
+    let (kernels, pool) = (Kernels::detect(), ThreadPool::new(&PoolOptions::with_parked_threads(1)));
+    let (inputs, output_count, mut random) = (224..288, 33, Random::new(7));
+    let input = create_activations(kernels, &random.draw_values(inputs.len()), inputs.len());
+    for weight_type in WeightType::ALL {
+        let matrix = Tensor::generate(&mut random, weight_type, output_count, 512).pack(inputs.clone());
+        let mut buffer = Arc::new(HugeBuffer::new(matrix.get_bytes().len()).unwrap());
+        Arc::get_mut(&mut buffer).unwrap().copy_from_slice(matrix.get_bytes());
+        let compute_product = |buffer: &Arc<HugeBuffer>| {
+            let matrix = &Matrix::new(matrix.get_layout(), inputs.start, Arc::clone(buffer), 0);
+            let (job, mut output) = (Projection { matrix, rows: &[0], output_column: 0 }, vec![0.0; output_count]);
+            kernels.project(&pool, &input, 1, |_| job, &mut output, output_count);
+            (!matrix.get_mismatch_flag().has_mismatch()).then(|| Vec::from_iter(output.into_iter().map(f32::to_bits)))
+        };
+        let expected = compute_product(&buffer).unwrap();
+        for (offset, bit) in (0..buffer.len()).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
+            Arc::get_mut(&mut buffer).unwrap()[offset] ^= 1 << bit;
+            let is_safe = compute_product(&buffer).is_none_or(|output| output == expected);
+            assert!(is_safe, "{weight_type}, offset {offset}, bit {bit}");
+            Arc::get_mut(&mut buffer).unwrap()[offset] ^= 1 << bit;
+        }
     }
 }

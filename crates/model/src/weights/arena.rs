@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use caldera_checkpoint::CheckpointError;
-use caldera_kernels::{Kernels, Matrix, MatrixLayout, MismatchFlag, UnitLayout};
+use caldera_kernels::{Kernels, Matrix, MismatchFlag, UnitLayout};
 use caldera_system::{HugeBuffer, ThreadPool, split_evenly};
 
 use super::region::{JobBuffers, Region};
@@ -44,8 +44,9 @@ impl Arena {
         (layout, &self.buffer[offset..])
     }
 
-    pub fn create_matrix(&self, region_index: usize, layout: MatrixLayout) -> Matrix {
-        Matrix::new(layout, self.buffer.clone(), self.regions[region_index].0).with_mismatch_flag(&self.mismatch_flag)
+    pub fn create_matrix(&self, region_index: usize, region: &Region) -> Matrix {
+        Matrix::new(region.get_layout(), region.columns.start, self.buffer.clone(), self.regions[region_index].0)
+            .with_mismatch_flag(&self.mismatch_flag)
     }
 
     pub fn get_unit_offset(&self, (region_index, unit): UnitIndex) -> usize {

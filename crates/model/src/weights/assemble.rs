@@ -10,6 +10,7 @@ use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
 
 use super::arena::Arena;
 use super::balance::list_balance_areas;
+use super::confirmation::read_until_confirmed;
 use super::integrity::CheckedVector;
 use super::region::{Encoding, Region};
 use super::standby::plan_standby_arena;
@@ -222,7 +223,7 @@ impl WeightSink for ArenaViews<'_> {
 
     fn add_matrix(&mut self, region: Region) -> Matrix {
         self.next_region_index += 1;
-        self.arena.create_matrix(self.next_region_index - 1, region.get_layout())
+        self.arena.create_matrix(self.next_region_index - 1, &region)
     }
 
     fn read_values(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, CheckpointError> {
@@ -268,8 +269,12 @@ pub(super) fn assemble_weights(
     share: &RankShare,
     arena: &Arena,
 ) -> Result<AssembledModel, CheckpointError> {
-    let mut views = ArenaViews::new(arena, 1);
-    let mut model = split_model(&mut views, checkpoint, share)?;
+    let (mut model, vectors) = read_until_confirmed(|| {
+        let mut views = ArenaViews::new(arena, 1);
+        let model = split_model(&mut views, checkpoint, share)?;
+        let checksums = CheckedVector::list_checksums(&views.vectors);
+        Ok(((model, views.vectors), checksums))
+    })?;
     let replicated_checksum = compute_replicated_checksum(&model);
     // Every rank reads the whole router. GGUF files store it as F32, but most models were trained in BF16.
     for Router { matrix, .. } in model.layers.iter_mut().filter_map(|layer| layer.router.as_mut()) {
@@ -279,5 +284,5 @@ pub(super) fn assemble_weights(
             *matrix = narrowed;
         }
     }
-    Ok(AssembledModel { model, vectors: views.vectors, replicated_checksum })
+    Ok(AssembledModel { model, vectors, replicated_checksum })
 }

@@ -11,6 +11,7 @@ use caldera_checkpoint::{
 };
 use caldera_kernels::dequantize_row;
 
+use super::confirmation::read_until_confirmed;
 use super::integrity::CheckedVector;
 use super::{RankWeights, Vector};
 use crate::partition::RankShare;
@@ -105,6 +106,21 @@ impl RankWeights {
         checkpoint: &Checkpoint,
         share: &RankShare,
     ) -> Result<(), CheckpointError> {
+        let vectors = read_until_confirmed(|| {
+            let vectors = self.compute_balance_factors(checkpoint, share)?;
+            let checksums = CheckedVector::list_checksums(&vectors);
+            Ok((vectors, checksums))
+        })?;
+        self.balance_factors = Some(vectors.each_ref().map(|vector| Vector::clone(&vector.values)));
+        self.vectors.extend(vectors);
+        Ok(())
+    }
+
+    fn compute_balance_factors(
+        &self,
+        checkpoint: &Checkpoint,
+        share: &RankShare,
+    ) -> Result<[CheckedVector; 2], CheckpointError> {
         let config = checkpoint.get_config();
         let layer_size = share.kv_heads.len() * config.head_size;
         let mut factors = vec![1.0; self.layers.len() * layer_size];
@@ -120,10 +136,7 @@ impl RankWeights {
             Ok::<_, CheckpointError>(())
         })?;
         let inverses = factors.iter().map(|factor| 1.0 / factor).collect();
-        let vectors = [factors, inverses].map(CheckedVector::new);
-        self.balance_factors = Some(vectors.each_ref().map(|vector| Vector::clone(&vector.values)));
-        self.vectors.extend(vectors);
-        Ok(())
+        Ok([factors, inverses].map(CheckedVector::new))
     }
 
     /// Returns `AttentionInput::query_factors` and `key_factors`.

@@ -52,6 +52,10 @@ impl CheckedVector {
         Self { checksum: compute_checksum(bytemuck::cast_slice(&values)), values: Arc::from(values) }
     }
 
+    pub fn list_checksums(vectors: &[Self]) -> Vec<u32> {
+        vectors.iter().map(|vector| vector.checksum).collect()
+    }
+
     fn is_intact(&self, kernels: Kernels) -> bool {
         kernels.compute_checksum(bytemuck::cast_slice(&self.values)) == self.checksum
     }

@@ -4,6 +4,7 @@ mod arena;
 mod assemble;
 mod balance;
 mod cache;
+mod confirmation;
 mod input_forms;
 mod integrity;
 mod region;

@@ -7,6 +7,8 @@ use caldera_kernels::{
     BLOCK_WIDTH, MatrixLayout, MatrixSource, PANEL_WIDTH, UnitLayout, WeightType, dequantize_row, pack_matrix,
 };
 
+use super::confirmation::read_until_confirmed;
+
 /// A job reads about this much, so that its bytes are still in the L2 cache when they are packed.
 const JOB_BYTE_COUNT: usize = 256 << 10;
 
@@ -53,11 +55,9 @@ impl Region {
     /// A unit is a row of `Encoding::Rows`, and otherwise a panel.
     pub fn get_unit_layout(&self) -> UnitLayout {
         match self.encoding {
-            Encoding::Rows => UnitLayout {
-                prefix_byte_count: 0,
-                unit_byte_count: self.tensor.get_row_byte_count(),
-                unit_count: self.tensor.row_count,
-            },
+            Encoding::Rows => {
+                UnitLayout { unit_byte_count: self.tensor.get_row_byte_count(), unit_count: self.tensor.row_count }
+            }
             _ => self.get_layout().get_unit_layout(),
         }
     }
@@ -82,8 +82,7 @@ impl Region {
         let job_unit_count = self.get_job_unit_count();
         (0..unit_count).step_by(job_unit_count).map(move |start| {
             let units = start..unit_count.min(start + job_unit_count);
-            let prefix_byte_count = if start == 0 { layout.prefix_byte_count } else { 0 };
-            let data_byte_count = prefix_byte_count + layout.locate_units(units.clone()).len();
+            let data_byte_count = layout.locate_units(units.clone()).len();
             let checksum_byte_count =
                 if units.end == unit_count { checksums.len() } else { layout.locate_checksums(units.clone()).len() };
             let [data, checksums] =
@@ -99,6 +98,13 @@ impl Region {
         units: Range<usize>,
         buffers: &mut JobBuffers,
     ) -> Result<UnitLayout, CheckpointError> {
+        read_until_confirmed(|| {
+            let layout = self.pack_units_once(units.clone(), buffers)?;
+            Ok((layout, buffers.packed[layout.locate_checksums(0..units.len())].to_vec()))
+        })
+    }
+
+    fn pack_units_once(&self, units: Range<usize>, buffers: &mut JobBuffers) -> Result<UnitLayout, CheckpointError> {
         let unit_layout = UnitLayout { unit_count: units.len(), ..self.get_unit_layout() };
         let rows =
             units.start * self.get_unit_row_count()..self.tensor.row_count.min(units.end * self.get_unit_row_count());
@@ -142,7 +148,7 @@ impl Region {
     }
 }
 
-/// Some units of a region. The first job's `data` includes the prefix, and the last job's `checksums` the padding.
+/// Some units of a region. The last job's `checksums` include the padding.
 struct Job<'a> {
     region: &'a Region,
     units: Range<usize>,
@@ -163,7 +169,7 @@ pub(super) fn fill_arena(
     });
     run_in_parallel(thread_count, jobs, |buffers: &mut JobBuffers, Job { region, units, data, checksums }| {
         let checksum_range = region.pack_units(units.clone(), buffers)?.locate_checksums(0..units.len());
-        data.copy_from_slice(&buffers.packed[checksum_range.start - data.len()..checksum_range.start]);
+        data.copy_from_slice(&buffers.packed[..checksum_range.start]);
         checksums.fill(0);
         checksums[..checksum_range.len()].copy_from_slice(&buffers.packed[checksum_range]);
         add_progress(data.len() + checksums.len());

@@ -22,6 +22,8 @@ pub(super) struct Span<'a> {
     checksum_offsets: [usize; SPAN_LENGTH],
     /// Both ends are multiples of `TILE_SIZE`.
     tokens: Range<usize>,
+    /// The tokens from this index on repeat the one before it.
+    padding_start: usize,
     /// Whether the tokens are all those of one page, in order.
     is_whole_page: bool,
 }
@@ -39,6 +41,7 @@ impl<'a> Span<'a> {
             record_offsets: offsets,
             checksum_offsets: offsets,
             tokens: 0..0,
+            padding_start: 0,
             is_whole_page: false,
         }
     }
@@ -48,7 +51,7 @@ impl<'a> Span<'a> {
     #[inline(always)]
     pub(super) fn set_tokens(&mut self, tokens: Range<usize>, locate_token: impl Fn(usize) -> [usize; 3]) {
         self.tokens = tokens.start / TILE_SIZE * TILE_SIZE..tokens.end.next_multiple_of(TILE_SIZE);
-        self.is_whole_page = false;
+        (self.padding_start, self.is_whole_page) = (tokens.end, false);
         for token in self.tokens.clone() {
             let [scales, record, checksum] = locate_token(token.min(tokens.end - 1));
             assert!(
@@ -65,7 +68,7 @@ impl<'a> Span<'a> {
     pub(super) fn set_page(&mut self, [scales, records, checksums]: [usize; 3]) {
         assert!(self.cache[scales..].len() >= SPAN_LENGTH * SCALE_PAIR_BYTE_COUNT);
         assert!(self.cache[records..].len() >= SPAN_LENGTH * self.record_byte_count);
-        (self.tokens, self.is_whole_page) = (0..SPAN_LENGTH, true);
+        (self.tokens, self.padding_start, self.is_whole_page) = (0..SPAN_LENGTH, SPAN_LENGTH, true);
         for token in 0..SPAN_LENGTH {
             self.scale_offsets[token] = scales + token * SCALE_PAIR_BYTE_COUNT;
             self.record_offsets[token] = records + token * self.record_byte_count;
@@ -75,7 +78,7 @@ impl<'a> Span<'a> {
 
     #[inline(always)]
     pub(super) fn clear_tokens(&mut self) {
-        self.tokens = 0..0;
+        (self.tokens, self.padding_start) = (0..0, 0);
     }
 
     #[inline(always)]
@@ -114,13 +117,14 @@ impl<'a> Span<'a> {
             .for_each(|token| store_pair(token, &self.cache[self.scale_offsets[token]..].as_chunks().0[0]));
     }
 
-    /// Returns whether the scales and records of the tokens match their checksums.
+    /// Returns whether the scales and records of the tokens match their checksums. Each token counts once, since an
+    /// even multiple of a word has lost its top bit.
     #[inline(always)]
     pub(super) fn is_intact<S: Simd>(&self, simd: S) -> bool {
         let (mut record_sum, mut expected) = (LineSum::default(), 0_u32);
         let is_contiguous = self.is_whole_page && self.record_byte_count.is_multiple_of(VECTOR_BYTE_COUNT);
         let run_length = if is_contiguous { SPAN_LENGTH } else { 1 };
-        for token in self.get_tokens().step_by(run_length) {
+        for token in (self.tokens.start..self.padding_start).step_by(run_length) {
             record_sum
                 .add_bytes(simd, &self.cache[self.record_offsets[token]..][..run_length * self.record_byte_count]);
             let scales = &self.cache[self.scale_offsets[token]..].as_chunks::<SCALE_PAIR_BYTE_COUNT>().0[..run_length];
