@@ -35,7 +35,7 @@ pub use affinity::{SystemThread, lower_thread_priority, restrict_unpinned_thread
 pub use aligned_buffer::AlignedBuffer;
 pub use bad_blocks::{is_unreadable_block, overwrite_blocks};
 pub use barrier::Barrier;
-pub use clock::get_monotonic_ns;
+pub use clock::{get_monotonic_ns, measure_cpu_ns};
 pub use contention::RunDelayCounter;
 pub use core_probe::CoreProbe;
 #[cfg(target_os = "linux")]

@@ -85,7 +85,7 @@ impl LeaderLoop {
                 executor.broadcast_message(communicator, &LeaderMessage::Scrub { is_idle })?;
                 executor.scrub_memory(is_idle)?;
             }
-            port.commands.try_iter().for_each(|command| scheduler.handle_command(command));
+            scheduler.handle_commands(port.commands.try_iter());
             let start_ns = get_monotonic_ns();
             if let Some((node, status)) = control.as_ref().and_then(|control| control.get_status()) {
                 scheduler.record_excluded_status(node, status, start_ns);

@@ -24,6 +24,7 @@ mod tokens;
 mod wait_estimate;
 mod workload;
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use caldera_checkpoint::ModelConfig;
@@ -53,7 +54,7 @@ use crate::api::{Generation, GenerationEvent, GroupLimits, Refusal, SchedulerCom
 use crate::block_manager::{BlockManager, GroupMemory};
 use crate::cost_model::CostModel;
 use crate::monitor::SchedulerStatistics;
-use crate::protocol::{CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, StepOutcome, StepPlan};
+use crate::protocol::{CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, GenerationId, StepOutcome, StepPlan};
 
 /// Beyond this count, the oldest spare prefill is dropped.
 const MAX_SPARE_PREFILL_COUNT: usize = 64;
@@ -146,6 +147,7 @@ impl<'a> Scheduler<'a> {
                 options,
                 limits: group.limits,
                 sequences: Vec::new(),
+                spare_prefill_indexes: Vec::new(),
                 events: Vec::new(),
                 blocks,
                 statistics: SchedulerStatistics { excluded_node: None, ..statistics },
@@ -153,15 +155,33 @@ impl<'a> Scheduler<'a> {
         }
     }
 
+    /// Consecutive cancellations share one pass over the sequences, since a drain cancels a whole queue.
+    pub fn handle_commands(&mut self, commands: impl Iterator<Item = SchedulerCommand>) {
+        let mut cancelled_ids = HashSet::new();
+        for command in commands {
+            if let SchedulerCommand::Cancel(id) = command {
+                cancelled_ids.insert(id);
+            } else {
+                self.cancel_sequences(&std::mem::take(&mut cancelled_ids));
+                self.handle_command(command);
+            }
+        }
+        self.cancel_sequences(&cancelled_ids);
+    }
+
+    fn cancel_sequences(&mut self, ids: &HashSet<GenerationId>) {
+        if !ids.is_empty() {
+            for _ in 0..self.workload.move_sequences_to_end(ids) {
+                self.remove_sequence(self.workload.sequences.len() - 1);
+            }
+        }
+    }
+
     pub fn handle_command(&mut self, command: SchedulerCommand) {
         match command {
             SchedulerCommand::Start(generation) => self.add_sequence(generation, false),
             SchedulerCommand::StartWithPermit(generation) => self.add_sequence(generation, true),
-            SchedulerCommand::Cancel(id) => {
-                if let Some(index) = self.workload.find_sequence(id) {
-                    self.remove_sequence(index);
-                }
-            }
+            SchedulerCommand::Cancel(id) => self.cancel_sequences(&HashSet::from([id])),
             SchedulerCommand::PermitStart(id) => {
                 if let Some(index) = self.workload.find_sequence(id) {
                     self.workload.sequences[index].needs_permit = false;
@@ -189,9 +209,7 @@ impl<'a> Scheduler<'a> {
     fn add_spare_prefill(&mut self, generation: Generation) {
         let Some(sequence) = self.admission.create_spare_prefill(&self.workload, generation) else { return };
         self.workload.add_sequence(sequence);
-        let sequences = &self.workload.sequences;
-        let mut indexes = (0..sequences.len()).filter(|&index| sequences[index].is_prefill_only);
-        if let Some(index) = indexes.nth_back(MAX_SPARE_PREFILL_COUNT) {
+        if let Some(&index) = self.workload.spare_prefill_indexes.iter().nth_back(MAX_SPARE_PREFILL_COUNT) {
             self.remove_sequence(index);
         }
     }
@@ -209,8 +227,8 @@ impl<'a> Scheduler<'a> {
     }
 
     fn remove_spare_prefills(&mut self, is_removed: impl Fn(&Sequence) -> bool) {
-        while let Some(index) =
-            self.workload.sequences.iter().position(|other| other.is_prefill_only && is_removed(other))
+        while let Some(&index) =
+            self.workload.spare_prefill_indexes.iter().find(|&&index| is_removed(&self.workload.sequences[index]))
         {
             self.remove_sequence(index);
         }

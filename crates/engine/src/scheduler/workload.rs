@@ -1,6 +1,6 @@
 //! The sequences of an epoch with their pages. The parts of the scheduler decide about it, and keep their own state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use super::options::SchedulerOptions;
 use super::sequence::{MAX_SHORT_PROMPT_TOKEN_COUNT, Sequence};
@@ -27,6 +27,8 @@ pub struct Workload {
     pub limits: GroupLimits,
     /// Running and waiting ones, in order of arrival.
     pub sequences: Vec<Sequence>,
+    /// Of the sequences with `is_prefill_only`, in ascending order. Each new request is compared with these alone.
+    pub spare_prefill_indexes: Vec<usize>,
     pub blocks: BlockManager,
     /// For the coordinator.
     pub events: Vec<GenerationEvent>,
@@ -37,7 +39,24 @@ impl Workload {
     pub fn add_sequence(&mut self, mut sequence: Sequence) {
         self.blocks.add_sequence(&sequence.generation, &sequence.token_ids);
         sequence.max_hit_count = self.blocks.find_exclusive_start(&sequence.generation).unwrap_or(usize::MAX);
+        self.spare_prefill_indexes.extend(sequence.is_prefill_only.then_some(self.sequences.len()));
         self.sequences.push(sequence);
+    }
+
+    pub fn take_sequence(&mut self, index: usize) -> Sequence {
+        self.spare_prefill_indexes.retain(|&other| other != index);
+        self.spare_prefill_indexes.iter_mut().filter(|other| **other > index).for_each(|other| *other -= 1);
+        self.sequences.remove(index)
+    }
+
+    /// Returns how many of `ids` there are. The caller removes them from the end, which moves no other sequence.
+    pub fn move_sequences_to_end(&mut self, ids: &HashSet<GenerationId>) -> usize {
+        let moved = Vec::from_iter(self.sequences.extract_if(.., |sequence| ids.contains(&sequence.generation.id)));
+        let moved_count = moved.len();
+        self.sequences.extend(moved.into_iter().rev());
+        self.spare_prefill_indexes =
+            (0..self.sequences.len()).filter(|&index| self.sequences[index].is_prefill_only).collect();
+        moved_count
     }
 
     pub fn find_sequence(&self, id: GenerationId) -> Option<usize> {

@@ -63,7 +63,7 @@ impl Admission {
 
     /// The sequence's request retains its cached pages.
     pub fn remove_sequence(&self, workload: &mut Workload, index: usize) -> Sequence {
-        let sequence = workload.sequences.remove(index);
+        let sequence = workload.take_sequence(index);
         workload.blocks.remove_sequence(sequence.generation.id, &sequence.token_ids);
         self.waiting_set.remove_generation(sequence.generation.id);
         sequence

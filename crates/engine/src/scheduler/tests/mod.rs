@@ -6,6 +6,7 @@ mod disks;
 mod drafts;
 mod exclusion;
 mod fairness;
+mod long_queue;
 mod node;
 mod pages;
 mod peak;
