@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -183,6 +184,47 @@ def test_litellm_forwards_the_labels_of_every_api(group: Group, gateway: openai.
         deletion: Any = group.create_client().delete("/requests?metadata[matter]=P-1042", cast_to=object)
         deleted_counts[path] = len(deletion["data"])
     assert deleted_counts == dict.fromkeys(bodies, 1)
+
+
+@pytest.mark.parametrize("path", ["/chat/completions", "/responses"])
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_litellm_repeats_no_cancelled_or_deleted_call(
+    group: Group, gateway: openai.OpenAI, path: str, is_streamed: bool, is_deleted: bool
+) -> None:
+    # LiteLLM repeats a stream only before its first token. The unique start prevents a cache hit.
+    matter = os.urandom(8).hex()
+    messages = [{"role": "user", "content": matter + LONG_REPLY_PROMPT * 400}]
+    body = {"model": "caldera", "stream": is_streamed, "metadata": {"matter": matter}}
+    body["input" if path == "/responses" else "messages"] = messages
+    client = group.create_client()
+
+    def list_statuses() -> dict[str, str]:
+        listing: Any = client.get(f"/requests?metadata[matter]={matter}", cast_to=object)
+        return {request["id"]: request["status"] for request in listing["data"]}
+
+    def send_call() -> str:
+        try:
+            return gateway.with_options(max_retries=2).post(path, body=body, cast_to=str)
+        except openai.APIStatusError as error:
+            return error.response.text
+
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(send_call)
+        wait_until(list_statuses, "the request is saved")
+        [request_id] = list_statuses()
+        if is_deleted:
+            client.delete(f"/requests/{request_id}", cast_to=object)
+        else:
+            client.post(f"/requests/{request_id}/cancel", cast_to=object)
+        wait_until(lambda: call.done() or set(list_statuses()) - {request_id}, "the call ends or is repeated")
+        statuses = list_statuses()
+        while not call.done():
+            client.delete(f"/requests?metadata[matter]={matter}", cast_to=object)
+    assert statuses == ({} if is_deleted else {request_id: "cancelled"})
+    assert ("request_deleted" if is_deleted else "request_cancelled") in call.result()
+    # A cooldown of the deployment would give status 429.
+    gateway.chat.completions.create(model="caldera", messages=LONG_REPLY_MESSAGES, max_tokens=1)
 
 
 def test_litellm_streams_across_a_crash(group: Group, expected_text: str, gateway: openai.OpenAI) -> None:

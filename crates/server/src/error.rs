@@ -14,6 +14,10 @@ const UNAVAILABLE_RETRY_AFTER_S: u32 = 2;
 const CAPACITY_RETRY_AFTER_S: u32 = 1;
 /// The only error with status 429 that no retry can avoid.
 pub const TOO_MANY_CHOICES_CODE: &str = "too_many_choices";
+/// A retry with the same `Idempotency-Key` gets this error again, and saves nothing.
+pub const CHOICE_NOT_FOUND_CODE: &str = "choice_not_found";
+/// The `type` of a 4xx error without a more specific one.
+const INVALID_REQUEST_TYPE: &str = "invalid_request_error";
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
 
 /// The last output that a client has, and after which it resumes.
@@ -115,18 +119,39 @@ impl ApiError {
         self.get_retry_after_s().is_some()
     }
 
-    /// Returns the value of the `error` member.
-    pub fn to_json(&self) -> Value {
-        let error_type = match self.status {
+    /// Returns the error as a submission or a stream reports it: with status 410 instead of 404, 409 or 500, if it concerns
+    /// a saved request. LiteLLM ignores `x-should-retry`, repeats a call after 409 or 500, and refuses all calls after 404.
+    pub fn prevent_resubmission(self) -> Self {
+        let is_misread =
+            matches!(self.status, StatusCode::NOT_FOUND | StatusCode::CONFLICT | StatusCode::INTERNAL_SERVER_ERROR);
+        let is_final = is_misread && self.position.is_some() && self.code != CHOICE_NOT_FOUND_CODE;
+        if is_final { Self { status: StatusCode::GONE, ..self } } else { self }
+    }
+
+    /// Starts the message with `INVALID_REQUEST_TYPE`, if that is the error's type. LiteLLM reads only the message of a chat's
+    /// error event, and repeats the call unless it finds that string.
+    pub fn with_type_in_message(self) -> Self {
+        match self.get_type() {
+            INVALID_REQUEST_TYPE => Self { message: format!("{INVALID_REQUEST_TYPE}: {}", self.message), ..self },
+            _ => self,
+        }
+    }
+
+    fn get_type(&self) -> &'static str {
+        match self.status {
             StatusCode::UNAUTHORIZED => "authentication_error",
             StatusCode::FORBIDDEN => "permission_error",
             StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
             status if status.is_server_error() => "server_error",
-            _ => "invalid_request_error",
-        };
+            _ => INVALID_REQUEST_TYPE,
+        }
+    }
+
+    /// Returns the value of the `error` member.
+    pub fn to_json(&self) -> Value {
         let mut error = json!({
             "message": self.message,
-            "type": error_type,
+            "type": self.get_type(),
             "code": self.code,
             "param": self.parameter,
             "retryable": self.is_retryable(),

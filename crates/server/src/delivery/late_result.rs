@@ -4,7 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_TYPE, USER_AGENT};
 use axum::response::{IntoResponse, Response};
 use caldera_requests::RequestId;
 use futures_util::{StreamExt, stream};
@@ -16,10 +17,28 @@ use crate::delivery::stream::UNBUFFERED_HEADER;
 use crate::error::{ApiError, create_id_headers};
 use crate::parse::Endpoint;
 
+/// A client with at least this read timeout gets its headers after `LONG_HEADER_DELAY`. LiteLLM's default is 6,000 s.
+const LONG_READ_TIMEOUT_S: f64 = 3600.0;
+/// Below `LONG_READ_TIMEOUT_S`, which is also `proxy_read_timeout` in the manual's nginx configuration.
+const LONG_HEADER_DELAY: Duration = Duration::from_secs(3300);
+/// Makes a body invalid JSON from its first byte, since some parsers ignore what follows a value.
+const FINAL_ERROR_PREFIX: &str = "error: ";
+
+/// Returns how long the response headers of a call with `headers` may wait for its result. LiteLLM turns every error after
+/// status 200 into status 500, which its own clients retry. It states its read timeout only where it uses OpenAI's SDK.
+pub fn select_header_delay(headers: &HeaderMap, default_delay: Duration) -> Duration {
+    let get_header = |name| headers.get(name)?.to_str().ok();
+    let has_long_timeout = match get_header("x-stainless-read-timeout") {
+        Some(timeout_s) => timeout_s.parse().is_ok_and(|timeout_s: f64| timeout_s >= LONG_READ_TIMEOUT_S),
+        None => get_header(USER_AGENT.as_str()).is_some_and(|agent| agent.starts_with("litellm/")),
+    };
+    if has_long_timeout { LONG_HEADER_DELAY } else { default_delay }
+}
+
 /// Returns the response of `result`, if that is ready within `header_delay`. Otherwise it returns status 200 then, with
 /// a body that has a space every `keep_alive_interval` before the JSON.
 ///
-/// An error after that time is written as the body, which is then aborted, so that no client takes it for a result.
+/// An error after that time is written as a body that no client takes for a result.
 pub async fn respond_with_result(
     endpoint: Endpoint,
     id: RequestId,
@@ -36,16 +55,20 @@ pub async fn respond_with_result(
         Some(match timeout(keep_alive_interval, &mut result).await {
             Err(_) => (Body::from(" "), Some(result)),
             Ok(Ok(response)) => (response.into_body(), None),
-            Ok(Err(error)) => (create_aborted_body(endpoint, &error), None),
+            Ok(Err(error)) => (create_error_body(endpoint, &error.prevent_resubmission()), None),
         })
     });
     let headers = [(CONTENT_TYPE.as_str(), "application/json"), UNBUFFERED_HEADER];
     Ok((headers, create_id_headers(id), Body::from_stream(pieces.flat_map(Body::into_data_stream))).into_response())
 }
 
-fn create_aborted_body(endpoint: Endpoint, error: &ApiError) -> Body {
+/// The SDKs repeat a call whose body is aborted, but not one whose complete body is invalid JSON.
+fn create_error_body(endpoint: Endpoint, error: &ApiError) -> Body {
     let body =
         if endpoint == Endpoint::Messages { render_anthropic_error(error) } else { json!({"error": error.to_json()}) };
+    if !error.is_retryable() {
+        return format!("{FINAL_ERROR_PREFIX}{body}").into();
+    }
     let (json, code) = (Bytes::from(body.to_string()), error.code);
     let abort = async move {
         // The connection writes its buffer only while the body is pending.

@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use caldera_requests::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestStream};
 use futures_util::future::try_join_all;
 
-use crate::error::ApiError;
+use crate::error::{ApiError, CHOICE_NOT_FOUND_CODE};
 use crate::http::routes::ServerState;
 use crate::submission::prepare::assign_new_ids;
 
@@ -64,7 +64,7 @@ fn create_missing_choice_error(choice_index: usize) -> ApiError {
         "choice {choice_index} of the call with this Idempotency-Key has expired, was deleted or was never saved; \
          use a new key to generate all choices again"
     );
-    ApiError::new(StatusCode::CONFLICT, "choice_not_found", message).with_parameter("Idempotency-Key")
+    ApiError::new(StatusCode::CONFLICT, CHOICE_NOT_FOUND_CODE, message).with_parameter("Idempotency-Key")
 }
 
 fn describe_refusal(error: RequestError, choice_count: usize) -> ApiError {

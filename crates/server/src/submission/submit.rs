@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::Services;
 use crate::access::{Caller, get_identifier};
 use crate::codec::{render_reply_message, render_request, render_result};
-use crate::delivery::late_result::respond_with_result;
+use crate::delivery::late_result::{respond_with_result, select_header_delay};
 use crate::delivery::output::Output;
 use crate::delivery::source::OutputSource;
 use crate::delivery::stream::{StreamOptions, respond_with_events};
@@ -36,7 +36,9 @@ pub async fn create_request(
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut omitted_tools = None;
-    let mut response = submit_and_respond(state, caller, endpoint, request, &mut omitted_tools).await?;
+    let mut response = submit_and_respond(state, caller, endpoint, request, &mut omitted_tools)
+        .await
+        .map_err(ApiError::prevent_resubmission)?;
     response.headers_mut().extend(omitted_tools.map(|value| (HeaderName::from_static(OMITTED_TOOLS_HEADER), value)));
     Ok(response)
 }
@@ -139,8 +141,10 @@ async fn submit_and_respond(
     }
     let account = ResultAccount { key_name: caller.get_key_name(), owner };
     if !responds_early {
-        let (header_delay, keep_alive_interval) =
-            (state.max_header_delay.saturating_sub(start.get_elapsed_time()), state.keep_alive_interval);
+        let (header_delay, keep_alive_interval) = (
+            select_header_delay(&headers, state.max_header_delay).saturating_sub(start.get_elapsed_time()),
+            state.keep_alive_interval,
+        );
         let result = async move {
             let choice_ids = Vec::from_iter(sources.iter().map(|source| source.request.id));
             let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await;

@@ -281,15 +281,11 @@ async fn long_call_without_a_stream_gets_headers_and_spaces_before_its_result() 
         assert!(response.chunk().await.unwrap().unwrap().starts_with(b" "));
         responses.push(response);
     }
-    let [mut cancelled, completed] = responses.try_into().unwrap();
+    let [cancelled, completed] = responses.try_into().unwrap();
 
     let path = format!("/v1/requests/{}/cancel", cancelled.headers()["x-request-id"].to_str().unwrap());
     fetch_json(server.build_request(Method::POST, &path), 200).await;
-    let mut body = Vec::new();
-    while let Ok(chunk) = cancelled.chunk().await {
-        body.extend(chunk.expect("the body of a failed call is aborted"));
-    }
-    assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["error"]["code"], "request_cancelled");
+    assert_eq!(read_late_error(cancelled).await["error"]["code"], "request_cancelled");
 
     server.end_epoch().await;
     server.lock_script().stall_index = None;

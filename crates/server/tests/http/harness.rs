@@ -356,6 +356,12 @@ pub async fn fetch_error(request: RequestBuilder, expected_status: u16, expected
     error
 }
 
+/// Returns the final error that follows status 200. SDKs would retry an aborted body, and take valid JSON for a result.
+pub async fn read_late_error(response: Response) -> Value {
+    let body = response.text().await.expect("the body is complete");
+    body.trim_start().strip_prefix("error: ").expect("the body is not JSON").parse().unwrap()
+}
+
 pub struct EventStream {
     pub id: String,
     response: Response,

@@ -5,6 +5,7 @@ mod call_atomicity;
 mod choices;
 mod compaction;
 mod failures;
+mod final_errors;
 mod harness;
 mod listing;
 mod load;

@@ -123,13 +123,9 @@ async fn late_error_of_the_messages_api_has_its_shape() {
     let setup = Setup { configure: |options| options.max_header_delay = Duration::ZERO, ..Setup::new(&["a", "b"]) };
     let server = TestServer::start(setup).await;
     server.lock_script().stall_index = Some(1);
-    let mut response = server.post(MESSAGES, json!({})).send().await.unwrap();
+    let response = server.post(MESSAGES, json!({})).send().await.unwrap();
     let path = format!("/v1/requests/{}/cancel", response.headers()["x-request-id"].to_str().unwrap());
     fetch_json(server.build_request(Method::POST, &path), 200).await;
-    let mut body = Vec::new();
-    while let Ok(chunk) = response.chunk().await {
-        body.extend(chunk.expect("the body of a failed call is aborted"));
-    }
-    let body: Value = serde_json::from_slice(&body).unwrap();
+    let body = read_late_error(response).await;
     assert_eq!([&body["type"], &body["error"]["code"]], ["error", "request_cancelled"]);
 }

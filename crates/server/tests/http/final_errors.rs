@@ -1,0 +1,80 @@
+//! A final error of a saved request has no form that an SDK or LiteLLM retries.
+
+use std::time::Duration;
+
+use caldera_engine::Refusal;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const PATHS: [&str; 4] = [COMPLETIONS, CHAT, "/v1/responses", "/v1/messages"];
+
+fn create_body(path: &str, is_streamed: bool) -> Value {
+    match path {
+        COMPLETIONS => json!({"prompt": "Hi", "stream": is_streamed}),
+        "/v1/responses" => json!({"input": "Hi", "stream": is_streamed}),
+        _ => json!({"messages": [{"role": "user", "content": "Hi"}], "stream": is_streamed}),
+    }
+}
+
+async fn start_server_without_header_delay(grace_period: Duration) -> TestServer {
+    let configure = |options: &mut caldera_server::ServerOptions| options.max_header_delay = Duration::ZERO;
+    let server = TestServer::start(Setup { configure, grace_period, ..Setup::new(&["a"]) }).await;
+    server.lock_script().stall_index = Some(0);
+    server
+}
+
+#[tokio::test]
+async fn call_with_a_long_read_timeout_gets_status_410_for_a_cancellation_or_deletion() {
+    let server = start_server_without_header_delay(TIMEOUT).await;
+    let actions = [(Method::POST, "/cancel", "request_cancelled"), (Method::DELETE, "", "request_deleted")];
+    let headers = [("x-stainless-read-timeout", "6000.0"), ("user-agent", "litellm/1.116.0")];
+    for path in PATHS {
+        for ((method, suffix, code), (name, value)) in actions.clone().into_iter().zip(headers) {
+            let started_count = server.lock_script().started.len();
+            let call = server.post_exactly(path, create_body(path, false)).header(name, value);
+            let call = tokio::spawn(fetch_error(call, 410, code));
+            wait_until(|| server.lock_script().started.len() > started_count).await;
+            let requests = fetch_json(server.get("/v1/requests"), 200).await["data"].take();
+            let request = requests.as_array().unwrap().iter().find(|request| request["status"] == "running").unwrap();
+            let action_path = format!("/v1/requests/{}{suffix}", request["id"].as_str().unwrap());
+            fetch_json(server.build_request(method, &action_path), 200).await;
+            assert_eq!(call.await.unwrap()["request_id"], request["id"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn failure_of_the_engine_is_no_server_error_in_a_submission_or_stream() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    server.lock_script().stall_index = Some(0);
+    server.lock_script().stall_failure = Some(Refusal::NonFiniteValue);
+    for path in PATHS {
+        fetch_error(server.post_exactly(path, create_body(path, false)), 410, "non_finite_value").await;
+        let stream = EventStream::open(server.post_exactly(path, create_body(path, true))).await;
+        let error = stream.read_to_end().await.pop().unwrap()["error"].take();
+        assert_eq!([&error["type"], &error["code"]], ["invalid_request_error", "non_finite_value"]);
+        let has_type_in_message = error["message"].as_str().unwrap().starts_with("invalid_request_error: ");
+        assert_eq!(has_type_in_message, [COMPLETIONS, CHAT].contains(&path));
+    }
+}
+
+#[tokio::test]
+async fn only_a_retryable_error_aborts_the_body_after_status_200() {
+    let mut server = start_server_without_header_delay(Duration::ZERO).await;
+    for path in PATHS {
+        let call = server.post_exactly(path, create_body(path, false)).header("x-stainless-read-timeout", "600");
+        let response = call.send().await.unwrap();
+        let deletion_path = format!("/v1/requests/{}", response.headers()["x-request-id"].to_str().unwrap());
+        fetch_json(server.build_request(Method::DELETE, &deletion_path), 200).await;
+        assert_eq!(read_late_error(response).await["error"]["code"], "request_deleted");
+    }
+    let mut response = server.post(COMPLETIONS, json!({})).send().await.unwrap();
+    server.end_epoch().await;
+    let mut body = Vec::new();
+    while let Ok(chunk) = response.chunk().await {
+        body.extend(chunk.expect("the body is aborted"));
+    }
+    assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["error"]["code"], "group_unavailable");
+}
