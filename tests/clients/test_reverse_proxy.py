@@ -1,6 +1,11 @@
 """The nginx settings of docs/api.md, in front of a real group."""
 
+import contextlib
+import http.client
+import http.server
+import threading
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import openai
@@ -56,3 +61,53 @@ def test_another_host_name_is_refused(client: openai.OpenAI) -> None:
     with pytest.raises(openai.PermissionDeniedError) as raised:
         client.models.list(extra_headers={"Host": "other.example"})
     assert raised.value.code == "foreign_host"
+
+
+@contextlib.contextmanager
+def start_failing_relay(node_url: str) -> Iterator[str]:
+    """Yields the URL of a relay to `node_url`. It drops the first response to each method but GET, like a node that dies."""
+    failed_methods = {"GET"}
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def relay_call(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with contextlib.closing(http.client.HTTPConnection(node_url.removeprefix("http://"))) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                content = response.read()
+            if self.command in failed_methods:
+                self.send_response_only(response.status)
+                self.send_header("Content-Type", "application/json")
+                self.end_headers()
+                self.wfile.write(content)
+            failed_methods.add(self.command)
+
+        do_GET = do_POST = do_DELETE = relay_call  # noqa: N815
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_call_that_nginx_repeats_is_saved_once_and_no_label_is_logged(tmp_path: Path) -> None:
+    label = "P-1042"
+    with (
+        start_group(1, tmp_path / "group", "generated:tiny") as group,
+        start_failing_relay(group.get_url()) as relay_url,
+        start_nginx(tmp_path, relay_url, relay_url) as url,
+    ):
+        client = openai.OpenAI(base_url=f"{url}/v1", api_key="none", max_retries=0)
+        body = {"prompt": "A method", "max_tokens": 2, "metadata": {"matter": label}}
+        results: list[Any] = [
+            client.post("/completions", body=body, cast_to=object, options={"headers": headers})
+            for headers in ({}, {}, {"Idempotency-Key": "draft-1"}, {"Idempotency-Key": "draft-1"})
+        ]
+        listing: Any = client.get(f"/requests?metadata[matter]={label}", cast_to=object)
+        assert sorted(request["id"] for request in listing["data"]) == sorted(result["id"] for result in results[:3])
+        assert results[3]["id"] == results[2]["id"]
+        client.delete(f"/requests?metadata[matter]={label}", cast_to=object)
+    assert {path.name: label in path.read_text() for path in tmp_path.glob("*.log")} == {
+        "access.log": False,
+        "error.log": False,
+    }
