@@ -41,6 +41,8 @@ impl SseEvent {
 #[derive(Clone, Copy, Default)]
 pub struct ResumePoint {
     pub token_index: Option<u32>,
+    /// As in `EventId`. A codec encodes these events, and the stream's writer omits them.
+    pub later_event_count: u32,
     /// From this choice index on, a chat with log-probabilities starts with a chunk that has only the role.
     pub min_opening_choice_index: Option<u32>,
     /// The Responses API numbers its events.

@@ -1,5 +1,7 @@
 //! Reads the position after which a call resumes a stream, and adds it to a refusal of that call.
 
+use std::fmt;
+
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
@@ -24,20 +26,48 @@ fn parse_position<T: std::str::FromStr>(name: &str, text: &str) -> Result<Option
     }
 }
 
+/// The position of an event in the stream of one request. Its text is `INDEX`, or `INDEX:COUNT` if `later_event_count` is not 0.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EventId {
+    /// Of the last token whose events are complete.
+    pub token_index: Option<u32>,
+    /// The events since those of that token, without heartbeats and errors.
+    pub later_event_count: u32,
+}
+
+impl EventId {
+    fn parse_parameter(name: &str, text: &str) -> Result<Self, ApiError> {
+        let (index, count) = text.trim().split_once(':').unwrap_or((text, "0"));
+        let create_error = |_| ApiError::invalid_parameter(name, "a token index or an event ID");
+        Ok(Self { token_index: parse_position(name, index)?, later_event_count: count.parse().map_err(create_error)? })
+    }
+}
+
+impl fmt::Display for EventId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let index = self.token_index.map_or(-1, i64::from);
+        match self.later_event_count {
+            0 => write!(formatter, "{index}"),
+            count => write!(formatter, "{index}:{count}"),
+        }
+    }
+}
+
 /// Parses a call of `STREAM_ROUTE`. Returns `None` if the client has the final event.
 pub fn parse_index_resume(query: &[(String, String)], headers: &HeaderMap) -> Result<Option<ResumePoint>, ApiError> {
     // Ignoring a misspelled parameter would deliver indexes twice.
-    let mut token_index = match query {
-        [] => None,
-        [(name, index)] if name == "starting_after" => parse_position(name, index)?,
+    let mut last_id = match query {
+        [] => EventId::default(),
+        [(name, text)] if name == "starting_after" => EventId::parse_parameter(name, text)?,
         _ => return Err(ApiError::invalid_parameter("starting_after", "the only query parameter")),
     };
     match get_identifier(headers, "Last-Event-ID")?.as_deref() {
         Some(FINAL_EVENT_ID) => return Ok(None),
-        Some(event_id) => token_index = token_index.max(parse_position("Last-Event-ID", event_id)?),
+        Some(text) => last_id = last_id.max(EventId::parse_parameter("Last-Event-ID", text)?),
         None => {}
     }
-    Ok(Some(ResumePoint { token_index, ..ResumePoint::default() }))
+    let EventId { token_index, later_event_count } = last_id;
+    Ok(Some(ResumePoint { token_index, later_event_count, ..ResumePoint::default() }))
 }
 
 /// Parses a read of `RESPONSE_ROUTE`. Returns `None` without `stream=true`.

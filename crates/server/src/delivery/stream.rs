@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 use crate::NodeMode;
 use crate::codec::{Codec, ResumePoint, SseEvent, create_codec, encode_trailer};
 use crate::delivery::output::OutputSummary;
+use crate::delivery::resume::EventId;
 use crate::delivery::source::{OutputEvent, OutputSource};
 use crate::error::create_id_headers;
 use crate::http::routes::ServerState;
@@ -60,6 +61,7 @@ impl StreamOptions {
 /// What one event of one choice adds to the stream.
 enum StreamPiece {
     Comment(String),
+    Heartbeat(SseEvent),
     Frames { frames: Vec<SseEvent>, token_index: Option<u32> },
     Finished { frames: Vec<SseEvent>, summary: OutputSummary },
     Failed { frame: SseEvent, is_retryable: bool, choice_index: u32 },
@@ -101,7 +103,7 @@ async fn encode_next_piece(
             biased;
             event = source.receive_event() => event?,
             () = timer.wait_for_silence() => match codec.encode_heartbeat() {
-                Some(frame) => return Some(StreamPiece::Frames { frames: vec![frame], token_index: None }),
+                Some(frame) => return Some(StreamPiece::Heartbeat(frame)),
                 None => continue,
             },
         };
@@ -175,6 +177,9 @@ struct EventWriter {
     /// By choice index. Clients stop reading at the first error, so these are sent when every choice has ended.
     error_frames: BTreeMap<u32, SseEvent>,
     has_event_ids: bool,
+    /// The client has the events up to this one. Only a stream of one choice is resumed or has event IDs.
+    resumed_event_id: EventId,
+    last_event_id: EventId,
     /// Reset only when it fires, so that a token costs no timer operation.
     keep_alive_timer: Pin<Box<Sleep>>,
     last_write_time: Instant,
@@ -213,35 +218,55 @@ impl EventWriter {
     }
 
     fn write_piece(&mut self, piece: StreamPiece) -> String {
-        let (mut frames, event_id) = match piece {
-            StreamPiece::Comment(text) => return format!(": {text}\n\n"),
-            StreamPiece::Frames { frames, token_index } => (frames, token_index.map(|index| index.to_string())),
+        let mut text = String::new();
+        let mut is_final = true;
+        match piece {
+            StreamPiece::Comment(comment) => return format!(": {comment}\n\n"),
+            StreamPiece::Heartbeat(frame) => write_frame(&mut text, &frame, None),
+            StreamPiece::Frames { frames, token_index } => self.write_output(&mut text, &frames, token_index),
             StreamPiece::Finished { mut frames, summary } => {
                 self.summaries.push(summary);
                 if self.summaries.len() == self.choice_count {
                     frames.extend(encode_trailer(&self.summaries));
                 }
-                (frames, Some(FINAL_EVENT_ID.to_owned()))
+                let (last_frame, frames) = frames.split_last().expect("each API has a last event");
+                self.write_output(&mut text, frames, None);
+                write_frame(&mut text, last_frame, self.has_event_ids.then_some(&FINAL_EVENT_ID));
             }
             StreamPiece::Failed { frame, is_retryable, choice_index } => {
                 self.error_frames.insert(choice_index, frame);
-                (Vec::new(), (!is_retryable).then(|| FINAL_EVENT_ID.to_owned()))
+                is_final = !is_retryable;
             }
-        };
-        if self.count_unfinished_choices() == 0 {
-            frames.extend(std::mem::take(&mut self.error_frames).into_values());
         }
-        let mut text = String::new();
-        for (index, SseEvent { name, data }) in frames.iter().enumerate() {
-            let event_id = event_id.as_ref().filter(|_| self.has_event_ids && index + 1 == frames.len());
-            let fields = [("id", event_id), ("event", name.as_ref()), ("data", Some(data))];
-            for (field, value) in fields.into_iter().filter_map(|(field, value)| Some((field, value?))) {
-                writeln!(text, "{field}: {value}").expect("writing to a string cannot fail");
+        if self.count_unfinished_choices() == 0 {
+            for frame in std::mem::take(&mut self.error_frames).values() {
+                write_frame(&mut text, frame, (self.has_event_ids && is_final).then_some(&FINAL_EVENT_ID));
             }
-            text.push('\n');
         }
         text
     }
+
+    /// Gives each of `frames` its own ID, and writes those that the client lacks. The last one completes `token_index`.
+    fn write_output(&mut self, text: &mut String, frames: &[SseEvent], token_index: Option<u32>) {
+        for (frame_index, frame) in frames.iter().enumerate() {
+            let completes_token = token_index.is_some() && frame_index + 1 == frames.len();
+            match completes_token {
+                true => self.last_event_id = EventId { token_index, later_event_count: 0 },
+                false => self.last_event_id.later_event_count += 1,
+            }
+            if completes_token || self.last_event_id > self.resumed_event_id {
+                write_frame(text, frame, self.has_event_ids.then_some(&self.last_event_id));
+            }
+        }
+    }
+}
+
+fn write_frame(text: &mut String, SseEvent { name, data }: &SseEvent, event_id: Option<&dyn Display>) {
+    let fields = [("id", event_id), ("event", name.as_ref().map(|name| name as _)), ("data", Some(data))];
+    for (field, value) in fields.into_iter().filter_map(|(field, value)| Some((field, value?))) {
+        writeln!(text, "{field}: {value}").expect("writing to a string cannot fail");
+    }
+    text.push('\n');
 }
 
 /// `sources` has one element for each choice.
@@ -255,6 +280,7 @@ pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, 
         if is_chat && choice_ids.len() > 1 { delay_choice_start(pieces, &mut previous_start) } else { pieces }
     };
     let (choice_count, choices) = (sources.len(), sources.into_iter().map(encode_source).collect());
+    let ResumePoint { token_index, later_event_count, .. } = options.resume_point;
     let writer = EventWriter {
         keep_alive_timer: Box::pin(sleep(state.keep_alive_interval)),
         state,
@@ -263,6 +289,8 @@ pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, 
         error_frames: BTreeMap::new(),
         summaries: Vec::new(),
         has_event_ids: options.has_event_ids,
+        resumed_event_id: EventId { token_index, later_event_count },
+        last_event_id: EventId { token_index, later_event_count: 0 },
         last_write_time: Instant::now(),
     };
     let body = stream::unfold(Box::new(writer), async |mut writer| {

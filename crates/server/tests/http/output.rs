@@ -304,7 +304,7 @@ async fn event_source_reconnects_after_its_last_event_and_stops_at_the_end() {
     let reconnect =
         |event_id: &str| server.get(&path).header("Accept", "text/event-stream").header("Last-Event-ID", event_id);
     let text = reconnect("0").send().await.unwrap().text().await.unwrap();
-    assert_eq!(Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("id: "))), ["1", "2", "end"]);
+    assert_eq!(Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("id: "))), ["1", "2", "2:1", "end"]);
     assert!(!text.contains("\"token_index\":0") && text.ends_with("id: end\ndata: [DONE]\n\n"));
     assert_eq!(reconnect("end").send().await.unwrap().status(), 204);
 }

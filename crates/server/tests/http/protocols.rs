@@ -3,6 +3,7 @@
 mod agents;
 mod decoding;
 mod errors;
+mod event_source;
 mod input;
 mod members;
 mod saved_floats;
