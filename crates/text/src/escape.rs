@@ -274,6 +274,11 @@ pub(crate) fn break_embedded_switches(escaped: &str, switch: &str, refuses_ambig
     Some(output)
 }
 
+/// Breaks each `tag` in `escaped`, so that a template does not find it even if it is no token. It must start with `<`.
+pub(crate) fn break_tag(escaped: &str, tag: &str) -> String {
+    escaped.replace(tag, &format!("<{BREAK}{}", &tag[1..]))
+}
+
 pub(crate) fn remove_escapes(escaped: &str) -> String {
     let mut text = String::with_capacity(escaped.len());
     unescape_text(escaped, &mut text);

@@ -191,3 +191,29 @@ fn template_switch_after_a_cjk_path_segment_needs_a_space_or_enable_thinking() {
         assert!(render_prompt(template, &messages, &[]).unwrap().starts_with("True"));
     }
 }
+
+#[test]
+fn template_removes_only_the_reasoning_with_which_a_reply_starts() {
+    let template = "{% for message in messages %}{{ message.content.split('</think>')[-1] }}{% endfor %}";
+    for (content, expected) in [
+        ("<think>plan</think>A", "A"),
+        (" <think>plan</think>A </think> B", "A </think> B"),
+        ("A </think> B", "A </think> B"),
+        ("A <think>B</think>", "A <think>B</think>"),
+        ("<think>plan</think>", ""),
+    ] {
+        let messages = [json!({"role": "assistant", "content": content}), json!({"role": "user", "content": "?"})];
+        assert_eq!(render_prompt(template, &messages, &[]).unwrap(), format!("{expected}?"));
+    }
+}
+
+/// Llama 3.1's template renders either the call or the content of a message.
+#[test]
+fn content_beside_a_call_reaches_the_prompt_or_is_refused() {
+    let template = "{% for message in messages %}[{% if 'tool_calls' in message %}\
+        {{ message.tool_calls[0].function | tojson }}{% else %}{{ message.content }}{% endif %}]{% endfor %}";
+    let messages = [json!({"role": "assistant", "content": "A", "tool_calls": [create_call("1", "f")]})];
+    assert_eq!(render_prompt(template, &messages, &[]).unwrap(), r#"[A][{"name": "f", "arguments": {"k": true}}]"#);
+    let error = render_prompt(&template.replace("message.content", "''"), &messages, &[]).unwrap_err();
+    assert!(error.contains("messages[0]") && error.contains("would be omitted"), "{error}");
+}

@@ -51,6 +51,7 @@ fn encode_request(model: &TextModel, request: &Value) -> Result<ChatPrompt, Text
         tools: get_array("tools"),
         template_arguments,
         adds_special_tokens: None,
+        always_parses_calls: false,
     })
 }
 

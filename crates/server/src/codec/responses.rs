@@ -9,7 +9,7 @@ use super::encode_json;
 use crate::delivery::output::{OutputSummary, StopCause};
 use crate::delivery::presentation::{CUSTOM_INPUT_PARAMETER, RequestView, ToolAlias};
 use crate::error::ApiError;
-use crate::submission::compaction::{encode_summary, list_texts};
+use crate::submission::compaction::{encode_summary, is_summary, list_texts};
 
 pub struct ResponsesFormat;
 
@@ -177,7 +177,8 @@ fn render_compacted_items(request: &RequestView, blocks: &[Block]) -> Option<Val
     };
     let item =
         json!({"type": "compaction", "id": request.derive_id("cmp", 0), "encrypted_content": encode_summary(&text)});
-    (!text.trim().is_empty()).then(|| (0..).zip(messages).map(render_message).chain([item]).collect())
+    let has_call = blocks.iter().any(|block| matches!(block.kind, BlockKind::ToolCall { .. }));
+    is_summary(request, &text, has_call).then(|| (0..).zip(messages).map(render_message).chain([item]).collect())
 }
 
 /// `status` is that of the response.

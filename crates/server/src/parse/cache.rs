@@ -9,6 +9,9 @@ use crate::error::ApiError;
 
 /// A longer value is not parsed as JSON.
 const MAX_USER_ID_BYTE_COUNT: usize = 4096;
+/// The members of a conversation's objects whose own objects may have a cache hint. Schemas and arguments are data.
+const NESTING_MEMBERS: [&str; 8] =
+    ["content", "source", "output", "summary", "tool_calls", "function", "tools", "format"];
 
 #[derive(PartialEq)]
 pub struct CacheParameters {
@@ -56,26 +59,28 @@ fn parse_retention_member(object: &Fields, name: &str) -> Result<u32, ApiError> 
 
 fn parse_retention(body: &Fields, json: &[u8]) -> Result<u32, ApiError> {
     // Most bodies have no such member, and need not be parsed again.
-    let has_ttl =
-        [&br#""ttl""#[..], br#""TTL""#, br#""Ttl""#].iter().any(|name| memchr::memmem::find(json, name).is_some());
+    let has_ttl = memchr::memchr_iter(b'"', json)
+        .any(|offset| json[offset..].get(..5).is_some_and(|text| text.eq_ignore_ascii_case(br#""ttl""#)));
     let ttl_s = if has_ttl { find_longest_ttl(body, &["system", "messages", "input", "tools"])? } else { 0 };
     Ok(ttl_s.max(parse_retention_member(body, "prompt_cache_retention")?))
 }
 
-/// Searches the hints of `object`, and of the objects in its arrays `array_names` and in their `content`.
-fn find_longest_ttl(object: &Fields, array_names: &[&str]) -> Result<u32, ApiError> {
+/// Searches the hints of `object`, of the objects in its members `member_names`, and of those in their `NESTING_MEMBERS`.
+fn find_longest_ttl(object: &Fields, member_names: &[&str]) -> Result<u32, ApiError> {
     let mut longest_s = 0;
     for name in ["cache_control", "prompt_cache_options"] {
         if let Ok(Some(hint)) = object.get_object(name) {
             longest_s = longest_s.max(parse_retention_member(&hint, "ttl")?);
         }
     }
-    for name in array_names {
+    for name in member_names {
         let elements: Vec<&RawValue> = object.get_structured(name, "").unwrap_or_default().unwrap_or_default();
-        for (index, element) in elements.into_iter().enumerate() {
-            if let Ok(element) = Fields::parse_object(element, object.get_path(&format!("{name}[{index}]"))) {
-                longest_s = longest_s.max(find_longest_ttl(&element, &["content"])?);
-            }
+        let parse_element =
+            |(index, element)| Fields::parse_object(element, object.get_path(&format!("{name}[{index}]"))).ok();
+        let children =
+            elements.into_iter().enumerate().filter_map(parse_element).chain(object.get_object(name).ok().flatten());
+        for child in children {
+            longest_s = longest_s.max(find_longest_ttl(&child, &NESTING_MEMBERS)?);
         }
     }
     Ok(longest_s)
@@ -125,6 +130,12 @@ mod tests {
             (json!({"prompt_cache_retention": " 24H", "system": [hinted_block]}), Ok(86_400)),
             (json!({"prompt_cache_options": {"ttl": "30m"}}), Ok(1800)),
             (json!({"cache_control": {"ttl": "5m"}, "messages": [{"content": [nested_block]}]}), Ok(3600)),
+            (json!({"messages": [{"content": [{"source": {"content": [hinted_block]}}]}]}), Ok(3600)),
+            (json!({"messages": [{"tool_calls": [hinted_block]}]}), Ok(3600)),
+            (json!({"messages": [{"tool_calls": [{"function": hinted_block}]}]}), Ok(3600)),
+            (json!({"input": [{"output": [hinted_block]}]}), Ok(3600)),
+            (json!({"input": [{"summary": [hinted_block]}]}), Ok(3600)),
+            (json!({"tools": [{"tools": [{"cache_control": {"tTL": "1h"}}]}]}), Ok(3600)),
             (json!({"tools": [hinted_block], "input": "ttl"}), Ok(3600)),
             (json!({"tools": [{"parameters": {"cache_control": {"ttl": "x"}}}]}), Ok(0)),
             (json!({"prompt_cache_retention": "forever"}), Err("prompt_cache_retention")),

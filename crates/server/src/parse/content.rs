@@ -43,10 +43,14 @@ pub fn count_answered_messages(roles: &[&str]) -> usize {
     roles[..input_index].iter().rposition(|&role| role == "assistant").map_or(0, |index| index + 1)
 }
 
-/// Converts an array of parts, and returns other content unchanged. `is_answered` turns each image into a note, so that a
+/// Converts an array of parts, and returns a string or `null` unchanged. `is_answered` turns each image into a note, so that a
 /// conversation with another model can continue.
 pub fn convert_content(content: Value, path: &str, is_answered: bool) -> Result<Value, ApiError> {
-    let Value::Array(parts) = content else { return Ok(content) };
+    let parts = match content {
+        Value::Array(parts) => parts,
+        Value::Null | Value::String(_) => return Ok(content),
+        _ => return Err(ApiError::invalid_parameter(path, "a string or an array of text parts")),
+    };
     let mut text_parts = Vec::new();
     for (index, part) in parts.into_iter().enumerate() {
         text_parts.extend(convert_part(part, &format!("{path}[{index}]"), is_answered)?);

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use caldera_requests::hash_label_value;
 use serde_json::value::RawValue;
 
 use super::fields::Fields;
 use crate::error::ApiError;
 use crate::limits::{MAX_LABEL_BYTE_COUNT, MAX_LABEL_LENGTH};
 
-/// A number or a boolean becomes its text as sent. Gateways also put arrays, objects and long texts there, which are not labels.
+/// A number or a boolean becomes its text as sent, and a text beyond `MAX_LABEL_LENGTH` a hash that a filter for it matches.
+/// Gateways also put arrays and objects there, which are not labels.
 pub fn parse_labels(body: &Fields) -> Result<BTreeMap<String, String>, ApiError> {
     let members: BTreeMap<String, &RawValue> = body.get_structured("metadata", "an object")?.unwrap_or_default();
     let mut labels = BTreeMap::new();
@@ -19,9 +21,8 @@ pub fn parse_labels(body: &Fields) -> Result<BTreeMap<String, String>, ApiError>
                 .map_err(|_| body.create_error("metadata", "an object without unpaired surrogates"))?,
             _ => value.get().into(),
         };
-        if text.chars().nth(MAX_LABEL_LENGTH).is_none() {
-            labels.insert(name, text);
-        }
+        let is_long = text.chars().nth(MAX_LABEL_LENGTH).is_some();
+        labels.insert(name, if is_long { hash_label_value(&text) } else { text });
     }
     if labels.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_LABEL_BYTE_COUNT {
         let expected = format!("an object whose labels have at most {MAX_LABEL_BYTE_COUNT} bytes together");

@@ -90,8 +90,10 @@ pub struct Chat {
     pub tools: Vec<Value>,
     /// As in `ChatInput`.
     pub inline_tool_count: usize,
-    /// `tool_choice` is `none`. The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
+    /// No call is requested. The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
     pub has_optional_tools: bool,
+    /// As in `ChatInput`.
+    pub always_parses_calls: bool,
     pub template_variables: Map<String, Value>,
     pub adds_special_tokens: Option<bool>,
     /// The parameter that turns reasoning off, if one does.
@@ -176,7 +178,8 @@ pub fn parse_request(
     anthropic::check_context_edits(&body)?;
     verdicts::check_nested_members(endpoint, &body)?;
     if let [Prompt::Chat(chat)] = &mut request.prompts[..] {
-        chat.has_optional_tools = request.rules.tool_choice == ToolChoice::None;
+        chat.has_optional_tools = request.rules.tool_choice == ToolChoice::None || endpoint == Endpoint::Compaction;
+        chat.always_parses_calls = endpoint == Endpoint::Compaction;
     }
     if request.rules.needs_compilation(request.get_tools()) {
         request.rules.rounded_integers = list_rounded_integers(&json);

@@ -125,6 +125,9 @@ pub fn parse_chat(body: &Fields, omitted_tools: &mut OmittedTools) -> Result<Cha
         let is_built_in = |name| !["function", "custom"].contains(&&*normalize_name(name));
         match tool["type"].as_str().is_some_and(is_built_in) && tool.get("function").is_none() {
             true => omitted_tools.insert_tool(&tool, &format!("tools[{index}]"))?,
+            false if !matches!(tool["function"]["strict"], Value::Null | Value::Bool(_)) => {
+                return Err(body.create_error(&format!("tools[{index}].function.strict"), "true or false"));
+            }
             false => tools.push(tool),
         }
     }

@@ -99,7 +99,9 @@ pub fn check_included_data(name: &str) -> Result<(), ApiError> {
     }
 }
 
-/// The reply is always a summary. Any tools stay in the prompt, so that the conversation's cached prefix stays valid.
+/// The reply must be a summary. Any tools stay in the prompt, so that the conversation's cached prefix stays valid.
+///
+/// Calls are not masked: a model then writes its call without the marker, which no parser can tell from a summary.
 pub fn parse_compaction_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
     // The specification requires it for this call alone.
     body.get_string("model")?.ok_or_else(|| body.create_error("model", "a string"))?;
@@ -108,7 +110,8 @@ pub fn parse_compaction_request(body: &Fields, request: &mut CompletionRequest) 
     if !has_messages && body.get_string("previous_response_id")?.is_none() {
         return Err(body.create_error("input", "a conversation, unless `previous_response_id` names one"));
     }
-    (request.rules.tool_choice, request.rules.json_schema) = (ToolChoice::None, None);
+    let rules = &mut request.rules;
+    (rules.tool_choice, rules.json_schema, rules.forbids_parallel_calls) = (ToolChoice::Auto, None, false);
     Ok(())
 }
 

@@ -127,7 +127,10 @@ fn take_tools(object: &mut Value, path: &str) -> Result<Vec<(Value, String)>, Ap
 fn create_input_schema(format: &mut Value, path: &str) -> Result<Value, ApiError> {
     normalize_object(format, path)?;
     let mut description = "The raw input text.".to_owned();
-    if let (Some(syntax), Some(definition)) = (format["syntax"].as_str(), format["definition"].as_str()) {
+    if let Some(definition) = format["definition"].as_str() {
+        let syntax = format["syntax"]
+            .as_str()
+            .ok_or_else(|| ApiError::invalid_parameter(&format!("{path}.syntax"), "a string"))?;
         description += &format!(" It must match this {syntax} grammar:\n{definition}");
     }
     let properties = json!({CUSTOM_INPUT_PARAMETER: {"type": "string", "description": description}});

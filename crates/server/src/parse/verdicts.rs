@@ -14,6 +14,19 @@ use crate::error::ApiError;
 /// A longer name of an unknown member may be client text, and is not repeated.
 const MAX_NAME_BYTE_COUNT: usize = 64;
 
+/// (the first bytes that the JSON of a value may have, their description, member names). The parser reads these members from a
+/// `Value`, where another type would count as an omitted member.
+const MEMBER_TYPES: [(&[u8], &str, &[&str]); 4] = [
+    (b"\"", "a string", &["description", "name", "namespace", "refusal", "syntax", "definition"]),
+    (b"tf", "true or false", &["strict", "defer_loading", "prefix", "partial"]),
+    (b"{", "an object", &["cache_control", "format"]),
+    (
+        b"\"[{",
+        "a string, a block or an array of blocks",
+        &["reasoning_content", "reasoning", "thinking", "reasoning_details", "thinking_blocks", "reasoning_items"],
+    ),
+];
+
 static SHAPES: LazyLock<BTreeMap<String, Shape>> =
     LazyLock::new(|| toml::from_str(include_str!("verdicts.toml")).expect("verdicts.toml is valid"));
 
@@ -31,7 +44,8 @@ struct Shape {
 }
 
 enum Verdict {
-    Accepted,
+    Applied,
+    Ignored,
     Restricted(&'static [Value]),
     Nested(&'static Shape),
 }
@@ -43,14 +57,15 @@ impl Shape {
 
     fn find_verdict(&'static self, name: &str) -> Option<Verdict> {
         self.list_ancestors().find_map(|shape| {
-            let is_accepted = || shape.is_open || shape.applied.iter().chain(&shape.ignored).any(|known| known == name);
+            let has_name = |names: &[String]| names.iter().any(|known| known == name);
             (shape.restricted.get(name).map(|values| Verdict::Restricted(values)))
                 .or_else(|| Some(Verdict::Nested(&SHAPES[shape.nested.get(name)?])))
-                .or_else(|| is_accepted().then_some(Verdict::Accepted))
+                .or_else(|| has_name(&shape.applied).then_some(Verdict::Applied))
+                .or_else(|| (shape.is_open || has_name(&shape.ignored)).then_some(Verdict::Ignored))
         })
     }
 
-    /// Checks an object, or each object of an array. The parser checks the types of values.
+    /// Checks an object, or each object of an array. The parser checks the types of most values.
     fn check_value(&'static self, value: &RawValue, path: String) -> Result<(), ApiError> {
         match value.get().as_bytes()[0] {
             b'{' => self.check_object(&Fields::parse_object(value, path.clone())?, &path),
@@ -76,9 +91,13 @@ impl Shape {
         for (name, value) in object.list_members().filter(|&(name, _)| !(has_variants && name == "type")) {
             match shape.find_verdict(name) {
                 Some(Verdict::Restricted(neutral_values)) => check_restricted_member(object, name, neutral_values)?,
-                Some(Verdict::Nested(shape)) => shape.check_value(value, object.get_path(name))?,
+                Some(Verdict::Nested(shape)) => {
+                    check_member_type(object, name)?;
+                    shape.check_value(value, object.get_path(name))?;
+                }
+                Some(Verdict::Applied) => check_member_type(object, name)?,
                 None if !is_empty_value(value) => return Err(create_unknown_member_error(path, name)),
-                Some(Verdict::Accepted) | None => {}
+                Some(Verdict::Ignored) | None => {}
             }
         }
         Ok(())
@@ -103,6 +122,17 @@ pub fn check_nested_members(endpoint: Endpoint, body: &Fields) -> Result<(), Api
         }
     }
     Ok(())
+}
+
+/// Refuses a member that is repeated, or whose value is not empty and lacks its type in `MEMBER_TYPES`.
+fn check_member_type(object: &Fields, name: &str) -> Result<(), ApiError> {
+    let Some(value) = object.get_raw(name)?.filter(|value| !is_empty_value(value)) else { return Ok(()) };
+    match MEMBER_TYPES.iter().find(|(.., names)| names.contains(&name)) {
+        Some((first_bytes, expected, _)) if !first_bytes.contains(&value.get().as_bytes()[0]) => {
+            Err(object.create_error(name, expected))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_restricted_member(object: &Fields, name: &str, neutral_values: &[Value]) -> Result<(), ApiError> {

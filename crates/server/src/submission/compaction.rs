@@ -5,10 +5,12 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use caldera_text::VERBATIM_MEMBER;
 use serde_json::{Value, json};
 
 use crate::Services;
 use crate::delivery::output::{Output, StopCause};
+use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
 
 /// The role of the message that stands for a compaction item, until `expand_summaries` replaces it.
@@ -19,6 +21,7 @@ const CHECKSUM_BYTE_COUNT: usize = 8;
 const SUMMARY_INSTRUCTION: &str = "Write a summary of this conversation. It will replace the conversation, so it must \
     contain all that is needed to continue: the task, the requirements, the decisions, the results of tools, the work \
     that is done and the work that remains. Keep names, numbers and agreed wording exactly. Reply with the summary only.";
+const NO_CALL_INSTRUCTION: &str = " Do not call a tool.";
 /// Precedes the summary in later prompts.
 const SUMMARY_QUESTION: &str = "Summarize our conversation so far.";
 const CONTINUATION_TEXT: &str = "Continue from where the summary ends.";
@@ -44,13 +47,25 @@ pub fn create_summary_message(summary: &str) -> Value {
     json!({"role": SUMMARY_ROLE, "content": summary})
 }
 
+/// Returns whether a finished reply with the content `text` may replace the conversation. A malformed call is content too.
+pub fn is_summary(request: &RequestView, text: &str, has_call: bool) -> bool {
+    let format = request.output_options.chat.as_ref().and_then(|chat| chat.tool_call_format);
+    let starts_line = |marker: &&str| text.lines().any(|line| line.trim_start().starts_with(marker));
+    !(has_call
+        || text.trim().is_empty()
+        || format.is_some_and(|format| format.get_start_markers().iter().any(starts_line)))
+}
+
 /// Returns the summary that a compaction wrote. A partial one would lose a part of the conversation, so it is an error.
 pub fn extract_summary(Output { tokens, summary }: &Output) -> Result<String, ApiError> {
     let text: String = tokens.iter().map(|token| token.delta.text.as_str()).collect();
+    let has_call = tokens.iter().any(|token| !token.delta.tool_calls.is_empty());
     let cause = match summary.stop_cause {
         Some(StopCause::Length) => "the summary reached the token limit; compact earlier, or raise `max_output_tokens`",
         None => "the compaction did not run to its end",
-        Some(_) if text.trim().is_empty() => "the model wrote no summary; try again",
+        Some(_) if !is_summary(&summary.request, &text, has_call) => {
+            "the model wrote no summary, or a tool call; try again"
+        }
         Some(_) => return Ok(text),
     };
     Err(ApiError::invalid_body("compaction_incomplete", cause.into()).with_position(summary.request.id, -1))
@@ -78,8 +93,11 @@ fn append_user_content(messages: &mut Vec<Value>, content: Value) {
     message["content"] = parts.into();
 }
 
-pub fn request_summary(messages: &mut Vec<Value>) {
-    append_user_content(messages, SUMMARY_INSTRUCTION.into());
+pub fn request_summary(messages: &mut Vec<Value>, has_tools: bool) {
+    append_user_content(
+        messages,
+        [SUMMARY_INSTRUCTION, if has_tools { NO_CALL_INSTRUCTION } else { "" }].concat().into(),
+    );
 }
 
 /// Makes each summary the reply to one user message, which joins the user messages directly before it.
@@ -96,6 +114,7 @@ pub fn expand_summaries(messages: &mut Vec<Value>) {
         }
         append_user_content(messages, SUMMARY_QUESTION.into());
         message["role"] = "assistant".into();
+        message[VERBATIM_MEMBER] = true.into();
         messages.push(message);
         if sources.peek().is_none_or(|next| next["role"] != "user") {
             append_user_content(messages, CONTINUATION_TEXT.into());

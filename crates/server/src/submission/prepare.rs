@@ -125,7 +125,7 @@ impl CompletionRequest {
         }
         self.prepend_history(history);
         if let [Prompt::Chat(chat)] = &mut self.prompts[..] {
-            request_summary(&mut chat.messages);
+            request_summary(&mut chat.messages, !chat.tools.is_empty());
         }
         retainable_messages
     }
@@ -371,6 +371,7 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
                 template_arguments: Some(&chat.template_variables),
                 adds_special_tokens: chat.adds_special_tokens,
                 continues_final_message: chat.continues_final_message,
+                always_parses_calls: chat.always_parses_calls,
             };
             let ChatPrompt { token_ids, output_options } = match text_model.encode_chat(&input) {
                 Err(error) if chat.has_optional_tools && error.get_parameter() == "tools" => {

@@ -7,6 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
+use caldera_text::VERBATIM_MEMBER;
 use futures_util::future::try_join_all;
 use serde_json::Value;
 
@@ -204,7 +205,9 @@ pub async fn load_history(
         let history =
             summary.request.presentation.history.as_ref().and_then(|json| serde_json::from_str(json.get()).ok());
         let mut messages: Vec<Value> = history.ok_or(not_found)?;
-        messages.push(render_reply_message(&summary.request, tokens));
+        let mut reply = render_reply_message(&summary.request, tokens);
+        reply[VERBATIM_MEMBER] = true.into();
+        messages.push(reply);
         Ok(messages)
     };
     state.run_job(false, read_history).await

@@ -126,3 +126,50 @@ async fn partial_summary_never_replaces_a_conversation() {
         assert_eq!(fetch_error(server.post_exactly(COMPACT, body), 400, "invalid_parameter").await["param"], parameter);
     }
 }
+
+#[tokio::test]
+async fn tool_call_never_replaces_a_conversation() {
+    const CALL: &str = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
+    let template = format!("{{{{ tools | tojson if tools }}}}{{# <tool_call> #}}{TEMPLATE}");
+    let replies: [(&[&str], bool); 4] = [
+        (&[CALL], false),
+        (&["I will look. ", CALL], false),
+        (&["I will look.\n<tool_call>", "{\"name\": f}</tool_call>"], false),
+        (&["The parser detects <tool_call> tags."], true),
+    ];
+    for (pieces, is_summary) in replies {
+        let server = TestServer::start(Setup { template: Some(template.clone()), ..Setup::new(pieces) }).await;
+        for body in [json!({}), json!({"tools": [{"type": "function", "name": "f"}]})] {
+            let request = post_compaction(&server, body);
+            if is_summary {
+                fetch_json(request, 200).await;
+                continue;
+            }
+            let id = fetch_error(request, 400, "compaction_incomplete").await["request_id"].take();
+            let saved = fetch_json(server.get(&format!("{RESPONSES}/{}", id.as_str().unwrap())), 200).await;
+            assert_eq!(saved["status"], "incomplete");
+            let body = json!({"input": "When?", "previous_response_id": id});
+            fetch_error(server.post_exactly(RESPONSES, body), 400, "compaction_incomplete").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn reasoning_tag_in_a_summary_or_an_earlier_response_stays_text() {
+    let template = TEMPLATE.replace("m.content", "m.content.split('</think>')[-1]");
+    for pieces in [&["Claim 1 detects ", "</think>", " tags."][..], &["<think>plan</think>", "<think>", "A</think>B"]] {
+        let server = TestServer::start(Setup { template: Some(template.clone()), ..Setup::new(pieces) }).await;
+        let compaction = fetch_json(post_compaction(&server, json!({})), 200).await;
+        let response = fetch_json(server.post_exactly(RESPONSES, json!({"input": "Hi"})), 200).await;
+        let text = response["output"].as_array().unwrap().last().unwrap()["content"][0]["text"].as_str().unwrap();
+        assert!(text.contains("</think>"), "{text}");
+        for body in [
+            json!({"input": compaction["output"]}),
+            json!({"input": "Why?", "previous_response_id": compaction["id"]}),
+            json!({"input": "Why?", "previous_response_id": response["id"]}),
+        ] {
+            fetch_json(server.post_exactly(RESPONSES, body), 200).await;
+            assert!(server.get_prompt_text().contains(&format!("assistant:{text};")), "{}", server.get_prompt_text());
+        }
+    }
+}

@@ -241,3 +241,16 @@ async fn resumed_request_of_version_0_4_0_is_stopped_only_by_the_revocation_of_i
     assert_eq!(get_status(request).await, "running");
     assert_eq!(revoke_and_wait("intranet", request).await, "cancelled");
 }
+
+#[tokio::test]
+async fn long_label_finds_only_its_request() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let values = ["1", "2"].map(|suffix| "a".repeat(512) + suffix);
+    for value in &values {
+        fetch_json(server.post(COMPLETIONS, json!({"metadata": {"patents": value}})), 200).await;
+    }
+    for value in &values {
+        let request = server.build_request(Method::DELETE, &format!("/v1/requests?metadata[patents]={value}"));
+        assert_eq!(list_ids(&fetch_json(request, 200).await).len(), 1);
+    }
+}

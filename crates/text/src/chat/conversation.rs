@@ -11,6 +11,7 @@ use super::values::ValueConverter;
 use super::{ChatInput, ChatTemplate, TEMPLATE_NAME};
 use crate::error::TextError;
 use crate::escape::{EscapeRules, Escaper};
+use crate::output::REASONING_END;
 
 /// One fuel pays for one instruction of the template, or for 64 bytes that it allocates. The base lets a template
 /// that is quadratic in the message count render 500 messages.
@@ -100,7 +101,7 @@ impl<'a> Conversation<'a> {
         let listed_tools = &input.tools[..input.tools.len().saturating_sub(input.inline_tool_count)];
         let mut tools: Vec<_> = listed_tools.iter().map(|tool| converter.convert_value(tool)).collect();
         let sets_thinking = variables.iter().any(|&(name, _)| name == "enable_thinking");
-        let mut messages = parse_messages(input.messages, template, &converter, sets_thinking)?;
+        let mut messages = parse_messages(input, template, &converter, sets_thinking)?;
         if !tools.is_empty() && template.needs_tool_description {
             describe_tools(&mut messages, &std::mem::take(&mut tools), template);
         }
@@ -159,7 +160,8 @@ impl<'a> Conversation<'a> {
     /// they do not know, or all but one system message.
     ///
     /// One more rendering puts a unique marker around each content and after each function name. A template may
-    /// shorten a content, so either of its markers suffices. It may drop all of an assistant's content.
+    /// shorten a content, so either of its markers suffices. An assistant's content has only the second marker,
+    /// since a template may look for reasoning at its start.
     pub(super) fn find_omitted_part(&self, convention: CallConvention) -> Result<Option<String>, Error> {
         // Digits pass through changes of letter case and through JSON.
         let nonce = format!("7{:019}", rand::random::<u64>() >> 1);
@@ -171,9 +173,11 @@ impl<'a> Conversation<'a> {
         let mut messages = self.messages.clone();
         for message in &mut messages {
             let index = message.index;
-            if message.role != "assistant" && !message.content.trim().is_empty() {
+            let is_reply = message.role == "assistant";
+            let text = message.content.trim();
+            if !(text.is_empty() || is_reply && text.ends_with(REASONING_END)) {
                 let marker = create_marker(format!("messages[{index}]"));
-                message.content = format!("{marker}{}{marker}", message.content);
+                message.content = format!("{}{}{marker}", if is_reply { "" } else { &marker }, message.content);
             }
             for (call_index, call) in message.calls.iter_mut().enumerate() {
                 call.name += &create_marker(format!("messages[{index}].tool_calls[{call_index}]"));

@@ -7,14 +7,15 @@ use minijinja::Value as TemplateValue;
 use minijinja::value::ValueKind;
 use serde_json::Value;
 
-use super::ChatTemplate;
 use super::json::format_json;
 use super::results::{pair_results, split_parallel_calls};
 use super::values::ValueConverter;
+use super::{ChatInput, ChatTemplate, VERBATIM_MEMBER};
 use crate::error::TextError;
-use crate::escape::{TEMPLATE_SWITCHES, break_embedded_switches};
+use crate::escape::{TEMPLATE_SWITCHES, break_embedded_switches, break_tag};
 use crate::output::{CallMarkers, DEEPSEEK_MARKERS, REASONING_END, REASONING_START, ToolCallFormat};
 
+const REASONING_TAGS: [&str; 2] = [REASONING_START, REASONING_END];
 const PART_SEPARATOR: &str = "\n";
 /// Precedes the text of a system message inside a message of another role.
 const SYSTEM_LABEL: &str = "[System message]";
@@ -24,6 +25,8 @@ const SYSTEM_LABEL: &str = "[System message]";
 pub(super) struct CallConvention {
     /// The template renders the calls only if `content` is `None`. Any content goes into a message before them.
     pub needs_null_content: bool,
+    /// The template omits the content of a message with calls, so that goes into a message before them.
+    pub needs_separate_content: bool,
     /// The template expects `arguments` as encoded JSON, not as an object.
     pub needs_encoded_arguments: bool,
     /// The model learns a call's function only from its ID, which must be `functions.NAME:INDEX`.
@@ -70,7 +73,7 @@ pub(super) fn validate_tools(tools: &[Value]) -> Result<(), TextError> {
 }
 
 pub(super) fn parse_messages<'a>(
-    messages: &'a [Value],
+    &ChatInput { messages, continues_final_message, .. }: &ChatInput<'a>,
     template: &ChatTemplate,
     converter: &ValueConverter,
     sets_thinking: bool,
@@ -90,9 +93,14 @@ pub(super) fn parse_messages<'a>(
             }
         };
         let is_assistant = role == "assistant";
-        // Templates remove earlier reasoning from an assistant's content by searching for these tags.
-        let exempt_spellings: &[&str] = if is_assistant { &[REASONING_START, REASONING_END] } else { &[] };
-        let mut content = converter.escape_text(&join_content(message, is_assistant, &path)?, exempt_spellings);
+        let text = join_content(message, is_assistant, &path)?;
+        let mut content = match is_assistant {
+            false => converter.escape_text(&text, &[]),
+            true if continues_final_message && index + 1 == messages.len() => {
+                converter.escape_text(&text, &REASONING_TAGS)
+            }
+            true => escape_reply(&text, message[VERBATIM_MEMBER] == true, converter),
+        };
         for switch in TEMPLATE_SWITCHES {
             if role == "system" && content.contains(switch) && template.has_string_literal(switch) {
                 content = break_embedded_switches(&content, switch, !sets_thinking && switch.ends_with("think"))
@@ -147,6 +155,19 @@ pub(super) fn parse_messages<'a>(
     }
     pair_results(&mut messages, !template.call_convention.needs_names_in_ids);
     Ok(merge_system_messages(messages, template.system_convention))
+}
+
+/// Templates remove what precedes a reasoning tag in an assistant's content. So the tags keep their meaning only if one starts
+/// `text`, and only up to the first end tag.
+fn escape_reply(text: &str, is_verbatim: bool, converter: &ValueConverter) -> String {
+    let escape_answer =
+        |text| REASONING_TAGS.into_iter().fold(converter.escape_text(text, &[]), |text, tag| break_tag(&text, tag));
+    if is_verbatim || !REASONING_TAGS.iter().any(|tag| text.trim_start().starts_with(tag)) {
+        return escape_answer(text);
+    }
+    let (reasoning, answer) =
+        text.split_at(text.find(REASONING_END).map_or(text.len(), |offset| offset + REASONING_END.len()));
+    converter.escape_text(reasoning, &REASONING_TAGS) + &escape_answer(answer)
 }
 
 fn merge_system_messages(mut messages: Vec<Message>, convention: SystemConvention) -> Vec<Message> {
@@ -210,11 +231,11 @@ pub(super) fn convert_messages(messages: &[Message], convention: CallConvention)
     for Message { role, content, optional_fields, calls, .. } in messages {
         let mut fields = vec![("role", TemplateValue::from(*role))];
         let mut content_value = TemplateValue::from(content.as_str());
-        if !calls.is_empty() && convention.needs_null_content {
+        if !calls.is_empty() && (convention.needs_null_content || convention.needs_separate_content) {
             if !content.trim().is_empty() {
                 values.push(TemplateValue::from_pairs([fields[0].clone(), ("content", content_value)]));
             }
-            content_value = ().into();
+            content_value = if convention.needs_null_content { ().into() } else { "".into() };
         }
         for (name, value) in optional_fields {
             let named_id = value.as_str().filter(|_| *name == "tool_call_id").and_then(|id| named_ids.get(id));

@@ -25,6 +25,8 @@ use conversation::{Conversation, cut_at_continuation, is_limit_error};
 use messages::{CallConvention, SystemConvention, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
+/// If this member of an assistant's message is `true`, its content has no reasoning, whatever tags it starts with.
+pub const VERBATIM_MEMBER: &str = "is_verbatim";
 
 /// The fields of a chat request, as the client sent them.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +41,8 @@ pub struct ChatInput<'a> {
     pub adds_special_tokens: Option<bool>,
     /// The prompt ends inside the last message, which must be an assistant's, so that the reply continues its text.
     pub continues_final_message: bool,
+    /// Calls in the reply are parsed also without `tools`, if the template has a format for them.
+    pub always_parses_calls: bool,
 }
 
 pub struct ChatPrompt {
@@ -122,6 +126,7 @@ impl ChatTemplate {
         (template.call_convention, template.has_unpadded_values) =
             (convention, sample_call.contains(">sample_value</parameter>"));
         template.call_convention.needs_single_call = !sample_call.is_empty() && !template.renders_second_call(escaper);
+        template.call_convention.needs_separate_content = template.omits_content_beside_call(escaper);
         template.renders_developer_role = template.detect_developer_role(escaper);
         let named_message = json!({"role": "user", "name": "sample_name", "content": "Question"});
         template.renders_names =
@@ -185,7 +190,7 @@ impl ChatTemplate {
                 needs_null_content,
                 needs_encoded_arguments,
                 needs_names_in_ids: self.tool_call_format == Some(ToolCallFormat::Kimi),
-                needs_single_call: false,
+                ..CallConvention::default()
             },
         );
         // A template that prints the arguments unchanged writes an object with Python's quotes.
@@ -193,6 +198,12 @@ impl ChatTemplate {
         conventions
             .into_iter()
             .find_map(|convention| Some((convention, conversation.render_text(convention).ok().filter(is_rendered)?)))
+    }
+
+    fn omits_content_beside_call(&self, escaper: &Escaper) -> bool {
+        let mut messages = create_call_sample(&["sample_value"]);
+        messages[1]["content"] = "sample_content".into();
+        self.render_sample(&messages, escaper).is_some_and(|text| !text.contains("sample_content"))
     }
 
     fn renders_second_call(&self, escaper: &Escaper) -> bool {
@@ -225,7 +236,10 @@ impl ChatTemplate {
         }
         let text = self.break_fragments(input, escaper, &time, &conversation, text)?;
         let text = if input.continues_final_message { cut_at_continuation(text)? } else { text };
-        let tool_call_format = self.tool_call_format.filter(|_| has_tools).map(ToolCallFormat::get_reply_format);
+        let tool_call_format = self
+            .tool_call_format
+            .filter(|_| has_tools || input.always_parses_calls)
+            .map(ToolCallFormat::get_reply_format);
         let needs_types = tool_call_format.is_some_and(ToolCallFormat::has_unquoted_values);
         let continued_text = conversation.get_continued_text().trim();
         let is_opened = |text: &str| text.trim_end().ends_with(REASONING_START);
@@ -237,8 +251,12 @@ impl ChatTemplate {
                     .trim_end()
                     .strip_suffix(&remove_escapes(continued_text))
                     .is_some_and(is_opened));
-        let list_names =
-            || input.tools.iter().filter_map(|tool| Some(tool["function"]["name"].as_str()?.to_owned())).collect();
+        let list_names = || {
+            let messages = input.messages.iter().filter(|_| input.always_parses_calls);
+            let earlier_calls = messages.filter_map(|message| message["tool_calls"].as_array()).flatten();
+            let objects = input.tools.iter().chain(earlier_calls);
+            objects.filter_map(|object| Some(object["function"]["name"].as_str()?.to_owned())).collect()
+        };
         let options = ChatOutputOptions {
             parses_reasoning: continued_text.is_empty()
                 && (self.source.contains(REASONING_START) || self.source.contains(REASONING_END)),

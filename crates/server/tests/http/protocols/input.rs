@@ -253,3 +253,42 @@ async fn thinking_block_has_a_signature_and_returns_as_reasoning() {
     let messages = json!([{"role": "assistant", "content": message["content"]}, {"role": "user", "content": "Why?"}]);
     assert_prompts(&[(MESSAGES, messages, "assistant:Plan|Yes;user:|Why?;")]).await;
 }
+
+#[tokio::test]
+async fn member_of_a_wrong_type_is_refused_by_its_path() {
+    let server = start_server().await;
+    let function = json!({"type": "function", "name": "f"});
+    let create_tools = |tool: Value| json!({"input": "Hi", "tools": [tool]});
+    let create_reply =
+        |name: &str, value: Value| json!({"messages": [{"role": "assistant", "content": "A", name: value}]});
+    for (path, body, parameter) in [
+        (RESPONSES, json!({"input": [{"type": "reasoning", "summary": {"text": "A"}}]}), "input[0].summary"),
+        (RESPONSES, json!({"input": [{"type": "function_call", "name": "f", "namespace": 7}]}), "input[0].namespace"),
+        (
+            RESPONSES,
+            create_tools(json!({"type": "namespace", "name": "n", "description": 7, "tools": [function]})),
+            "tools[0].description",
+        ),
+        (RESPONSES, create_tools(json!({"type": "function", "name": "f", "strict": "true"})), "tools[0].strict"),
+        (RESPONSES, create_tools(json!({"type": "custom", "name": "f", "format": "grammar"})), "tools[0].format"),
+        (
+            RESPONSES,
+            create_tools(json!({"type": "custom", "name": "f", "format": {"type": "grammar", "definition": "a"}})),
+            "tools[0].format.syntax",
+        ),
+        (CHAT, create_reply("refusal", json!(["No."])), "messages[0].refusal"),
+        (CHAT, create_reply("reasoning", json!(7)), "messages[0].reasoning"),
+        (CHAT, create_reply("prefix", json!("true")), "messages[0].prefix"),
+        (CHAT, create_reply("cache_control", json!("1h")), "messages[0].cache_control"),
+        (
+            CHAT,
+            json!({"messages": [{"role": "user", "content": "A"}], "tools": [{"function": {"name": "f", "strict": 1}}]}),
+            "tools[0].function.strict",
+        ),
+    ] {
+        assert_eq!(fetch_error(server.post_exactly(path, body), 400, "invalid_parameter").await["param"], parameter);
+    }
+    let body = r#"{"messages": [{"role": "user", "content": "A", "content": "B"}]}"#;
+    let request = server.build_request(reqwest::Method::POST, CHAT).body(body);
+    assert_eq!(fetch_error(request, 400, "invalid_parameter").await["param"], "messages[0].content");
+}
