@@ -18,6 +18,11 @@ pub fn compute_page_hash(prefix_hash: &PageHash, token_ids: &[u32]) -> PageHash 
     truncate_hash(blake3::Hasher::new().update(prefix_hash).update(bytemuck::cast_slice(token_ids)).finalize())
 }
 
+/// Returns the hash of a partial page. It includes `owner`, since sharing an equal one would reveal another owner's text.
+pub fn compute_tail_hash(prefix_hash: &PageHash, owner: &OwnerId, token_ids: &[u32]) -> PageHash {
+    truncate_hash(blake3::keyed_hash(owner, &compute_page_hash(prefix_hash, token_ids)))
+}
+
 fn truncate_hash(hash: blake3::Hash) -> PageHash {
     *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
 }
@@ -191,7 +196,7 @@ impl BlockTable {
         let page_index = self.get_sealed_count();
         let tail = &token_ids[page_index * PAGE_TOKEN_COUNT..self.computed_count];
         if !tail.is_empty() {
-            let hash = compute_page_hash(&self.hash_chain[page_index], tail);
+            let hash = compute_tail_hash(&self.hash_chain[page_index], &self.owner, tail);
             match pool.find_page(&hash) {
                 None => self.cache_own_page(pool, page_index, hash, tail),
                 Some(page) => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
-use super::block_table::compute_page_hash;
+use super::block_table::compute_tail_hash;
 use super::eviction::{EvictionQueue, PageUse};
 use super::retention::RetentionIndex;
 use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageOperation, PageTail, RecoveredPage, RequestTag};
@@ -97,7 +97,7 @@ impl PagePool {
     /// Caches a tail of an earlier epoch, whose parent is cached.
     pub fn restore_tail(&mut self, tail: &PageTail) {
         let PageTail { page, parent_hash, request_tag, owner, token_ids, missing_nodes } = tail;
-        let (hash, owner) = (compute_page_hash(parent_hash, token_ids), *owner);
+        let (hash, owner) = (compute_tail_hash(parent_hash, owner, token_ids), *owner);
         self.free_pages.remove(page);
         self.pages[*page as usize].reference_count = 1;
         self.set_missing_nodes(*page, *missing_nodes);

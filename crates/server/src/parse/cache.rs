@@ -94,7 +94,7 @@ fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8;
     for (fields, name) in sources.into_iter().chain(anthropic_metadata.as_ref().map(|metadata| (metadata, "user_id"))) {
         // Some clients send a number or an object as `user`.
         let value = fields.get_structured::<Value>(name, "a string without unpaired surrogates")?;
-        let user_id = value.as_ref().and_then(Value::as_str).filter(|_| name != "cache_salt");
+        let user_id = value.as_ref().and_then(Value::as_str).filter(|_| name == "user_id");
         let value = user_id.and_then(remove_session_id).or(value);
         values.extend(value.filter(|value| value != "").map(|value| (name, value)));
     }

@@ -220,6 +220,18 @@ fn another_owner_in_the_scope_matches_only_whole_pages() {
 }
 
 #[test]
+fn cached_count_does_not_depend_on_an_equal_partial_page_of_another_owner() {
+    let document = create_prompt(0, PAGE_TOKEN_COUNT);
+    let guess = [&document[..], &[901; 10]].concat();
+    let cached_counts = [901, 902].map(|token_id| {
+        let mut simulation = Simulation::new(100, disable_speculation());
+        simulation.run_request(0, 0, &[&document[..], &[token_id; 10]].concat());
+        [1, 2].map(|id| simulation.run_request(id, 1, &guess) as usize)
+    });
+    assert_eq!(cached_counts, [[document.len(), guess.len() - 1]; 2]);
+}
+
+#[test]
 fn restored_tail_belongs_to_its_request_and_not_to_the_owner_of_the_preceding_page() {
     let mut simulation = Simulation::new(100, disable_speculation());
     let document = create_prompt(0, PAGE_TOKEN_COUNT);

@@ -164,6 +164,13 @@ async fn conversations_of_one_claude_code_user_share_their_cache() {
         let partition = submit_request(create_id("a", "1")).await;
         assert_eq!(submit_request(create_id("a", "2")).await, partition);
         assert_ne!(submit_request(create_id("b", "1")).await, partition);
+        for name in ["user", "safety_identifier"] {
+            let submit_chat = async |session| {
+                fetch_json(server.post(CHAT, json!({name: create_id("a", session)})), 200).await;
+                server.get_last_generation().cache_scope
+            };
+            assert_ne!(submit_chat("1").await, submit_chat("2").await);
+        }
     }
     // Nothing else tells these users apart.
     let [first_id, second_id] = ["1", "2"].map(|session| json!({"session_id": session}).to_string());
