@@ -100,6 +100,7 @@ fn parse_expiry(text: &str) -> Result<u64> {
 }
 
 /// Where a key list is in effect.
+#[derive(Clone, Copy)]
 enum Scope {
     /// `unmerged_node` is absent, and may have further keys.
     Group {
@@ -178,13 +179,6 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
         }
         KeysCommand::Withdraw(arguments) => {
             let key_count = block_on(set_cache_scope(&OperatorClient::new(config)?, &files, &arguments, false))?;
-            // A mistyped scope must not look like a withdrawn one, but the repetition of an unconfirmed withdrawal succeeds.
-            let keys = read_merged_keys(&files)?;
-            ensure!(
-                keys.find_records(&arguments.id_or_owner)
-                    .any(|(_, record)| record.cache_scopes.has_had_scope(&arguments.scope)),
-                "no such key has this scope, which is case-sensitive; `caldera keys list` shows them"
-            );
             eprintln!("Withdrew the scope from {key_count} key(s).");
         }
         KeysCommand::Revoke { id_or_owner } => {
@@ -257,36 +251,46 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
         "the revocation is saved on this machine, but no group has confirmed it, so other nodes may still accept the \
          key; repeat this command on a node that serves",
     )?;
-    if !has_all_keys && let Scope::Group { unmerged_node: Some(node), .. } = scope {
-        let name = &client.get_config().nodes[node].name;
-        bail!(
-            "the group has revoked the keys that it knows, but the absent node {name} may have another key of this \
-             owner; run this command on {name} before you start it, or repeat it when {name} has rejoined"
-        );
-    }
-    let unreadable_file_node = match scope {
-        Scope::Group { unreadable_file_node: Some(node), .. } => Some(node),
-        // For an owner, `has_all_keys` means that `files` has one entry for each node.
-        _ => files.iter().position(|file| has_all_keys && !file.list_unreadable_paths().is_empty()),
-    };
-    if !is_key_id && let Some(node) = unreadable_file_node {
-        let name = &client.get_config().nodes[node].name;
-        bail!(
-            "the known keys are revoked, but api-keys.unreadable-* in the data directory of {name} may have another \
-             key of this owner; make that file readable or delete it, restart {name}, and repeat this command"
-        );
+    if !is_key_id {
+        check_unknown_keys(client, files, scope).context("the known keys are revoked")?;
     }
     Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
 }
 
+/// Fails if a list that the confirmation at `scope` has not covered may have further keys or later changes of cache scopes.
+fn check_unknown_keys(client: &OperatorClient, files: &[KeyFile], scope: Scope) -> Result<()> {
+    let has_every_list = has_every_list(client, files);
+    if !has_every_list && let Scope::Group { unmerged_node: Some(node), .. } = scope {
+        let name = &client.get_config().nodes[node].name;
+        bail!(
+            "the absent node {name} may have another key of this owner, or a later change of its cache scopes; repeat \
+             this command when {name} has rejoined, and for a revocation or withdrawal, run it on {name} before you start it"
+        );
+    }
+    let unreadable_file_node = match scope {
+        Scope::Group { unreadable_file_node: Some(node), .. } => Some(node),
+        // With `has_every_list`, `files` has one entry for each node.
+        _ => files.iter().position(|file| has_every_list && !file.list_unreadable_paths().is_empty()),
+    };
+    if let Some(node) = unreadable_file_node {
+        let name = &client.get_config().nodes[node].name;
+        bail!(
+            "api-keys.unreadable-* in the data directory of {name} may have another key of this owner, or a later \
+             change of its cache scopes; make that file readable or delete it, restart {name}, and repeat this command"
+        );
+    }
+    Ok(())
+}
+
 /// Returns the number of keys that have changed. A grant that no group confirms is undone, since it could otherwise take
-/// effect after a later withdrawal on another node.
+/// effect although the command failed. A confirmed state is then saved again, so that it prevails over such attempts.
 async fn set_cache_scope(
     client: &OperatorClient,
     files: &[KeyFile],
     ScopeArguments { id_or_owner, scope }: &ScopeArguments,
     is_granted: bool,
 ) -> Result<usize> {
+    const FAILURE: &str = "no group has confirmed the change; repeat this command on a node that serves";
     let (earlier_keys, mut changed_counts) = (read_merged_keys(files)?, vec![0; files.len()]);
     let mut save_change = |is_granted| {
         update_matching_lists(files, &mut changed_counts, |keys| keys.set_cache_scope(id_or_owner, scope, is_granted))
@@ -300,7 +304,27 @@ async fn set_cache_scope(
             Ok(keys.undo_grant(id_or_owner, scope, &earlier_keys))
         })?;
     }
-    result.context("no group has confirmed the change; repeat this command on a node that serves")?;
+    result.context(FAILURE)?;
+    let mut confirmed_keys = read_merged_keys(files)?;
+    // A mistyped scope must not look like a withdrawn one, but the repetition of an unconfirmed withdrawal succeeds.
+    ensure!(
+        confirmed_keys.find_records(id_or_owner).any(|(_, record)| record.cache_scopes.has_had_scope(scope)),
+        "no such key has this scope, which is case-sensitive; `caldera keys list` shows them"
+    );
+    // The node may have received an unconfirmed change meanwhile.
+    confirmed_keys.set_cache_scope(id_or_owner, scope, is_granted)?;
+    confirmed_keys.confirm_cache_scope(id_or_owner, scope);
+    let mut save_confirmation = || {
+        update_matching_lists(files, &mut changed_counts, |keys| {
+            keys.merge_cache_scopes(&confirmed_keys);
+            keys.set_cache_scope(id_or_owner, scope, is_granted)
+        })
+    };
+    save_confirmation()?;
+    let confirmation =
+        wait_for_confirmation(client, |digest| Ok(save_confirmation()?.contains(&digest))).await.context(FAILURE)?;
+    check_running_group(client, files, confirmation).context(FAILURE)?;
+    check_unknown_keys(client, files, confirmation).context("the change is in effect for the known keys")?;
     Ok(changed_count)
 }
 

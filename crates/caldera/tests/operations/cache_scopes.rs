@@ -5,6 +5,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::failover::{start_site, wait_until_reduced};
+use crate::keys::get_key_file;
 use crate::site::*;
 
 const DOCUMENT_TOKEN_COUNT: u64 = 300;
@@ -92,6 +94,40 @@ fn unconfirmed_grant_leaves_the_earlier_grants() {
     site.stop_node(1, Signal::KILL);
     get_text(site.run_on_machine(0, "keys grant alice team --name ws0"), false);
     assert_eq!(list_keys(&site), expected);
+}
+
+#[test]
+fn failed_change_on_a_stopped_node_undoes_no_confirmed_grant() {
+    let mut site = start_site(3, "mesh", 1);
+    ["alice", "bob --cache-scope team"]
+        .iter()
+        .for_each(|arguments| _ = create_key(&site, 0, &format!("{arguments} --name ws0")));
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    for (failed_command, owner) in [("grant", "alice"), ("withdraw", "bob")] {
+        get_text(site.run_on_machine(2, &format!("keys {failed_command} {owner} team --name ws2")), false);
+        run_command(&site, &format!("keys grant {owner} team --name ws0"));
+    }
+    site.start_node(2);
+    let read_keys = |index| get_key_file(&site, index).read().unwrap();
+    wait_until(TIMEOUT, "the lists are merged", || read_keys(0) == read_keys(2));
+    for (_, record) in read_keys(0).list_records() {
+        assert_eq!(Vec::from_iter(record.cache_scopes.list_scopes()), ["team"], "{}", record.name);
+    }
+}
+
+#[test]
+fn withdrawal_fails_while_the_absent_machine_may_have_another_key() {
+    let mut site = start_site(3, "mesh", 1);
+    create_key(&site, 0, "alice --cache-scope team --name ws0");
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    (0..2).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "failover succeeds", || site.run_on_machine(0, "failover --without ws2").status.success());
+    let message = get_text(site.run_on_machine(0, "keys withdraw alice team --name ws0"), false);
+    assert!(message.contains("ws2 may have another key"), "{message}");
+    site.start_node(2);
+    site.wait_until_serving();
+    run_command(&site, "keys withdraw alice team --name ws0");
 }
 
 #[test]

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime};
 
 use axum::http::HeaderName;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -61,7 +62,7 @@ pub struct KeyRecord {
     pub is_revoked: bool,
     #[serde(default)]
     pub limits: KeyLimits,
-    /// The number of the owner's earlier records if all were revoked at this key's creation, and otherwise their latest
+    /// The number of the owner's earlier records if none was active at this key's creation, and otherwise their latest
     /// generation. A merge takes the maximum.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u32,
@@ -104,6 +105,14 @@ fn get_unix_s() -> u64 {
 }
 
 impl KeyRecord {
+    /// Cancellations depend on this and are permanent, so it ignores a forward jump of the wall clock in this process.
+    pub(super) fn is_active(&self) -> bool {
+        static START: LazyLock<(u64, Instant)> = LazyLock::new(|| (get_unix_s(), Instant::now()));
+        // Both terms of the sum are rounded down.
+        let steady_unix_s = get_unix_s().min(START.0 + START.1.elapsed().as_secs() + 1);
+        !self.is_revoked && self.limits.expires_unix_s.is_none_or(|expires_unix_s| steady_unix_s < expires_unix_s)
+    }
+
     /// Files keep this value, so a new field must leave it unchanged while that field has its default.
     fn compute_checksum(&self, key_hash: &str) -> String {
         let Self { name, identity_header, created_unix_s, is_revoked, limits, generation, cache_scopes } = self;
@@ -241,7 +250,7 @@ impl KeyList {
 
     fn compute_new_key_generation(&self, name: &str) -> u32 {
         let records = self.0.values().filter(|record| record.name == name);
-        let has_active_key = records.clone().any(|record| !record.is_revoked);
+        let has_active_key = records.clone().any(KeyRecord::is_active);
         self.find_latest_generation(name)
             .map_or(0, |latest| if has_active_key { latest } else { records.count() as u32 })
     }
@@ -253,7 +262,11 @@ impl KeyList {
     /// Revokes the key with this ID, or every key with this name, and returns how many of them were active.
     pub fn revoke_keys(&mut self, name_or_id: &str) -> Result<usize, KeyError> {
         let records = self.select_records(name_or_id);
-        let active_counts = records.map(|record| usize::from(!std::mem::replace(&mut record.is_revoked, true)));
+        let active_counts = records.map(|record| {
+            let was_active = record.is_active();
+            record.is_revoked = true;
+            usize::from(was_active)
+        });
         active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
     }
 
@@ -264,9 +277,22 @@ impl KeyList {
         scope: &ScopeName,
         is_granted: bool,
     ) -> Result<usize, KeyError> {
-        let records = self.select_records(name_or_id).filter(|record| !record.is_revoked);
+        let records = self.select_records(name_or_id).filter(|record| record.is_active());
         let changed_counts = records.map(|record| record.cache_scopes.set_scope(scope, is_granted).map(usize::from));
         changed_counts.reduce(|sum, count| Ok(sum? + count?)).ok_or(KeyError::NotFound)?
+    }
+
+    /// Applies `ScopeGrants::confirm_state` to the active key with this ID, or to each with this name.
+    pub fn confirm_cache_scope(&mut self, name_or_id: &str, scope: &ScopeName) {
+        let records = self.select_records(name_or_id).filter(|record| record.is_active());
+        records.for_each(|record| record.cache_scopes.confirm_state(scope));
+    }
+
+    /// Like `merge`, but changes only the cache scopes, and adds no record.
+    pub fn merge_cache_scopes(&mut self, other: &Self) {
+        for (hash, record) in &mut self.0 {
+            other.0.get(hash).inspect(|other_record| record.cache_scopes.merge_grants(&other_record.cache_scopes));
+        }
     }
 
     /// Withdraws `scope` from those selected keys that lack it in `earlier_keys`. Returns how many changed.
@@ -315,7 +341,7 @@ impl KeyList {
 
     /// The lookup compares hashes, so its timing reveals nothing about a key.
     pub fn find_active_record(&self, key: &str) -> Option<&KeyRecord> {
-        self.get_active_record(&hash_key(key))
+        self.get_unrevoked_record(&hash_key(key)).filter(|record| record.is_active())
     }
 
     /// Also finds a revoked key.
@@ -323,11 +349,16 @@ impl KeyList {
         self.0.get(&hash_key(key)).map(|record| record.name.as_str())
     }
 
-    pub(super) fn get_active_record(&self, key_hash: &str) -> Option<&KeyRecord> {
+    pub(super) fn get_unrevoked_record(&self, key_hash: &str) -> Option<&KeyRecord> {
         self.0.get(key_hash).filter(|record| !record.is_revoked)
     }
 
-    /// Returns, by name, the latest generation that began while all earlier keys were revoked. It is `u32::MAX` for a name
+    /// Returns whether a key that is active now will expire.
+    pub(super) fn has_expiring_key(&self) -> bool {
+        self.0.values().any(|record| record.is_active() && record.limits.expires_unix_s.is_some())
+    }
+
+    /// Returns, by name, the latest generation that began while no earlier key was active. It is `u32::MAX` for a name
     /// without an active key. Names with the limit 0 are omitted.
     pub(super) fn compute_generation_limits(&self) -> BTreeMap<String, GenerationLimit> {
         let mut owner_records = BTreeMap::from_iter(self.list_records().map(|(_, record)| (&record.name, Vec::new())));
@@ -342,7 +373,7 @@ impl KeyList {
     pub fn add_new_keys(&mut self, new_keys: &Self) -> Result<(), KeyError> {
         for (_, new_record) in new_keys.0.iter().filter(|(hash, _)| !self.0.contains_key(*hash)) {
             let is_gateway = new_record.identity_header.is_none();
-            let mut records = self.0.values().filter(|record| !record.is_revoked && record.name == new_record.name);
+            let mut records = self.0.values().filter(|record| record.is_active() && record.name == new_record.name);
             if records.any(|record| record.identity_header.is_some() == is_gateway) {
                 return Err(KeyError::GatewayMismatch { is_gateway });
             }
@@ -368,7 +399,7 @@ impl KeyList {
 /// `records` are those of one name, including withdrawn ones.
 fn compute_generation_limit(mut records: Vec<&KeyRecord>) -> GenerationLimit {
     records.sort_by_key(|record| record.generation);
-    let Some(active_index) = records.iter().position(|record| !record.is_revoked) else {
+    let Some(active_index) = records.iter().position(|record| record.is_active()) else {
         return GenerationLimit { generation: u32::MAX, started_unix_s: u64::MAX };
     };
     // With more earlier records, the generation began on a stale list, which may have lacked an active key.

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::http::header::{HOST, ORIGIN};
@@ -95,11 +96,15 @@ impl AccessPolicy {
         let limits = caller.get_limits();
         async move {
             let is_revoked =
-                |keys: &Arc<KeyList>| key_hash.as_ref().is_some_and(|hash| keys.get_active_record(hash).is_none());
+                |keys: &Arc<KeyList>| key_hash.as_ref().is_some_and(|hash| keys.get_unrevoked_record(hash).is_none());
             let expiry = async {
-                while !limits.has_expired() {
-                    tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
-                }
+                let mut timer = tokio::time::interval(EXPIRY_POLL_INTERVAL);
+                // Each poll reads the clock, so that this error precedes the cancellation that the expiry causes.
+                let poll_expiry = |context: &mut Context| {
+                    while timer.poll_tick(context).is_ready() {}
+                    if limits.has_expired() { Poll::Ready(()) } else { Poll::Pending }
+                };
+                std::future::poll_fn(poll_expiry).await;
             };
             let message = tokio::select! {
                 true = async { keys.wait_for(is_revoked).await.is_ok() } => "the API key was revoked",
@@ -154,7 +159,7 @@ impl AccessPolicy {
         }
         let keys = self.keys.get_keys();
         let find_key = |hash: String| {
-            Some(CallerKey { record: keys.get_active_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
+            Some(CallerKey { record: keys.get_unrevoked_record(&hash)?.clone(), hash, keys: Arc::clone(&keys) })
         };
         let message = match extract_key(headers).and_then(|key| find_key(hash_key(&key))) {
             Some(key) if key.record.limits.has_expired() => EXPIRY_MESSAGE,

@@ -1,4 +1,4 @@
-//! Cancels the unfinished requests that an owner had when its last active key was revoked.
+//! Cancels the unfinished requests that an owner had when its last active key was revoked or expired.
 //!
 //! A node may first see that revocation together with a new key, so requests are selected by `KeyRecord::generation`.
 
@@ -9,8 +9,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use caldera_requests::{GenerationLimit, RequestAction, RequestBackend, RequestError, RequestFilter, apply_action};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::EXPIRY_POLL_INTERVAL;
 use super::key_ring::KeyRing;
 use super::keys::KeyList;
 use crate::http::routes::ServerState;
@@ -40,14 +41,18 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
     if !keys.is_on_store_node() {
         return;
     }
+    let mut has_expiring_key = false;
     let mut key_changes = keys.subscribe_keys();
     key_changes.mark_changed();
     loop {
         match remaining_pass_count == 0 || generation_limits.is_empty() {
+            true if has_expiring_key => _ = timeout(EXPIRY_POLL_INTERVAL, key_changes.changed()).await,
             true => key_changes.changed().await.expect("the key ring owns the sender"),
             false => sleep(POLL_INTERVAL).await,
         }
         state.access.reload_keys().await;
+        // In the other order, a key that expires between the two reads would be in neither.
+        has_expiring_key = keys.get_keys().has_expiring_key();
         let limits = keys.get_keys().compute_generation_limits();
         if limits != generation_limits {
             (generation_limits, remaining_pass_count) = (limits, PASS_COUNT);

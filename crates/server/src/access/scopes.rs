@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::keys::KeyError;
 
 pub(super) const MAX_SCOPE_BYTE_COUNT: usize = 256;
+/// Even, and far above what failed commands add to a count between two confirmed ones.
+const CONFIRMATION_INCREMENT: u32 = 1024;
 
 /// `NAME` for all requests of a key, `LABEL=VALUE` for those with that label, or `LABEL=*` for one scope for each value.
 #[derive(Clone, Debug)]
@@ -24,7 +26,8 @@ impl FromStr for ScopeName {
     }
 }
 
-/// By scope, the number of grants and withdrawals, which is odd while the key has the scope. A merge takes the maximum.
+/// By scope, a count that each grant, withdrawal and confirmation raises, and that is odd while the key has the scope. A merge
+/// takes the maximum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScopeGrants(BTreeMap<String, u32>);
 
@@ -77,6 +80,11 @@ impl ScopeGrants {
             *self.0.entry(scope.0.clone()).or_default() += 1;
         }
         is_change
+    }
+
+    /// Makes the state of `scope`, which a group has confirmed, prevail over the unconfirmed changes on any absent node.
+    pub(super) fn confirm_state(&mut self, ScopeName(scope): &ScopeName) {
+        *self.0.entry(scope.clone()).or_default() += CONFIRMATION_INCREMENT;
     }
 
     pub(super) fn is_granted(&self, ScopeName(scope): &ScopeName) -> bool {
