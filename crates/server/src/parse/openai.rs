@@ -125,10 +125,7 @@ pub fn parse_chat(body: &Fields, omitted_tools: &mut OmittedTools) -> Result<Cha
         let is_built_in = |name| !["function", "custom"].contains(&&*normalize_name(name));
         match tool["type"].as_str().is_some_and(is_built_in) && tool.get("function").is_none() {
             true => omitted_tools.insert_tool(&tool, &format!("tools[{index}]"))?,
-            false if !matches!(tool["function"]["strict"], Value::Null | Value::Bool(_)) => {
-                return Err(body.create_error(&format!("tools[{index}].function.strict"), "true or false"));
-            }
-            false => tools.push(tool),
+            false => tools.push(normalize_strict_flag(tool, &format!("tools[{index}]"))?),
         }
     }
     if let Some(note) = omitted_tools.create_note().filter(|_| !messages.is_empty()) {
@@ -142,4 +139,26 @@ pub fn parse_chat(body: &Fields, omitted_tools: &mut OmittedTools) -> Result<Cha
         continues_final_message,
         ..create_chat_with_variables(body, None)?
     })
+}
+
+/// Sets `function.strict` if a flag of that name, in any letter case, is true in `tool` or in its function. The rest of the
+/// tool reaches the template unchanged.
+fn normalize_strict_flag(mut tool: Value, path: &str) -> Result<Value, ApiError> {
+    let mut is_strict = false;
+    for (object, suffix) in [(&tool, "strict"), (&tool["function"], "function.strict")] {
+        let flags = object
+            .as_object()
+            .into_iter()
+            .flatten()
+            .filter(|(name, flag)| normalize_name(name) == "strict" && !flag.is_null());
+        for (_, flag) in flags {
+            is_strict |= flag
+                .as_bool()
+                .ok_or_else(|| ApiError::invalid_parameter(&format!("{path}.{suffix}"), "true or false"))?;
+        }
+    }
+    if is_strict && tool["function"].is_object() {
+        tool["function"]["strict"] = true.into();
+    }
+    Ok(tool)
 }

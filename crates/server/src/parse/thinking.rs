@@ -75,10 +75,13 @@ fn apply_thinking_parameters(
         Ok(is_enabled) => switches.push(("think", is_enabled)),
         Err(_) => efforts.push(("think", body.get_keyword("think")?)),
     }
-    let mut keeps_reasoning = None;
+    // `check_context_edits` allows only edits that keep all reasoning.
+    let management = body.get_object("context_management").unwrap_or_default();
+    let edits = management.map_or(Ok(Vec::new()), |management| management.get_objects("edits", "an array of edits"))?;
+    let mut keeps_reasoning = (!edits.is_empty()).then_some(true);
     if let Some(reasoning) = body.get_object("reasoning")? {
         keeps_reasoning = match reasoning.get_keyword("context")?.as_deref() {
-            None | Some("auto") => None,
+            None | Some("auto") => keeps_reasoning,
             Some("all_turns") => Some(true),
             Some("current_turn") => Some(false),
             Some(_) => return Err(reasoning.create_error("context", "`auto`, `all_turns` or `current_turn`")),

@@ -93,6 +93,14 @@ fn append_user_content(messages: &mut Vec<Value>, content: Value) {
     message["content"] = parts.into();
 }
 
+/// Moves the `name` of `message` before its text. Joined messages and the items of a compaction have no names.
+pub fn move_name_into_content(mut message: Value) -> Value {
+    if let Some(Value::String(name)) = message.get_mut("name").map(Value::take).filter(|name| name != "") {
+        message["content"] = format!("{name}: {}", Vec::from_iter(list_texts(&message)).join("\n")).into();
+    }
+    message
+}
+
 pub fn request_summary(messages: &mut Vec<Value>, has_tools: bool) {
     append_user_content(
         messages,
@@ -109,8 +117,8 @@ pub fn expand_summaries(messages: &mut Vec<Value>) {
             continue;
         }
         let user_count = messages.iter().rev().take_while(|message| message["role"] == "user").count();
-        for mut user_message in messages.split_off(messages.len() - user_count) {
-            append_user_content(messages, user_message["content"].take());
+        for user_message in messages.split_off(messages.len() - user_count) {
+            append_user_content(messages, move_name_into_content(user_message)["content"].take());
         }
         append_user_content(messages, SUMMARY_QUESTION.into());
         message["role"] = "assistant".into();

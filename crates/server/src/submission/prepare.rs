@@ -17,7 +17,9 @@ use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::parse::{CompletionRequest, Endpoint, Prompt};
 use crate::submission::choices::derive_choice_key;
-use crate::submission::compaction::{expand_summaries, is_retainable, limit_retained_messages, request_summary};
+use crate::submission::compaction::{
+    expand_summaries, is_retainable, limit_retained_messages, move_name_into_content, request_summary,
+};
 use crate::submission::next_turn::PendingConversation;
 use crate::submission::overflow::refuse_certain_overflow;
 use crate::submission::tokenize::join_token_texts;
@@ -120,8 +122,14 @@ impl CompletionRequest {
     fn prepare_compaction(&mut self, history: Vec<Value>) -> Vec<Value> {
         let mut retainable_messages = Vec::new();
         if let [Prompt::Chat(chat)] = &self.prompts[..] {
-            retainable_messages
-                .extend(history.iter().chain(&chat.messages).filter(|message| is_retainable(message)).cloned());
+            retainable_messages.extend(
+                history
+                    .iter()
+                    .chain(&chat.messages)
+                    .filter(|message| is_retainable(message))
+                    .cloned()
+                    .map(move_name_into_content),
+            );
         }
         self.prepend_history(history);
         if let [Prompt::Chat(chat)] = &mut self.prompts[..] {

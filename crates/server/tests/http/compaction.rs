@@ -173,3 +173,22 @@ async fn reasoning_tag_in_a_summary_or_an_earlier_response_stays_text() {
         }
     }
 }
+
+#[tokio::test]
+async fn retained_messages_keep_their_speakers() {
+    let server = start_server().await;
+    let mut input = Vec::from(
+        [("Examiner", "No."), ("Applicant", "Yes.")]
+            .map(|(name, text)| json!({"role": "user", "name": name, "content": text})),
+    );
+    let compaction = fetch_json(post_compaction(&server, json!({"input": input})), 200).await;
+    input.push(compaction["output"][2].clone());
+    for body in [
+        json!({"input": compaction["output"]}),
+        json!({"input": input}),
+        json!({"input": "When?", "previous_response_id": compaction["id"]}),
+    ] {
+        fetch_json(server.post_exactly(RESPONSES, body), 200).await;
+        assert!(server.get_prompt_text().starts_with("user:Examiner: No.\n\nApplicant: Yes.\n\nSummarize"));
+    }
+}

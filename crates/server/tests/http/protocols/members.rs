@@ -143,3 +143,24 @@ async fn deferred_tool_enters_the_prompt_when_a_result_refers_to_it() {
     fetch_json(server.post(MESSAGES, members), 200).await;
     assert_eq!(server.get_prompt_text(), "tool:|[The tool f is now available.];f");
 }
+
+#[tokio::test]
+async fn context_edit_that_keeps_all_reasoning_reaches_the_template() {
+    let template = "{{ messages[0].content }} {{ clear_thinking }} {{ preserve_thinking }}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    let edits = json!([{"type": "clear_thinking_20251015", "keep": "all"}]);
+    fetch_json(server.post(MESSAGES, json!({"context_management": {"edits": edits}})), 200).await;
+    assert_eq!(server.get_prompt_text(), "Hello False True");
+}
+
+#[tokio::test]
+async fn strict_flag_of_a_chat_tool_applies_beside_its_function_and_in_any_letter_case() {
+    let server = start_server().await;
+    let parameters = json!({"type": "object", "not": {"required": ["a"]}});
+    for tool in [
+        json!({"strict": true, "function": {"name": "f", "parameters": parameters}}),
+        json!({"function": {"name": "f", "parameters": parameters, "Strict": true}}),
+    ] {
+        fetch_error(server.post(CHAT, json!({"tools": [tool]})), 400, "unsupported_schema").await;
+    }
+}
