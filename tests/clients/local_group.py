@@ -141,7 +141,7 @@ def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
 
 
 def write_nginx_config(directory: Path, port: int, upstream_urls: Sequence[str]) -> Path:
-    """nginx cannot create temporary files, so a request fails if nginx buffers it on disk. Its logs are in `directory`."""
+    """nginx cannot create temporary files, so a request fails if nginx buffers it on disk."""
     upstream, location = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
     [server] = re.findall(r"server .*?;", upstream)
     servers = [server.replace("127.0.0.1:8080", url.removeprefix("http://")) for url in upstream_urls]
@@ -152,7 +152,8 @@ def write_nginx_config(directory: Path, port: int, upstream_urls: Sequence[str])
     path = directory / "nginx.conf"
     path.write_text(
         f"user {directory.owner()} {directory.group()}; daemon off; master_process off; pid nginx.pid; events {{}}"
-        f"http {{ access_log access.log; error_log error.log; {temporary_paths} {upstream.replace(server, ' '.join(servers))}"
+        f"http {{ access_log access.log; error_log error.log; {temporary_paths}"
+        f"{upstream.replace(server, ' '.join(servers))}"
         f"server {{ listen 127.0.0.1:{port}; {location} }} }}"
     )
     return path

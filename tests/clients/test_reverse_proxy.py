@@ -65,7 +65,7 @@ def test_another_host_name_is_refused(client: openai.OpenAI) -> None:
 
 @contextlib.contextmanager
 def start_failing_relay(node_url: str) -> Iterator[str]:
-    """Yields the URL of a relay to `node_url`. It drops the first response to each method but GET, like a node that dies."""
+    """Yields the URL of a relay that drops the first response to each method but GET, like a node that dies."""
     failed_methods = {"GET"}
 
     class Handler(http.server.BaseHTTPRequestHandler):

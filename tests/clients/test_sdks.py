@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -146,16 +147,15 @@ def no_restart_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group
 def gateway(
     shared_group: Group, no_restart_group: Group, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[openai.OpenAI]:
-    """A client of a LiteLLM proxy with the models `caldera` and `fragile`."""
+    """A client of a LiteLLM proxy with the configuration of docs/api.md, and the models `caldera` and `no-restart`."""
+    [config] = re.findall(r"```yaml\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
+    settings, separator, model = config.partition("model_list:\n")
     models = [
-        {
-            "model_name": name,
-            "litellm_params": {"model": "openai/caldera", "api_base": f"{group.get_url()}/v1", "api_key": "none"},
-        }
+        model.replace("name: caldera", f"name: {name}").replace("http://127.0.0.1:8080", group.get_url())
         for name, group in (("caldera", shared_group), ("no-restart", no_restart_group))
     ]
     config_path = tmp_path_factory.mktemp("litellm") / "config.yaml"
-    config_path.write_text(json.dumps({"model_list": models, "litellm_settings": {"enable_preview_features": True}}))
+    config_path.write_text("".join([settings, separator, *models]))
     port, master_key = reserve_port(), f"sk-{os.urandom(16).hex()}"
     command = [
         str(Path(sys.executable).with_name("litellm")),
@@ -186,7 +186,17 @@ def test_litellm_forwards_the_labels_of_every_api(group: Group, gateway: openai.
     assert deleted_counts == dict.fromkeys(bodies, 1)
 
 
-@pytest.mark.parametrize("path", ["/chat/completions", "/responses"])
+def test_litellm_forwards_the_documents_of_the_messages_api(group: Group, gateway: openai.OpenAI) -> None:
+    document = {"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": LONG_REPLY_PROMPT}}
+    messages = [{"role": "user", "content": [document, {"type": "text", "text": "Summarize it."}]}]
+    body = {"model": "caldera", "messages": messages, "max_tokens": 1}
+    message: Any = gateway.post("/v1/messages", body=body, cast_to=object)
+    expected: Any = group.create_client().post("/messages/count_tokens", body=body, cast_to=object)
+    usage = message["usage"]
+    assert usage["input_tokens"] + usage.get("cache_read_input_tokens", 0) == expected["input_tokens"]
+
+
+@pytest.mark.parametrize("path", ["/chat/completions", "/responses", "/v1/messages"])
 @pytest.mark.parametrize("is_streamed", [False, True])
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_litellm_repeats_no_cancelled_or_deleted_call(
@@ -195,8 +205,13 @@ def test_litellm_repeats_no_cancelled_or_deleted_call(
     # LiteLLM repeats a stream only before its first token. The unique start prevents a cache hit.
     matter = os.urandom(8).hex()
     messages = [{"role": "user", "content": matter + LONG_REPLY_PROMPT * 400}]
-    body = {"model": "caldera", "stream": is_streamed, "metadata": {"matter": matter}}
-    body["input" if path == "/responses" else "messages"] = messages
+    labels = {"metadata": {"matter": matter}}
+    members: dict[str, Any] = {
+        "/chat/completions": {"messages": messages},
+        "/responses": {"input": messages},
+        "/v1/messages": {"messages": messages, "max_tokens": 99, "extra_body": labels},
+    }
+    body = {"model": "caldera", "stream": is_streamed} | labels | members[path]
     client = group.create_client()
 
     def list_statuses() -> dict[str, str]:
@@ -222,7 +237,7 @@ def test_litellm_repeats_no_cancelled_or_deleted_call(
         while not call.done():
             client.delete(f"/requests?metadata[matter]={matter}", cast_to=object)
     assert statuses == ({} if is_deleted else {request_id: "cancelled"})
-    assert ("request_deleted" if is_deleted else "request_cancelled") in call.result()
+    assert f"(request {request_id}, last delivered index -1)" in call.result()
     # A cooldown of the deployment would give status 429.
     gateway.chat.completions.create(model="caldera", messages=LONG_REPLY_MESSAGES, max_tokens=1)
 
