@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::failover::{start_site, wait_until_reduced};
+use crate::failover::start_site;
 use crate::keys::get_key_file;
 use crate::site::*;
 
@@ -103,7 +103,6 @@ fn failed_change_on_a_stopped_node_undoes_no_confirmed_grant() {
         .iter()
         .for_each(|arguments| _ = create_key(&site, 0, &format!("{arguments} --name ws0")));
     site.stop_node(2, Signal::KILL);
-    wait_until_reduced(&site, 2);
     for (failed_command, owner) in [("grant", "alice"), ("withdraw", "bob")] {
         get_text(site.run_on_machine(2, &format!("keys {failed_command} {owner} team --name ws2")), false);
         run_command(&site, &format!("keys grant {owner} team --name ws0"));

@@ -114,7 +114,7 @@ async fn long_prompt_is_refused_with_both_counts() {
 
 #[tokio::test]
 async fn huge_prompt_is_refused_early_unless_the_template_drops_it() {
-    let template = "{% for message in messages if message.role == 'user' %}{{ message.content | trim }}{% endfor %}";
+    let template = "{% for message in messages %}{{ message.content.split('</think>')[-1] | trim }}{% endfor %}";
     let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
     let text = "é≤".repeat(2 * CONTEXT_LENGTH);
     let messages = json!([{"role": "user", "content": [{"type": "text", "text": text}]}]);
@@ -123,8 +123,9 @@ async fn huge_prompt_is_refused_early_unless_the_template_drops_it() {
         let error = fetch_error(request, 400, "context_length_exceeded").await;
         assert!(error["message"].as_str().unwrap().contains("more than 13"), "{error}");
     }
+    let reasoning = format!("<think>{text}</think>");
     let padded_text = format!("Hello{}", " ".repeat(text.len()));
-    let messages = json!([{"role": "assistant", "content": text}, {"role": "user", "content": padded_text}]);
+    let messages = json!([{"role": "assistant", "content": reasoning}, {"role": "user", "content": padded_text}]);
     assert_eq!(fetch_json(server.post(CHAT, json!({"messages": messages})), 200).await["usage"]["prompt_tokens"], 5);
 }
 
