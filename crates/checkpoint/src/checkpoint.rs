@@ -19,6 +19,7 @@ use crate::part::ModelPart;
 use crate::roles::ModelTensors;
 use crate::row_source::RowSource;
 use crate::tensor::Tensor;
+use crate::text_files::TextFiles;
 use crate::transformers;
 use crate::zero_tail::verify_file_tails;
 
@@ -28,11 +29,11 @@ pub struct OpenOptions {
     pub quantize: Option<WeightType>,
 }
 
-#[derive(Clone, Copy)]
-pub enum TokenizerSource<'a> {
-    Gguf(&'a Metadata),
-    /// A directory with `tokenizer.json` and its companion files.
-    Directory(&'a Path),
+#[derive(Clone)]
+pub enum TokenizerSource {
+    Gguf(Arc<Metadata>),
+    /// `tokenizer.json` and its companion files.
+    Directory(Arc<TextFiles>),
 }
 
 /// What a format's reader produces.
@@ -44,7 +45,7 @@ pub(crate) struct ModelFiles {
     pub prediction_model: Option<BoundModel>,
     /// Every file that determines the logits, in a fixed order.
     pub files: Vec<Arc<SourceFile>>,
-    pub metadata: Option<Metadata>,
+    pub tokenizer: TokenizerSource,
     /// Whether release 0.4.0 computed other logits from the same files. Requests that it saved must not continue.
     pub is_reinterpreted: bool,
 }
@@ -72,7 +73,7 @@ impl ModelFiles {
         let has_padded_job = !(job_row_count * embedding.get_row_byte_count()).is_multiple_of(64);
         has_padded_job && embedding.row_count > job_row_count
             || self.config.get_latent_norm_epsilon() != crate::attention::LatentConfig::NORM_EPSILON
-            || self.metadata.as_ref().is_some_and(|metadata| gguf::has_corrected_schedule(metadata, &self.config))
+            || matches!(&self.tokenizer, TokenizerSource::Gguf(metadata) if gguf::has_corrected_schedule(metadata, &self.config))
     }
 }
 
@@ -87,7 +88,7 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Opens a GGUF file, any part of a split GGUF file, a safetensors directory or a generated model. Reads only the
-    /// headers and the last rows of each file.
+    /// headers, the tokenizer and the last rows of each file.
     pub fn open(path: impl AsRef<Path>, options: OpenOptions) -> Result<Self> {
         let checkpoint = Self::open_files(path.as_ref(), options, WeightContent::Weights)?;
         verify_file_tails(&checkpoint)?;
@@ -143,16 +144,16 @@ impl Checkpoint {
         let (content_hash, digests) = self.get_digests(cache_directory)?;
         let mut manifest = Manifest::new(self.model.name.clone(), content_hash);
         self.model.files.iter().zip(digests).try_for_each(|(file, digest)| manifest.add_file(file, digest))?;
-        if let TokenizerSource::Directory(directory) = self.get_tokenizer_source() {
-            manifest.add_text_files(directory)?;
+        if let TokenizerSource::Directory(text_files) = &self.model.tokenizer {
+            manifest.text_files.clone_from(&text_files.contents);
         }
         Ok(manifest)
     }
 
-    /// Opens a model without its files, and keeps those of its tokenizer in `directory`. Reads of tensors need
-    /// [`Self::with_row_source`].
-    pub fn open_manifest(manifest: &Manifest, directory: &Path, options: OpenOptions) -> Result<Self> {
-        manifest.write_text_files(directory)?;
+    /// Opens a model without its files. Reads of tensors need [`Self::with_row_source`].
+    pub fn open_manifest(manifest: &Manifest, options: OpenOptions) -> Result<Self> {
+        // The path only selects an entry of the manifest, and appears in error messages.
+        let directory = Path::new("manifest");
         let gguf_file = manifest.files.first().filter(|_| manifest.text_files.is_empty());
         let path = gguf_file.map_or_else(|| directory.to_owned(), |file| directory.join(&file.name));
         let mut checkpoint = Self::open_files(&path, options, WeightContent::Excerpts(manifest))?;
@@ -175,6 +176,23 @@ impl Checkpoint {
     /// Returns false if the model was opened from its manifest.
     pub fn has_files(&self) -> bool {
         self.model.files.iter().all(|file| !file.source.is_excerpt())
+    }
+
+    /// Returns false if a file was deleted, unmounted, replaced or modified, so that a restart would not open this model.
+    pub fn are_files_at_path(&self) -> bool {
+        self.has_files()
+            && self.model.files.iter().all(|file| file.source.is_at_path())
+            && self.verify_unchanged().is_ok()
+    }
+
+    /// Returns a value that changes when one of the model's files is written, but not when its disk damages it.
+    pub fn hash_modification_times(&self) -> [u8; 32] {
+        let mut times = Vec::from_iter(self.model.files.iter().filter_map(|file| file.source.get_modification_time()));
+        if let TokenizerSource::Directory(text_files) = &self.model.tokenizer {
+            times.extend(&text_files.modification_times);
+        }
+        let bytes = times.into_iter().flat_map(<[i64; 2]>::from).flat_map(i64::to_le_bytes);
+        blake3::hash(&Vec::from_iter(bytes)).into()
     }
 
     /// Returns each tensor once, those of the multi-token-prediction layer included.
@@ -220,7 +238,7 @@ impl Checkpoint {
             tensors,
             prediction_model: None,
             files: self.model.files.clone(),
-            metadata: self.model.metadata.clone(),
+            tokenizer: self.model.tokenizer.clone(),
             is_reinterpreted: self.model.is_reinterpreted,
         };
         Self::new(&self.path, self.options, model)
@@ -243,8 +261,8 @@ impl Checkpoint {
         &self.model.tensors
     }
 
-    pub fn get_tokenizer_source(&self) -> TokenizerSource<'_> {
-        self.model.metadata.as_ref().map_or(TokenizerSource::Directory(&self.path), TokenizerSource::Gguf)
+    pub fn get_tokenizer_source(&self) -> &TokenizerSource {
+        &self.model.tokenizer
     }
 
     /// Returns the total size of the model's files.
@@ -254,7 +272,8 @@ impl Checkpoint {
 
     /// Returns a hash of the quantization option and of every byte of the weight and configuration files.
     ///
-    /// A file is read again only if `cache_directory` has no entry for its size, inode, mtime and ctime.
+    /// A file is read again only if `cache_directory` has no entry for its file system, size, inode, mtime and ctime,
+    /// or if it is in a read-only image.
     pub fn get_content_hash(&self, cache_directory: Option<&Path>) -> Result<[u8; 32]> {
         Ok(self.get_digests(cache_directory)?.0)
     }

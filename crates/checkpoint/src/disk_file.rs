@@ -1,6 +1,6 @@
 //! An open model file on disk, and its identity.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -10,7 +10,7 @@ use crate::error::{CheckpointError, Result, ensure};
 use crate::file::{ByteSource, Digest};
 use crate::hash::{get_file_digest, get_file_sha256};
 
-/// The attributes that change whenever a file's content does.
+/// The attributes that change whenever the content of a file of one writable file system does.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct FileIdentity {
     pub inode: u64,
@@ -38,7 +38,7 @@ pub(crate) struct DiskFile {
     pub path: PathBuf,
     pub identity: FileIdentity,
     pub checksums: BlockChecksums,
-    file: File,
+    pub file: File,
 }
 
 impl DiskFile {
@@ -89,6 +89,16 @@ impl ByteSource for DiskFile {
 
     fn get_sha256(&self, cache_directory: Option<&Path>) -> Result<Digest> {
         get_file_sha256(self, cache_directory)
+    }
+
+    fn get_modification_time(&self) -> Option<(i64, i64)> {
+        Some(self.identity.mtime)
+    }
+
+    fn is_at_path(&self) -> bool {
+        let get_inode = |status: Metadata| (status.dev(), status.ino());
+        let inodes = [self.path.metadata(), self.file.metadata()].map(|status| status.map(get_inode));
+        matches!(inodes, [Ok(path_inode), Ok(open_inode)] if path_inode == open_inode)
     }
 
     /// Compares size and mtime only, because creating or removing a link to an open file changes its ctime.

@@ -12,6 +12,7 @@ use sha2::{Digest as _, Sha256};
 use crate::disk_file::{DiskFile, FileIdentity};
 use crate::error::Result;
 use crate::file::{ByteSource, Digest};
+use crate::file_system::get_file_system_id;
 use crate::parallel::{get_core_count, run_in_parallel};
 
 /// Part of the hash's definition: a file's digest is the BLAKE3 hash of the BLAKE3 hashes of its chunks.
@@ -55,7 +56,9 @@ fn get_cached_digest(
     extension: &str,
     compute_digest: impl FnOnce() -> Result<Digest>,
 ) -> Result<Digest> {
-    let Some(cache_directory) = cache_directory else {
+    // An entry is only an optimization, so a file system that cannot be identified gets none.
+    let find_file_system = |directory| Some((directory, get_file_system_id(&file.file).ok()??));
+    let Some((cache_directory, file_system_id)) = cache_directory.and_then(find_file_system) else {
         return compute_digest();
     };
     let absolute_path = file.path.canonicalize().unwrap_or_else(|_| file.path.clone());
@@ -63,7 +66,7 @@ fn get_cached_digest(
     let entry_path = cache_directory.join(format!("{}.{extension}", &path_hash[..32]));
     if let Ok(entry) = fs::read(&entry_path)
         && let Some((content, tag)) = entry.split_last_chunk()
-        && *tag == compute_entry_tag(content, &file.identity)
+        && *tag == compute_entry_tag(content, file_system_id, &file.identity)
         && let Some((digest, checksums)) = content.split_first_chunk()
     {
         file.verify_checksums(0, checksums.as_chunks().0.iter().copied().map(u64::from_le_bytes))?;
@@ -71,7 +74,7 @@ fn get_cached_digest(
     }
     wait_for_timestamp_tick(&file.identity);
     let digest = compute_digest()?;
-    if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, file)) {
+    if let Err(error) = write_entry(cache_directory, &entry_path, &encode_entry(&digest, file_system_id, file)) {
         tracing::warn!("cannot cache the model hash in {}: {error}", cache_directory.display());
     }
     Ok(digest)
@@ -97,17 +100,17 @@ fn compute_file_digest(file: &DiskFile, hashed_byte_count: &AtomicU64) -> Result
 }
 
 /// An entry is the digest, the checksum of each block, and a tag. Every block of `file` must have been read.
-fn encode_entry(digest: &Digest, file: &DiskFile) -> Vec<u8> {
+fn encode_entry(digest: &Digest, file_system_id: u64, file: &DiskFile) -> Vec<u8> {
     let mut entry = digest.to_vec();
     entry.extend(file.checksums.list_checksums().flat_map(u64::to_le_bytes));
-    entry.extend(compute_entry_tag(&entry, &file.identity));
+    entry.extend(compute_entry_tag(&entry, file_system_id, &file.identity));
     entry
 }
 
-/// The tag binds an entry to the identity, so stale and corrupt entries both mismatch.
-fn compute_entry_tag(content: &[u8], identity: &FileIdentity) -> Digest {
+/// The tag binds an entry to the file system and the identity, so stale and corrupt entries both mismatch.
+fn compute_entry_tag(content: &[u8], file_system_id: u64, identity: &FileIdentity) -> Digest {
     let mut hasher = blake3::Hasher::new_derive_key("caldera file digest entry v2");
-    hasher.update(content).update(format!("{identity:?}").as_bytes()).finalize().into()
+    hasher.update(content).update(format!("{file_system_id} {identity:?}").as_bytes()).finalize().into()
 }
 
 fn write_entry(cache_directory: &Path, entry_path: &Path, entry: &[u8]) -> io::Result<()> {

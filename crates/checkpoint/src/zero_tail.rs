@@ -1,13 +1,12 @@
 //! Detects a file that has its full size but ends in zeros, as an interrupted copy into a preallocated file does.
 
-use std::collections::BTreeMap;
-use std::path::Path;
-
 use serde_json::Value;
+use std::collections::BTreeMap;
 
 use crate::checkpoint::{Checkpoint, TokenizerSource};
 use crate::error::{Result, ensure};
 use crate::tensor::Tensor;
+use crate::text_files::TextFiles;
 
 /// Publishers pad vocabularies and MLP widths with zero rows, by at most one row in this many.
 const ROWS_PER_PADDING_ROW: usize = 16;
@@ -88,7 +87,7 @@ fn has_zero_tail(tensor: &Tensor, row_count: usize) -> Result<bool> {
 fn find_last_used_token(checkpoint: &Checkpoint) -> Result<Option<usize>> {
     let metadata = match checkpoint.get_tokenizer_source() {
         TokenizerSource::Gguf(metadata) => metadata,
-        TokenizerSource::Directory(directory) => return Ok(find_last_directory_token(directory)),
+        TokenizerSource::Directory(files) => return Ok(find_last_directory_token(files)),
     };
     let token_types = metadata.get_integers("tokenizer.ggml.token_type")?.unwrap_or_default();
     let stop_id = metadata.get_count("tokenizer.ggml.eos_token_id")?.unwrap_or(0);
@@ -96,11 +95,11 @@ fn find_last_used_token(checkpoint: &Checkpoint) -> Result<Option<usize>> {
 }
 
 /// Ignores unreadable files, which the loader of the tokenizer reports.
-fn find_last_directory_token(directory: &Path) -> Option<usize> {
-    let read_text = |name| std::fs::read_to_string(directory.join(name)).unwrap_or_default();
+fn find_last_directory_token(files: &TextFiles) -> Option<usize> {
+    let read_text = |name| files.get_text(name).ok().flatten().unwrap_or_default();
     let [tokenizer, config, generation_config]: [Value; 3] =
         ["tokenizer.json", "config.json", "generation_config.json"]
-            .map(|name| read_text(name).trim_start_matches('\u{feff}').parse().unwrap_or_default());
+            .map(|name| read_text(name).parse().unwrap_or_default());
     let word_ids = tokenizer["model"]["vocab"].as_object().into_iter().flatten().filter_map(|(_, id)| id.as_u64());
     let last_word_id =
         word_ids.max().or_else(|| (read_text("tiktoken.model").lines().count() as u64).checked_sub(1))?;

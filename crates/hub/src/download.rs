@@ -74,18 +74,41 @@ impl RepositoryCache {
     }
 }
 
+/// `partial_copy` has every required file, and may lack companion files.
 pub(crate) fn download_model(
     reference: &ModelReference,
     content: Content,
     cache: &RepositoryCache,
     options: &HubOptions,
+    partial_copy: Option<PathBuf>,
 ) -> Result<PathBuf> {
     let client = HubClient::new(&reference.repository, options)?;
     let commit = cache.read_commit().map_or_else(|| client.get_commit(), Ok)?;
-    let files = client.list_files(&commit)?;
+    let files = match (client.list_files(&commit), &partial_copy) {
+        (Err(error), Some(path)) => {
+            eprintln!("Using {}, which may lack a chat template or sampling defaults: {error}", path.display());
+            return Ok(path.clone());
+        }
+        (files, _) => files?,
+    };
     let small_files = reference.select_small_files(&files)?;
+    let is_complete = |path: &PathBuf| small_files.iter().all(|file| path.join(&file.path).exists());
+    // A complete copy only gets the records of absent files, so it may be read-only.
+    let complete_copy = partial_copy.filter(is_complete);
+    download_files(reference, content, cache, &client, &commit, &files).or_else(|error| complete_copy.ok_or(error))
+}
 
-    let (directory, absence_directory) = (&cache.directory, cache.get_absence_directory(&commit));
+fn download_files(
+    reference: &ModelReference,
+    content: Content,
+    cache: &RepositoryCache,
+    client: &HubClient,
+    commit: &str,
+    files: &[RemoteFile],
+) -> Result<PathBuf> {
+    let small_files = reference.select_small_files(files)?;
+
+    let (directory, absence_directory) = (&cache.directory, cache.get_absence_directory(commit));
     for path in [&directory.join("blobs"), &directory.join("refs"), &absence_directory] {
         fs::create_dir_all(path).map_err(convert_io_error(path))?;
     }
@@ -94,19 +117,19 @@ pub(crate) fn download_model(
     let _lock =
         File::create(&lock_path).and_then(|file| file.lock().map(|()| file)).map_err(convert_io_error(&lock_path))?;
 
-    let mut snapshot = cache.get_snapshot(&commit);
-    cache.add_files(&client, &commit, &small_files, &snapshot)?;
+    let mut snapshot = cache.get_snapshot(commit);
+    cache.add_files(client, commit, &small_files, &snapshot)?;
     for name in COMPANION_NAMES.into_iter().filter(|&name| files.iter().all(|file| file.path != name)) {
         write_file(&absence_directory.join(name), &[])?;
     }
     if content == Content::Weights {
-        cache.add_files(&client, &commit, &reference.select_weight_files(&files, &snapshot)?, &snapshot)?;
+        cache.add_files(client, commit, &reference.select_weight_files(files, &snapshot)?, &snapshot)?;
     } else if !reference.has_required_files(&snapshot, content) {
-        let weight_files = reference.select_weight_files(&files, &snapshot)?;
-        snapshot = cache.get_header_snapshot(&commit);
-        cache.add_files(&client, &commit, &small_files, &snapshot)?;
+        let weight_files = reference.select_weight_files(files, &snapshot)?;
+        snapshot = cache.get_header_snapshot(commit);
+        cache.add_files(client, commit, &small_files, &snapshot)?;
         for file in weight_files.iter().filter(|file| !snapshot.join(&file.path).exists()) {
-            write_file(&snapshot.join(&file.path), &download_header(&client, &commit, file)?)?;
+            write_file(&snapshot.join(&file.path), &download_header(client, commit, file)?)?;
         }
     }
     write_file(&directory.join("refs/main"), commit.as_bytes())?;

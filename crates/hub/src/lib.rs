@@ -35,6 +35,7 @@ fn convert_io_error(path: &Path) -> impl Fn(io::Error) -> HubError {
     move |cause| HubError::Io { path: path.to_owned(), cause }
 }
 
+#[derive(Clone)]
 pub struct HubOptions {
     pub endpoint: String,
     pub token: Option<String>,
@@ -117,13 +118,6 @@ pub fn fetch_model(reference: &str, content: Content, options: &HubOptions) -> R
         _ => {}
     }
     // The blocking HTTP client must not run on a thread of an asynchronous runtime.
-    let outcome =
-        std::thread::scope(|scope| scope.spawn(|| download_model(&reference, content, &cache, options)).join());
-    match (outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)), cached_model) {
-        (Err(error), Some((path, _))) => {
-            eprintln!("Using {}, which may lack a chat template or sampling defaults: {error}", path.display());
-            Ok(path)
-        }
-        (outcome, _) => outcome,
-    }
+    let download = || download_model(&reference, content, &cache, options, cached_model.map(|(path, _)| path));
+    std::thread::scope(|scope| scope.spawn(download).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -100,13 +100,17 @@ impl ModelEntries {
         self.open_models(|_, entry| entry.find_files(self.has_peers).map(|path| entry.open_files(&path)).transpose())
     }
 
-    /// Like `open_files`, but a model may also come from its saved manifest, without weights. It writes only to
-    /// `temporary_directory`.
-    pub fn describe_models(&self, temporary_directory: &Path) -> Result<Option<NodeModels>> {
-        self.open_models(|index, entry| match entry.find_files(self.has_peers) {
+    /// Like `open_files`, but a model may also come from its saved manifest, without weights.
+    pub fn describe_models(&self) -> Result<Option<NodeModels>> {
+        self.open_models(|_, entry| match entry.find_files(self.has_peers) {
             Some(path) => entry.open_files(&path).map(Some),
-            None => Ok(entry.options.describe_saved_model(&temporary_directory.join(index.to_string())).map(Arc::new)),
+            None => Ok(entry.options.describe_saved_model().map(Arc::new)),
         })
+    }
+
+    /// Downloads the chat template and the sampling defaults of each cached `hf:` model that lacks them.
+    pub(crate) fn complete_cached_models(&self) -> Result<()> {
+        self.entries.iter().try_for_each(ModelEntry::complete_cached_model)
     }
 
     /// Blocks until each model is on this node or a peer offers it. The slices of the result may still be missing.
@@ -128,17 +132,31 @@ impl ModelEntry {
         HubOptions::with_default_directory(&self.options.cache_directory.join("huggingface"))
     }
 
+    /// Returns the first cache that has the weights of `reference`, and their path. It makes no connection.
+    fn find_hub_cache(&self, reference: &str) -> Option<(HubOptions, PathBuf)> {
+        HubOptions::from_environment().into_iter().chain([self.get_hub_options()]).find_map(|options| {
+            let path = fetch_model(reference, Content::Weights, &HubOptions { is_offline: true, ..options.clone() });
+            Some((options, path.ok()?))
+        })
+    }
+
+    /// Another program that shares the cache may have fetched only the files that it needs.
+    fn complete_cached_model(&self) -> Result<()> {
+        let Some(reference) = self.get_hub_reference() else { return Ok(()) };
+        let Some((options, path)) = self.find_hub_cache(reference) else { return Ok(()) };
+        let result = fetch_model(reference, Content::Weights, &options).map(drop);
+        result.with_context(|| format!("{} lacks files of hf:{reference}", path.display()))
+    }
+
     /// A path that cannot be examined counts as present, so that opening it reports the cause.
     fn find_files(&self, has_peers: bool) -> Option<PathBuf> {
         if let Some(reference) = self.get_hub_reference() {
-            let mut caches = HubOptions::from_environment().into_iter().chain([self.get_hub_options()]);
-            return caches.find_map(|options| {
-                fetch_model(reference, Content::Weights, &HubOptions { is_offline: true, ..options }).ok()
-            });
+            return self.find_hub_cache(reference).map(|(_, path)| path);
         }
         let is_empty_directory = self.location.read_dir().is_ok_and(|mut entries| entries.next().is_none());
         let is_absent = is_empty_directory || matches!(self.location.try_exists(), Ok(false));
-        (!is_absent || !has_peers || is_generated_model(&self.location)).then(|| self.location.clone())
+        let can_have_slices = || has_peers || self.options.describe_saved_model().is_some();
+        (!is_absent || is_generated_model(&self.location) || !can_have_slices()).then(|| self.location.clone())
     }
 
     fn open_files(&self, path: &Path) -> Result<Arc<Checkpoint>> {
@@ -168,6 +186,7 @@ impl ModelEntry {
         let mut download_failure: Option<(String, Instant)> = None;
         loop {
             if let Some(path) = self.find_files(has_peers) {
+                self.complete_cached_model()?;
                 reporter.set_problem(None);
                 let checkpoint = self.open_files(&path)?;
                 // The other model may be on a node that waits for this one.

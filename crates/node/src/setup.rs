@@ -127,7 +127,10 @@ impl Setup {
             |settings: &Settings| (settings.time_zone.clone(), settings.template_date.clone(), settings.sampling);
         let text_model = match select_text_settings(&plan.settings) == select_text_settings(&self.plan.settings) {
             true => Arc::clone(&self.text_model),
-            false => Arc::new(plan.load_text_model()?),
+            false => {
+                let options = plan.settings.get_text_options().map_err(anyhow::Error::msg)?;
+                Arc::new(self.text_model.reload(&plan.checkpoint, options)?)
+            }
         };
         Ok((Self { config, plan: Arc::new(plan), text_model, content_hash: self.content_hash }, needs_new_rank))
     }

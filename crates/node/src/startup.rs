@@ -13,7 +13,7 @@ use crate::models::{ModelEntries, NodeModels, create_share};
 use crate::observer::Observer;
 use crate::plan::NodePlan;
 
-/// The failure of a node that runs on slices, when a peer has a later version of the model. Also that of a node that
+/// The failure of a node that runs on slices, when the operator has replaced the model. Also that of a node that
 /// has missed `caldera apply`, and cannot make the change while it runs.
 #[derive(Debug, thiserror::Error)]
 #[error("the model or the configuration has changed, so this node must restart")]
@@ -35,6 +35,7 @@ impl NodePlanner {
     pub fn new(config: ClusterConfig, rank: usize, observer: Arc<Observer>) -> Result<Self> {
         let mut planner =
             Self { entries: ModelEntries::new(&config, rank)?, config, rank, observer, planned_node: None };
+        planner.entries.complete_cached_models()?;
         planner.planned_node = planner.entries.open_files()?.map(|models| planner.plan_node(models)).transpose()?;
         Ok(planner)
     }

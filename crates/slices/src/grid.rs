@@ -51,6 +51,14 @@ pub struct SliceLocation {
     offset: u64,
 }
 
+impl SliceLocation {
+    /// Yields this slice's part of each of its rows. `rows` are whole rows of its tensor, from `first_row` on.
+    fn select_rows<'a>(&self, rows: &'a [u8], first_row: usize) -> impl Iterator<Item = &'a [u8]> {
+        let rows = rows.chunks_exact(self.row_byte_count).skip(self.rows.start - first_row);
+        rows.take(self.rows.len()).map(|row| &row[self.bytes.clone()])
+    }
+}
+
 pub struct SliceGrid {
     /// A hash of the model's content and of the grid.
     pub id: u64,
@@ -178,15 +186,25 @@ impl SliceGrid {
 
     /// Appends the record of `slice`. `rows` are whole rows of its tensor, from `first_row` on.
     pub fn append_record(&self, slice: u32, rows: &[u8], first_row: usize, records: &mut Vec<u8>) {
-        let (location, start) = (self.locate_slice(slice), records.len());
-        let rows = rows.chunks_exact(location.row_byte_count).skip(location.rows.start - first_row);
-        rows.take(location.rows.len()).for_each(|row| records.extend_from_slice(&row[location.bytes.clone()]));
+        let start = records.len();
+        self.locate_slice(slice).select_rows(rows, first_row).for_each(|row| records.extend_from_slice(row));
         records.extend(self.compute_checksum(slice, &records[start..]));
     }
 
-    /// Yields each slice of `run` with its rows and its checksum.
-    fn list_records<'a>(&self, run: &'a Run) -> impl Iterator<Item = (u32, SliceLocation, &'a [u8], &'a [u8])> {
-        run.slices.clone().scan(run.records.as_slice(), |rest, slice| {
+    /// Returns whether `records` starts with the data of `slices`. The other arguments are those of `append_record`.
+    pub fn compare_records(&self, slices: Range<u32>, records: &[u8], rows: &[u8], first_row: usize) -> bool {
+        self.list_records(slices, records).all(|(_, location, data, _)| {
+            data.chunks_exact(location.bytes.len()).eq(location.select_rows(rows, first_row))
+        })
+    }
+
+    /// Yields each of `slices` with its rows and its checksum.
+    fn list_records<'a>(
+        &self,
+        slices: Range<u32>,
+        records: &'a [u8],
+    ) -> impl Iterator<Item = (u32, SliceLocation, &'a [u8], &'a [u8])> {
+        slices.scan(records, |rest, slice| {
             let location = self.locate_slice(slice);
             let [data, checksum] = [location.rows.len() * location.bytes.len(), CHECKSUM_BYTE_COUNT]
                 .map(|byte_count| rest.split_off(..byte_count).expect("a run has all its records"));
@@ -195,7 +213,7 @@ impl SliceGrid {
     }
 
     pub fn find_damaged_slices(&self, run: &Run) -> SliceSet {
-        let records = self.list_records(run);
+        let records = self.list_records(run.slices.clone(), &run.records);
         records
             .filter_map(|(slice, _, data, checksum)| (self.compute_checksum(slice, data) != checksum).then_some(slice))
             .collect()
@@ -203,7 +221,7 @@ impl SliceGrid {
 
     /// Copies the parts of `run` in `rows` to `output`, which has those rows of the tensor.
     pub fn copy_rows(&self, run: &Run, rows: &Range<usize>, output: &mut [u8]) {
-        for (_, location, data, _) in self.list_records(run) {
+        for (_, location, data, _) in self.list_records(run.slices.clone(), &run.records) {
             let first_row = rows.start.max(location.rows.start);
             let sources = data.chunks_exact(location.bytes.len()).skip(first_row - location.rows.start);
             let targets = output.chunks_exact_mut(location.row_byte_count).skip(first_row - rows.start);

@@ -9,6 +9,7 @@ mod fetch;
 pub mod fuzzing;
 mod grid;
 mod maintenance;
+mod manifests;
 mod model_slices;
 mod protocol;
 mod provider;
@@ -21,8 +22,9 @@ mod store;
 mod tests;
 
 pub use context::{Connection, Peers, ProblemReporter, SliceStatus};
+pub use manifests::ModelOptions;
 pub use provider::{Discovery, ModelProvider};
-pub use revision::{ModelOptions, ModelSettings};
+pub use revision::ModelSettings;
 pub use service::SliceService;
 pub use share::Share;
 

@@ -12,7 +12,8 @@ use crate::context::ProblemReporter;
 use crate::grid::SliceSet;
 use crate::model_slices::ModelSlices;
 use crate::protocol::{Offer, Query};
-use crate::provider::ModelProvider;
+use crate::provider::{ModelProvider, list_revisions};
+use crate::store::SliceStore;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -24,8 +25,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 struct Maintenance {
     provider: Arc<ModelProvider>,
     slices: Arc<ModelSlices>,
-    /// By name: `Peers::get_process_id` at the peer's last offer, and whether it was a source.
-    known_peers: BTreeMap<String, (u64, bool)>,
+    /// By name, the `Peers::get_process_id` of each peer at the time of `offers`.
+    process_ids: BTreeMap<String, Option<u64>>,
+    offers: BTreeMap<String, Offer>,
+    has_deleted_other_revisions: bool,
     next_scrubbed_slice: u32,
     scrub_start: Instant,
 }
@@ -44,7 +47,9 @@ pub fn spawn_maintenance(provider: Arc<ModelProvider>, source: Option<Arc<Checkp
         let mut maintenance = Maintenance {
             provider,
             slices,
-            known_peers: BTreeMap::new(),
+            process_ids: BTreeMap::new(),
+            offers: BTreeMap::new(),
+            has_deleted_other_revisions: false,
             next_scrubbed_slice: 0,
             scrub_start: Instant::now(),
         };
@@ -67,17 +72,16 @@ pub fn spawn_maintenance(provider: Arc<ModelProvider>, source: Option<Arc<Checkp
 impl Maintenance {
     /// Returns whether the thread continues.
     fn run_tick(&mut self, reporter: &ProblemReporter) -> Result<bool> {
-        if let Some(name) = self.find_later_revision() {
-            tracing::warn!(
-                "{name} has a later version of {}, which replaces this node's slices",
-                self.provider.options.settings.name
-            );
+        if !self.slices.is_source() && self.update_offers() && self.save_replacement() {
+            tracing::warn!("this node changes to another version of {}", self.provider.options.settings.name);
             (self.provider.handle_replacement)();
             return Ok(false);
         }
-        let context = &self.provider.context;
-        let is_source = |name: &String| self.known_peers.get(name).is_some_and(|&(_, is_source)| is_source);
-        if self.slices.is_source() && context.list_peer_names().iter().all(is_source) {
+        if self.slices.is_source() && self.all_nodes_have_files() {
+            // Until then, the slices of another revision may be the only copy of a model that works.
+            if !self.provider.context.peers.is_serving() {
+                return Ok(true);
+            }
             tracing::info!("every node has the model's files, so this node deletes its slices");
             return self.provider.delete_source_slices(&self.slices).map(|()| false);
         }
@@ -86,34 +90,69 @@ impl Maintenance {
         self.scrub_next_slices()?;
         slices.fetch_missing_slices(reporter, &|| false)?;
         drop(guard);
-        // Until then, another node may need the slices of an earlier share.
+        // Until then, another node may need the slices of an earlier share, and the operator those of another revision.
         if slices.context.peers.is_group_complete() {
             slices.delete_unused_slices()?;
+            if !self.has_deleted_other_revisions {
+                self.provider.options.delete_manifests(Some(&slices.revision.digest))?;
+                slices.stores.iter().for_each(SliceStore::delete_unused_files);
+                self.has_deleted_other_revisions = true;
+            }
         }
         Ok(true)
     }
 
-    /// Asks each peer that has started since its last offer. Returns one whose revision must replace this node's.
-    fn find_later_revision(&mut self) -> Option<String> {
-        let (ModelProvider { context, options, .. }, own) = (&*self.provider, &self.slices.revision);
-        let get_entry = |name: String| context.peers.get_process_id(&name).map(|id| (name, id));
-        let process_ids: BTreeMap<_, _> = context.list_peer_names().into_iter().filter_map(get_entry).collect();
-        self.known_peers.retain(|name, (id, _)| process_ids.get(name) == Some(id));
-        let names = Vec::from_iter(process_ids.keys().filter(|&name| !self.known_peers.contains_key(name)).cloned());
-        let offers =
-            context.query_peers(&names, options.is_draft, &Query::Offer { is_from_source: self.slices.is_source() });
-        for (name, offer) in &offers {
-            let is_source = match offer {
-                Offer::Preparing => continue,
-                Offer::Absent { .. } => false,
-                Offer::Unrequested => true,
-                Offer::Ready { is_source, .. } => *is_source,
-            };
-            self.known_peers.insert(name.clone(), (process_ids[name], is_source));
+    /// Asks the peers again unless this node serves and none has restarted. Returns whether it has asked.
+    fn update_offers(&mut self) -> bool {
+        let ModelProvider { context, options, .. } = &*self.provider;
+        let get_entry = |name: String| (name.clone(), context.peers.get_process_id(&name));
+        let process_ids: BTreeMap<_, _> = context.list_peer_names().into_iter().map(get_entry).collect();
+        let has_final_offer = |name| self.offers.get(name).is_some_and(|offer| !matches!(offer, Offer::Preparing));
+        let is_known = process_ids == self.process_ids
+            && process_ids.iter().all(|(name, process_id)| process_id.is_none() || has_final_offer(name));
+        if is_known && context.peers.is_serving() {
+            return false;
         }
-        let (name, revision) = self.provider.select_offer(&offers).filter(|_| !self.slices.is_source())?;
-        let is_later = revision.get_priority(&options.settings) > own.get_priority(&options.settings);
-        (is_later && revision.digest != own.digest).then(|| name.to_owned())
+        let offers = self.provider.query_offers(self.slices.is_source());
+        for (name, revision) in list_revisions(&offers) {
+            let is_new = !list_revisions(&self.offers).any(|entry| entry == (name, revision));
+            if is_new && revision.digest != self.slices.revision.digest {
+                tracing::warn!("{name} has another version of {} than this node", options.settings.name);
+            }
+        }
+        (self.process_ids, self.offers) = (process_ids, offers);
+        true
+    }
+
+    /// Returns whether another revision replaces the open one. The node then opens that after a restart.
+    fn save_replacement(&mut self) -> bool {
+        let digest = self.slices.revision.digest;
+        if list_revisions(&self.offers).all(|(_, revision)| revision.digest == digest) {
+            return false;
+        }
+        let result = self.provider.save_best_revision(&self.offers, Some(digest));
+        if let Err(error) = &result {
+            tracing::warn!("{error:#}");
+            // The next tick tries again.
+            self.process_ids.clear();
+        }
+        matches!(result, Ok(Some(_)))
+    }
+
+    /// A source keeps its files open after the operator has deleted them, so each node checks their paths.
+    fn all_nodes_have_files(&mut self) -> bool {
+        let provider = Arc::clone(&self.provider);
+        let (context, names) = (&provider.context, provider.context.list_peer_names());
+        if names.iter().any(|name| context.peers.get_process_id(name).is_none()) {
+            return false;
+        }
+        self.update_offers();
+        let is_source =
+            |name| matches!(self.offers.get(name), Some(Offer::Unrequested | Offer::Ready { is_source: true, .. }));
+        names.iter().all(is_source) && provider.has_files() && {
+            let replies = context.query_peers::<bool>(&names, provider.options.is_draft, &Query::Files);
+            names.iter().all(|name| replies.get(name) == Some(&true))
+        }
     }
 
     fn scrub_next_slices(&mut self) -> Result<()> {

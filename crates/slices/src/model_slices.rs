@@ -12,8 +12,9 @@ use caldera_checkpoint::{Checkpoint, CheckpointError, RowSource, TensorArea};
 use crate::context::NodeContext;
 use crate::grid::{Run, SliceGrid, SliceSet, create_set};
 use crate::lock_mutex;
+use crate::manifests::ModelOptions;
 use crate::protocol::{Inventory, TransferMessage, write_message};
-use crate::revision::{ModelOptions, Revision};
+use crate::revision::Revision;
 use crate::scan::SourceScan;
 use crate::share::{Share, ShareSlices};
 use crate::store::SliceStore;
@@ -39,7 +40,6 @@ pub struct ModelSlices {
 }
 
 impl ModelSlices {
-    /// Deletes the slices of any other model.
     pub fn open(
         options: &ModelOptions,
         context: Arc<NodeContext>,

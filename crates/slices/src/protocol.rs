@@ -25,8 +25,10 @@ pub struct Request {
 pub enum Query {
     /// Answered with an `Offer`.
     Offer { is_from_source: bool },
-    /// Answered with a `Revision` and its `Manifest`.
+    /// Answered with the `Manifest` of the offered revision.
     Manifest,
+    /// Answered with whether the node is a source that would find the same files after a restart.
+    Files,
     /// Answered with an `Inventory`.
     Inventory { grid_id: u64 },
     /// Answered with `TransferMessage`s for those of the slices that the node has. An urgent query shares no reads.
@@ -45,6 +47,8 @@ pub enum Offer {
     Ready {
         revision: Revision,
         is_source: bool,
+        /// Whether the node is in a group that serves this revision.
+        is_serving: bool,
     },
 }
 

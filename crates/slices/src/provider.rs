@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use caldera_checkpoint::{Checkpoint, Manifest, RowSource};
 
 use crate::context::NodeContext;
 use crate::lock_mutex;
 use crate::maintenance::spawn_maintenance;
+use crate::manifests::ModelOptions;
 use crate::model_slices::ModelSlices;
 use crate::protocol::{Offer, Query};
-use crate::revision::{ModelOptions, Revision};
+use crate::revision::{Candidate, Digest, Revision, select_revisions};
 use crate::share::Share;
+use crate::store::SliceStore;
 
 pub enum Discovery {
     /// Its tensors read this node's slices.
@@ -52,7 +54,7 @@ impl ModelProvider {
     ) -> Self {
         let state = Mutex::new(ProviderState {
             is_preparing: true,
-            is_requested: options.get_manifest_path().exists(),
+            is_requested: !options.list_manifest_paths().is_empty(),
             ..Default::default()
         });
         Self { options, context, slices: OnceLock::new(), handle_replacement, shares: Mutex::new(vec![share]), state }
@@ -83,39 +85,48 @@ impl ModelProvider {
 
     pub(crate) fn get_offer(self: &Arc<Self>, is_from_source: bool) -> Offer {
         self.update_state(|state| state.is_requested |= !is_from_source);
+        let is_serving = self.context.peers.is_serving();
         match (self.slices.get(), lock_mutex(&self.state)) {
-            (Some(slices), _) => Offer::Ready { revision: slices.revision.clone(), is_source: slices.is_source() },
+            (Some(slices), _) => {
+                Offer::Ready { revision: slices.revision.clone(), is_source: slices.is_source(), is_serving }
+            }
             (None, state) if state.source.is_some() && !state.is_requested => Offer::Unrequested,
             (None, state) if state.is_preparing || state.source.is_some() => Offer::Preparing,
             (None, state) => Offer::Absent { has_failed_download: state.has_failed_download },
         }
     }
 
+    /// Returns whether this node is a source whose files are still at their path.
+    pub(crate) fn has_files(&self) -> bool {
+        let source = lock_mutex(&self.state).source.clone();
+        source.is_some_and(|checkpoint| checkpoint.are_files_at_path())
+    }
+
     /// Deletes the slices of a source, until a node without the files asks for an offer.
     pub(crate) fn delete_source_slices(&self, slices: &ModelSlices) -> Result<()> {
-        self.options.delete_manifest()?;
+        self.options.delete_manifests(None)?;
+        slices.stores.iter().for_each(SliceStore::delete_unused_files);
         slices.set_shares(&[])?;
         slices.delete_unused_slices()?;
         lock_mutex(&self.state).is_requested = false;
         Ok(())
     }
 
-    /// Saves the manifest of the model's own files, and replaces the slices of any other revision.
+    /// Saves the manifest of the model's own files.
     pub(crate) fn open_source(&self, checkpoint: &Arc<Checkpoint>) -> Result<Arc<ModelSlices>> {
         let manifest = checkpoint.create_manifest(Some(&self.options.cache_directory))?;
-        let previous = self.options.load_manifest().map(|(revision, _)| revision);
-        let revision = Revision::new(&manifest, self.options.settings.clone(), previous.as_ref());
-        self.open_slices(revision, &manifest, Arc::clone(checkpoint), true)
+        let (saved, stamp) = (self.options.list_saved_revisions(), checkpoint.hash_modification_times());
+        let revision = Revision::from_files(manifest.compute_digest(), stamp, self.options.settings.clone(), &saved);
+        self.options.save_manifest(&revision, Some(stamp), &manifest, &saved)?;
+        self.open_slices(revision, Arc::clone(checkpoint), true)
     }
 
     fn open_slices(
         &self,
         revision: Revision,
-        manifest: &Manifest,
         checkpoint: Arc<Checkpoint>,
         is_source: bool,
     ) -> Result<Arc<ModelSlices>> {
-        self.options.save_manifest(&revision, manifest)?;
         let slices = match self.slices.get() {
             Some(slices) => Arc::clone(slices),
             None => {
@@ -135,18 +146,16 @@ impl ModelProvider {
         slices.map_or(Ok(()), |slices| slices.set_shares(&new_shares)).map(|()| *shares = new_shares)
     }
 
-    /// Returns the node whose offer this node prefers, and its revision.
-    pub(crate) fn select_offer<'a>(&self, offers: &'a BTreeMap<String, Offer>) -> Option<(&'a str, &'a Revision)> {
-        let settings = &self.options.settings;
-        let revisions = list_revisions(offers).filter(|(_, revision)| revision.find_conflict(settings).is_none());
-        revisions.max_by_key(|(_, revision)| revision.get_priority(settings))
+    /// Returns the offers of the reachable peers.
+    pub(crate) fn query_offers(&self, is_from_source: bool) -> BTreeMap<String, Offer> {
+        let query = Query::Offer { is_from_source };
+        self.context.query_peers(&self.context.list_peer_names(), self.options.is_draft, &query)
     }
 
-    /// For a node without the model's files: opens the latest of the revisions that it and its reachable peers have.
+    /// For a node without the model's files: opens the best of the revisions that it and its reachable peers have.
     pub fn discover_model(self: &Arc<Self>) -> Discovery {
-        let (options, query) = (&self.options, Query::Offer { is_from_source: false });
-        let offers = self.context.query_peers(&self.context.list_peer_names(), options.is_draft, &query);
-        let absence = match self.open_latest_revision(&offers) {
+        let offers = self.query_offers(false);
+        let absence = match self.open_best_revision(&offers) {
             Ok(Some(slices)) => {
                 spawn_maintenance(Arc::clone(self), None);
                 let source: Arc<dyn RowSource> = slices.clone();
@@ -161,23 +170,43 @@ impl ModelProvider {
         absence
     }
 
-    fn open_latest_revision(&self, offers: &BTreeMap<String, Offer>) -> Result<Option<Arc<ModelSlices>>> {
-        let options = &self.options;
-        let mut latest = options.load_manifest().filter(|(revision, _)| options.is_configured(revision));
-        let saved_priority = latest.as_ref().map(|(revision, _)| revision.get_priority(&options.settings));
-        if let Some((name, offered)) = self.select_offer(offers)
-            && Some(offered.get_priority(&options.settings)) > saved_priority
-        {
-            let reply = self.context.query_peer::<(Revision, Manifest)>(name, options.is_draft, Query::Manifest);
-            let (revision, manifest) = reply.with_context(|| format!("cannot get the model's manifest from {name}"))?;
-            ensure!(
-                revision == *offered && manifest.compute_digest() == revision.digest,
-                "the model's files on {name} have changed since it started; restart {name}"
+    fn open_best_revision(&self, offers: &BTreeMap<String, Offer>) -> Result<Option<Arc<ModelSlices>>> {
+        let Some((revision, checkpoint)) = self.save_best_revision(offers, None)? else { return Ok(None) };
+        self.open_slices(revision, Arc::new(checkpoint), false).map(Some)
+    }
+
+    /// Saves the manifest of the revision that a node without the files must use, and returns its model. Returns `None`
+    /// if there is none, or if it has `current_digest`.
+    pub(crate) fn save_best_revision(
+        &self,
+        offers: &BTreeMap<String, Offer>,
+        current_digest: Option<Digest>,
+    ) -> Result<Option<(Revision, Checkpoint)>> {
+        let (options, saved) = (&self.options, self.options.list_saved_revisions());
+        let mut candidates = select_revisions(&options.settings, &saved, offers, self.context.list_peer_names().len());
+        if candidates.len() > 1 {
+            let holders = Vec::from_iter(candidates.iter().map(|candidate| candidate.holder.unwrap_or("this node")));
+            bail!(
+                "{} have different versions of {}; stop the nodes with a wrong one, and delete their model files and slices",
+                holders.join(" and "),
+                options.settings.name
             );
-            latest = Some((revision, manifest));
         }
-        let Some((revision, manifest)) = latest else { return Ok(None) };
-        self.open_slices(revision, &manifest, Arc::new(options.open_manifest(&manifest)?), false).map(Some)
+        let candidate = candidates.pop().filter(|candidate| Some(candidate.revision.digest) != current_digest);
+        let Some(Candidate { mut revision, holder, sequence_number, .. }) = candidate else { return Ok(None) };
+        let manifest = match holder.filter(|_| sequence_number.is_none()) {
+            Some(name) => {
+                let reply = self.context.query_peer::<Manifest>(name, options.is_draft, Query::Manifest);
+                let manifest = reply.with_context(|| format!("cannot get the model's manifest from {name}"))?;
+                ensure!(manifest.compute_digest() == revision.digest, "{name} has sent the manifest of another model");
+                manifest
+            }
+            None => options.load_manifest(&revision.digest).context("cannot read the model's saved manifest")?,
+        };
+        revision.is_accepted |= holder.is_some();
+        let checkpoint = Checkpoint::open_manifest(&manifest, options.open_options)?;
+        options.save_manifest(&revision, None, &manifest, &saved)?;
+        Ok(Some((revision, checkpoint)))
     }
 
     fn may_download(&self, offers: &BTreeMap<String, Offer>) -> bool {
@@ -189,11 +218,11 @@ impl ModelProvider {
     }
 
     fn describe_absence(&self, offers: &BTreeMap<String, Offer>) -> String {
-        let (settings, saved) = (&self.options.settings, self.options.load_manifest());
+        let (settings, saved) = (&self.options.settings, self.options.list_saved_revisions());
         if let Some((name, _)) = offers.iter().find(|(_, offer)| matches!(offer, Offer::Preparing)) {
             return format!("waiting for {name} to prepare {}", settings.name);
         }
-        let other = saved.as_ref().map(|(revision, _)| ("this node", revision)).or(list_revisions(offers).next());
+        let other = saved.last().map(|saved| ("this node", &saved.revision)).or(list_revisions(offers).next());
         let detail = other.map_or_else(String::new, |(holder, revision)| match revision.find_conflict(settings) {
             Some(setting) => format!(", and the slices on {holder} are for another value of {setting}"),
             None => format!(", and the slices on {holder} are of {}", revision.settings.name),
@@ -205,7 +234,7 @@ impl ModelProvider {
     }
 }
 
-fn list_revisions(offers: &BTreeMap<String, Offer>) -> impl Iterator<Item = (&str, &Revision)> {
+pub(crate) fn list_revisions(offers: &BTreeMap<String, Offer>) -> impl Iterator<Item = (&str, &Revision)> {
     offers.iter().filter_map(|(name, offer)| match offer {
         Offer::Ready { revision, .. } => Some((name.as_str(), revision)),
         _ => None,

@@ -1,19 +1,15 @@
-//! Orders the models that nodes offer, and saves the manifest of the chosen one.
+//! The revisions of a model, and the choice among those that a node has saved and that its peers offer.
+//!
+//! Only the operator changes the model: by another setting, or by new files on a running source. No time orders revisions.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use caldera_checkpoint::{Checkpoint, Manifest, OpenOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{encode_message, read_message};
-use crate::store::write_temporary_file;
+use crate::protocol::Offer;
 
-/// The number is the version of its format.
-const MANIFEST_FILE_NAME: &str = "manifest-1";
-const TOKENIZER_DIRECTORY_NAME: &str = "tokenizer";
+/// `Manifest::compute_digest`.
+pub type Digest = [u8; 32];
 
 /// The settings that select a model.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,31 +21,54 @@ pub struct ModelSettings {
     pub sha256: Option<BTreeMap<String, String>>,
 }
 
-#[derive(Clone, Debug)]
-pub struct ModelOptions {
-    pub settings: ModelSettings,
-    pub open_options: OpenOptions,
-    pub is_draft: bool,
-    pub data_directory: PathBuf,
-    pub cache_directory: PathBuf,
-}
-
 /// One content of the model's files, as a source offered it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
-    /// `Manifest::compute_digest`.
-    pub digest: [u8; 32],
-    /// When the files changed, but later than any other revision that their source has had.
-    pub time_ns: u64,
+    pub digest: Digest,
     /// Those of the source.
     pub settings: ModelSettings,
+    /// The revisions whose files the operator has replaced on the source, the earliest first.
+    pub predecessors: Vec<Digest>,
+    /// Whether a node without the files has taken it from a peer.
+    pub is_accepted: bool,
+}
+
+/// A revision that this node has opened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedRevision {
+    pub revision: Revision,
+    /// `ModelSettings::name` in this node's cluster file at that time. Release 0.7.0 did not save it.
+    pub local_name: Option<String>,
+    /// `Checkpoint::hash_modification_times`, if this node read the model's own files.
+    pub source_stamp: Option<Digest>,
+    /// The revision that this node opened last has the greatest.
+    pub sequence_number: u64,
+}
+
+/// All that a node knows about one digest.
+pub struct Candidate<'a> {
+    pub revision: Revision,
+    /// A peer that offers it.
+    pub holder: Option<&'a str>,
+    /// Present if this node has saved it.
+    pub sequence_number: Option<u64>,
+    has_source: bool,
+    is_serving: bool,
 }
 
 impl Revision {
-    pub fn new(manifest: &Manifest, settings: ModelSettings, previous: Option<&Self>) -> Self {
-        let digest = manifest.compute_digest();
-        let min_time_ns = previous.map_or(0, |previous| previous.time_ns + u64::from(previous.digest != digest));
-        Self { digest, time_ns: manifest.change_time_ns.max(min_time_ns), settings }
+    /// Returns the revision of a source's files. It succeeds the node's last revision only if the node read that from
+    /// files too, and they were written since. Other bytes with equal modification times are damage.
+    pub fn from_files(digest: Digest, stamp: Digest, settings: ModelSettings, saved: &[SavedRevision]) -> Self {
+        let known = saved.iter().map(|saved| &saved.revision).find(|revision| revision.digest == digest);
+        let replaced = saved
+            .last()
+            .filter(|last| last.revision.digest != digest && last.source_stamp.is_some_and(|last| last != stamp));
+        let predecessors = match replaced {
+            Some(SavedRevision { revision, .. }) => [&revision.predecessors[..], &[revision.digest]].concat(),
+            None => known.map_or_else(Vec::new, |revision| revision.predecessors.clone()),
+        };
+        Self { digest, settings, predecessors, is_accepted: known.is_some_and(|revision| revision.is_accepted) }
     }
 
     /// Returns the name of the setting that forbids a node with `settings` to use this revision.
@@ -60,66 +79,92 @@ impl Revision {
             .or(has_other_hashes.then_some("model_sha256"))
     }
 
-    /// A node with `settings` uses the revision with the greatest result.
-    pub fn get_priority(&self, settings: &ModelSettings) -> (bool, u64, [u8; 32]) {
-        (self.settings.name == settings.name, self.time_ns, self.digest)
+    /// After a return to earlier files, each is a predecessor of the other, and the later one has more predecessors.
+    fn is_successor_of(&self, other: &Self) -> bool {
+        self.digest != other.digest
+            && self.predecessors.contains(&other.digest)
+            && (!other.predecessors.contains(&self.digest) || self.predecessors.len() > other.predecessors.len())
     }
 }
 
-impl ModelOptions {
-    /// Returns the directories of the durable and of the cached slices.
-    pub(crate) fn list_directories(&self) -> [PathBuf; 2] {
-        let name = if self.is_draft { "draft-model" } else { "model" };
-        [self.data_directory.join("slices").join(name), self.cache_directory.join("replicated-slices").join(name)]
+impl SavedRevision {
+    pub fn is_configured(&self, settings: &ModelSettings) -> bool {
+        let has_name = self.revision.settings.name == settings.name || self.local_name.as_ref() == Some(&settings.name);
+        has_name && self.revision.find_conflict(settings).is_none()
     }
+}
 
-    pub(crate) fn get_manifest_path(&self) -> PathBuf {
-        self.list_directories()[0].join(MANIFEST_FILE_NAME)
+impl Candidate<'_> {
+    /// New files replace nothing that a source still has, and an absent peer may be such a source.
+    fn replaces(&self, other: &Self, has_all_offers: bool) -> bool {
+        self.revision.is_successor_of(&other.revision)
+            && (self.revision.is_accepted || (self.has_source && has_all_offers))
+            && !other.has_source
     }
+}
 
-    /// Returns `None` if the manifest is missing or damaged.
-    pub(crate) fn load_manifest(&self) -> Option<(Revision, Manifest)> {
-        read_message(&mut File::open(self.get_manifest_path()).ok()?).ok()
+/// Returns the revisions that a node with `settings` may use, one for each digest.
+fn list_candidates<'a>(
+    settings: &ModelSettings,
+    saved: &[SavedRevision],
+    offers: &'a BTreeMap<String, Offer>,
+) -> Vec<Candidate<'a>> {
+    let configured = Vec::from_iter(saved.iter().filter(|saved| saved.is_configured(settings)));
+    let has_configured_name = |revision: &Revision| {
+        let name = &revision.settings.name;
+        *name == settings.name || configured.iter().any(|saved| saved.revision.settings.name == *name)
+    };
+    // A source's cluster file may have another path. But once a node has had a model, another name means another model.
+    let accepts_any_name = configured.is_empty()
+        && saved.iter().all(|saved| saved.local_name.is_none())
+        && offers.values().all(|offer| match offer {
+            Offer::Ready { revision, .. } => !has_configured_name(revision),
+            offer => !matches!(offer, Offer::Preparing),
+        });
+    let mut candidates = BTreeMap::new();
+    let create_candidate = |revision: &Revision, sequence_number| Candidate {
+        revision: revision.clone(),
+        holder: None,
+        sequence_number,
+        has_source: false,
+        is_serving: false,
+    };
+    for SavedRevision { revision, sequence_number, .. } in &configured {
+        candidates.insert(revision.digest, create_candidate(revision, Some(*sequence_number)));
     }
+    for (name, offer) in offers {
+        let Offer::Ready { revision, is_source, is_serving } = offer else { continue };
+        if revision.find_conflict(settings).is_some() || !(accepts_any_name || has_configured_name(revision)) {
+            continue;
+        }
+        let candidate = candidates.entry(revision.digest).or_insert_with(|| create_candidate(revision, None));
+        if revision.predecessors.len() > candidate.revision.predecessors.len() {
+            candidate.revision.predecessors.clone_from(&revision.predecessors);
+        }
+        candidate.revision.is_accepted |= revision.is_accepted;
+        candidate.holder = Some(name.as_str());
+        candidate.has_source |= is_source;
+        candidate.is_serving |= is_serving;
+    }
+    candidates.into_values().collect()
+}
 
-    pub(crate) fn save_manifest(&self, revision: &Revision, manifest: &Manifest) -> Result<()> {
-        let ([directory, _], path) = (self.list_directories(), self.get_manifest_path());
-        let bytes = encode_message(&(revision, manifest));
-        let write_file = || {
-            if fs::read(&path).is_ok_and(|saved_bytes| saved_bytes == bytes) {
-                return Ok(());
-            }
-            fs::create_dir_all(&directory)?;
-            fs::rename(write_temporary_file(&directory, &[&bytes])?, &path)?;
-            let mut directories = directory.ancestors().take_while(|path| path.starts_with(&self.data_directory));
-            directories.try_for_each(|directory| File::open(directory)?.sync_all())
-        };
-        write_file().with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    pub(crate) fn delete_manifest(&self) -> std::io::Result<()> {
-        let directory = self.list_directories()[0].join(TOKENIZER_DIRECTORY_NAME);
-        let results = [fs::remove_dir_all(directory), fs::remove_file(self.get_manifest_path())];
-        results
-            .into_iter()
-            .filter_map(Result::err)
-            .find(|error| error.kind() != std::io::ErrorKind::NotFound)
-            .map_or(Ok(()), Err)
-    }
-
-    pub(crate) fn open_manifest(&self, manifest: &Manifest) -> Result<Checkpoint> {
-        let directory = self.list_directories()[0].join(TOKENIZER_DIRECTORY_NAME);
-        Ok(Checkpoint::open_manifest(manifest, &directory, self.open_options)?)
-    }
-
-    /// Returns the model of the saved manifest without its weights, if the node would start with it. The files of its
-    /// tokenizer are written to `tokenizer_directory`.
-    pub fn describe_saved_model(&self, tokenizer_directory: &std::path::Path) -> Option<Checkpoint> {
-        let (_, manifest) = self.load_manifest().filter(|(revision, _)| self.is_configured(revision))?;
-        Checkpoint::open_manifest(&manifest, tokenizer_directory, self.open_options).ok()
-    }
-
-    pub(crate) fn is_configured(&self, revision: &Revision) -> bool {
-        revision.settings.name == self.settings.name && revision.find_conflict(&self.settings).is_none()
-    }
+/// Returns the best revisions for a node without the files. There are several only if nothing decides between them.
+pub fn select_revisions<'a>(
+    settings: &ModelSettings,
+    saved: &[SavedRevision],
+    offers: &'a BTreeMap<String, Offer>,
+    peer_count: usize,
+) -> Vec<Candidate<'a>> {
+    let has_all_offers = offers.values().filter(|offer| !matches!(offer, Offer::Preparing)).count() == peer_count;
+    let candidates = list_candidates(settings, saved, offers);
+    let priorities = Vec::from_iter(candidates.iter().map(|candidate| {
+        let is_current = !candidates.iter().any(|other| other.replaces(candidate, has_all_offers));
+        // The revisions that serve together are equivalent, or are of a draft model, so any of them will do.
+        let serving_digest = candidate.is_serving.then_some(candidate.revision.digest);
+        (is_current, candidate.is_serving, candidate.revision.is_accepted, candidate.sequence_number, serving_digest)
+    }));
+    let max_priority = priorities.iter().max();
+    let entries = candidates.into_iter().zip(&priorities);
+    entries.filter_map(|(candidate, priority)| (Some(priority) == max_priority).then_some(candidate)).collect()
 }

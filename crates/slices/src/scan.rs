@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
-use caldera_checkpoint::{CheckpointError, ReadBuffers, Tensor};
+use caldera_checkpoint::{ReadBuffers, Tensor};
 
 use crate::context::NodeContext;
 use crate::grid::{Run, SliceGrid, SliceSet, create_set, list_runs};
@@ -17,6 +17,7 @@ const JOB_BYTE_COUNT: u64 = 4 << 20;
 const MAX_THREAD_COUNT: usize = 8;
 /// In jobs. The scan waits for a subscriber whose queue is full.
 const QUEUE_LENGTH: usize = 4;
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// The records that one job has cut for all its subscribers, since a slice has at least two.
 #[derive(Default)]
@@ -99,23 +100,17 @@ impl SourceScan {
 
     fn run_jobs(&self) {
         // Buffers of this size would be mapped and unmapped for each job, so those without a reader are reused.
-        let (mut buffers, mut job_buffers) = (ReadBuffers::default(), Vec::<Arc<JobRecords>>::new());
+        let (mut buffers, mut job_buffers) = (<[ReadBuffers; 2]>::default(), Vec::<Arc<JobRecords>>::new());
         while let Some((slices, recipients)) = self.take_job() {
             self.context.claim_idle_cores();
-            let (first, last) = (self.grid.locate_slice(slices.start), self.grid.locate_slice(slices.end - 1));
-            let tensor = self.tensors[first.tensor_index].select_rows(first.rows.start..last.rows.end);
-            let rows = tensor.convert_rows(0..tensor.column_count, &mut buffers);
-            let byte_count = (tensor.row_count * tensor.get_stored_row_byte_count()) as u64;
-            self.context.update_counters(|counters| counters.source_read_byte_count += byte_count);
             let free_index = job_buffers.iter().position(|records| Arc::strong_count(records) == 1);
             let free_records = free_index.and_then(|index| Arc::into_inner(job_buffers.swap_remove(index)));
             let all_slices = recipients.iter().fold(SliceSet::new(), |union, recipient| union | &recipient.remaining);
-            let cut_records =
-                |rows| self.cut_records(&all_slices, rows, first.rows.start, free_records.unwrap_or_default());
-            let records = rows.map(cut_records).map(Arc::new);
+            let records =
+                self.run_job(slices, &all_slices, &mut buffers, free_records.unwrap_or_default()).map(Arc::new);
             for Subscriber { remaining: slices, sender } in recipients {
                 let part = records.as_ref().map(|records| JobPart { slices, records: Arc::clone(records) });
-                if sender.send(part.map_err(CheckpointError::to_string)).is_err() {
+                if sender.send(part.map_err(anyhow::Error::to_string)).is_err() {
                     lock_mutex(&self.state).subscribers.retain(|other| !Arc::ptr_eq(&other.sender, &sender));
                 }
             }
@@ -123,8 +118,43 @@ impl SourceScan {
         }
     }
 
-    /// Overwrites and returns `records`.
-    fn cut_records(&self, slices: &SliceSet, rows: &[u8], first_row: usize, mut records: JobRecords) -> JobRecords {
+    /// Overwrites `records` with those of `slices`, which are within `bands`.
+    ///
+    /// No checksum covers the bytes between the verification of the file's blocks and the checksum of their record. So
+    /// the finished records are compared with a second read and conversion, in other memory.
+    fn run_job(
+        &self,
+        bands: Range<u32>,
+        slices: &SliceSet,
+        [buffers, control_buffers]: &mut [ReadBuffers; 2],
+        mut records: JobRecords,
+    ) -> anyhow::Result<JobRecords> {
+        let (first, last) = (self.grid.locate_slice(bands.start), self.grid.locate_slice(bands.end - 1));
+        let tensor = self.tensors[first.tensor_index].select_rows(first.rows.start..last.rows.end);
+        let byte_count = (tensor.row_count * tensor.get_stored_row_byte_count()) as u64;
+        self.context.update_counters(|counters| counters.source_read_byte_count += byte_count);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.cut_records(
+                slices,
+                tensor.convert_rows(0..tensor.column_count, buffers)?,
+                first.rows.start,
+                &mut records,
+            );
+            let rows = tensor.convert_rows(0..tensor.column_count, control_buffers)?;
+            let is_equal = |(run, offset): &(Range<u32>, usize)| {
+                self.grid.compare_records(run.clone(), &records.bytes[*offset..], rows, first.rows.start)
+            };
+            if records.runs.iter().all(is_equal) {
+                return Ok(records);
+            }
+            tracing::warn!("a memory error has changed one of slices {bands:?}, so they are read again");
+        }
+        anyhow::bail!(
+            "slices {bands:?} differed between two reads in {MAX_ATTEMPT_COUNT} attempts; check this node's memory"
+        )
+    }
+
+    fn cut_records(&self, slices: &SliceSet, rows: &[u8], first_row: usize, records: &mut JobRecords) {
         records.runs.clear();
         records.bytes.clear();
         records.bytes.reserve_exact(self.grid.count_bytes(slices) as usize);
@@ -132,7 +162,6 @@ impl SourceScan {
             records.runs.push((run.clone(), records.bytes.len()));
             run.for_each(|slice| self.grid.append_record(slice, rows, first_row, &mut records.bytes));
         }
-        records
     }
 
     /// Returns consecutive bands of one tensor, and each subscriber's slices of them. After `None` the thread must end.

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result, ensure};
 
 use crate::context::{Connection, NodeContext, Peers, ProblemReporter, SliceStatus};
+use crate::manifests::ModelOptions;
 use crate::model_slices::ModelSlices;
 use crate::protocol::{Offer, Query, Request, read_message, write_message};
 use crate::provider::ModelProvider;
-use crate::revision::ModelOptions;
 use crate::share::Share;
 
 const RELAY_BUFFER_BYTE_COUNT: usize = 64 << 10;
@@ -20,7 +20,7 @@ pub struct SliceService {
 }
 
 impl SliceService {
-    /// `handle_replacement` is called if a peer has a later version of a model that is open. The node must then restart.
+    /// `handle_replacement` is called if another revision must replace one that is open. The node must then restart.
     pub fn new(
         models: Vec<ModelOptions>,
         share: &Share,
@@ -96,10 +96,11 @@ impl SliceService {
             }
             Query::Manifest => {
                 let (provider, slices) = provider.zip(slices).context("this node has no manifest")?;
-                let saved = provider.options.load_manifest().map(|(_, manifest)| manifest);
+                let saved = provider.options.load_manifest(&slices.revision.digest);
                 let manifest = saved.map_or_else(|| slices.checkpoint.create_manifest(None), Ok)?;
-                write_message(&mut connection, &(&slices.revision, manifest))
+                write_message(&mut connection, &manifest)
             }
+            Query::Files => write_message(&mut connection, &provider.is_some_and(|provider| provider.has_files())),
             Query::Inventory { grid_id } => write_message(&mut connection, &find_slices(grid_id)?.get_inventory()),
             Query::Slices { grid_id, slices, is_urgent } => {
                 find_slices(grid_id)?.send_slices(slices, is_urgent, &mut connection)

@@ -48,6 +48,8 @@ struct Index {
     allocated: SliceSet,
     /// Written, and not known to be damaged.
     present: SliceSet,
+    /// The files of other models, and those that cannot be opened.
+    unused_paths: Vec<PathBuf>,
 }
 
 pub struct SliceStore {
@@ -57,7 +59,7 @@ pub struct SliceStore {
 }
 
 impl SliceStore {
-    /// Deletes the files of other models, and those whose header is damaged.
+    /// Deletes the files whose header is damaged.
     pub fn open(directory: &Path, grid: Arc<SliceGrid>) -> Result<Self> {
         let store = Self { directory: directory.to_owned(), grid, index: Mutex::default() };
         let entries =
@@ -65,9 +67,10 @@ impl SliceStore {
         let paths = entries.map_err(|error| store.describe_write_error(error))?.into_iter().map(|entry| entry.path());
         for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == FILE_EXTENSION)) {
             // A file that cannot be opened, as after a change of its owner, may be intact.
-            let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-            match store.read_header(&file) {
-                Ok((slices, is_complete)) => store.add_existing_file(path, slices, is_complete)?,
+            let file = File::open(&path).inspect_err(|error| tracing::warn!("cannot open {}: {error}", path.display()));
+            match file.map_or(Ok(None), |file| store.read_header(&file)) {
+                Ok(Some((slices, is_complete))) => store.add_existing_file(path, slices, is_complete)?,
+                Ok(None) => lock_mutex(&store.index).unused_paths.push(path),
                 Err(error) => {
                     tracing::debug!("deleting {}: {error:#}", path.display());
                     fs::remove_file(&path).map_err(|error| store.describe_write_error(error))?;
@@ -77,14 +80,18 @@ impl SliceStore {
         Ok(store)
     }
 
-    fn read_header(&self, mut file: &File) -> Result<(SliceSet, bool)> {
+    /// Returns `None` for a file of another model.
+    fn read_header(&self, mut file: &File) -> Result<Option<(SliceSet, bool)>> {
         let mut flag = [0];
         file.read_exact(&mut flag)?;
         let (id, slices): (u64, SliceSet) = read_message(&mut file)?;
-        ensure!(id == self.grid.id && slices.max() < Some(self.grid.slice_count), "it belongs to another model");
+        if id != self.grid.id {
+            return Ok(None);
+        }
+        ensure!(slices.max() < Some(self.grid.slice_count), "its slices are outside the grid");
         ensure!(lock_mutex(&self.index).allocated.is_disjoint(&slices), "another file has the same slices");
         let is_complete = flag == [COMPLETE_FLAG] && file.metadata()?.len() > self.grid.count_bytes(&slices);
-        Ok((slices, is_complete))
+        Ok(Some((slices, is_complete)))
     }
 
     fn add_existing_file(&self, path: PathBuf, slices: SliceSet, is_complete: bool) -> Result<()> {
@@ -106,7 +113,9 @@ impl SliceStore {
         let header = encode_message(&(self.grid.id, &slices));
         let mut paths =
             (xxh3_64(&header)..).map(|number| self.directory.join(format!("{number:016x}.{FILE_EXTENSION}")));
-        SliceFile { path: paths.find(|path| !path.exists()).expect("the range is unbounded"), header, slices }
+        // A damaged inode cannot be examined, but occupies its name.
+        let is_free = |path: &PathBuf| !path.exists() && !lock_mutex(&self.index).unused_paths.contains(path);
+        SliceFile { path: paths.find(is_free).expect("the range is unbounded"), header, slices }
     }
 
     fn insert_file(&self, index: &mut Index, file: &Arc<SliceFile>) {
@@ -132,11 +141,12 @@ impl SliceStore {
         let new_slices = slices - &lock_mutex(&self.index).allocated;
         ensure!(
             byte_count == 0 || free_byte_count >= byte_count + RESERVED_BYTE_COUNT,
-            "the disk of {} is too full for the model's slices: they need {} more and a reserve of {}, and {} are free",
+            "the disk of {} is too full for the model's slices: they need {} more and a reserve of {}, and {} are free{}",
             self.directory.display(),
             ByteSize(byte_count),
             ByteSize(RESERVED_BYTE_COUNT),
-            ByteSize(free_byte_count)
+            ByteSize(free_byte_count),
+            self.describe_unused_files()
         );
         let (mut file_slices, mut file_byte_count) = (SliceSet::new(), 0);
         for run in self.grid.list_short_runs(&new_slices, RUN_BYTE_COUNT) {
@@ -149,6 +159,30 @@ impl SliceStore {
             }
         }
         Ok(())
+    }
+
+    /// Returns the end of a message about a full disk.
+    fn describe_unused_files(&self) -> String {
+        let paths = lock_mutex(&self.index).unused_paths.clone();
+        match paths.iter().flat_map(fs::metadata).map(|status| status.len()).sum() {
+            0 => String::new(),
+            byte_count => format!(
+                "; the previous model's slices ({}) stay until the new model serves, so free some space, or give up the \
+                 previous model: stop this node, delete {}, and start it",
+                ByteSize(byte_count),
+                self.directory.display()
+            ),
+        }
+    }
+
+    /// Deletes the files of other models, and those that could not be opened.
+    pub fn delete_unused_files(&self) {
+        let paths = std::mem::take(&mut lock_mutex(&self.index).unused_paths);
+        for path in paths {
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!("cannot delete {}: {error}", path.display());
+            }
+        }
     }
 
     /// Returns the longest prefix of `slices` that is consecutive in a file.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use caldera_checkpoint::{Checkpoint, Metadata, TokenizerSource};
+use caldera_checkpoint::{Checkpoint, Metadata, TextFiles, TokenizerSource};
 
 use crate::chat::{ChatInput, ChatPrompt, ChatTemplate, TemplateClock};
 use crate::definition::directory::read_directory;
@@ -41,14 +41,18 @@ pub struct TextModel {
     unsupported_sampling_names: Vec<&'static str>,
     encoding_hash: [u8; 32],
     template_hash: [u8; 32],
+    /// The content of `TextOptions::chat_template_override`.
+    override_source: Option<String>,
 }
 
 impl TextModel {
     pub fn load(checkpoint: &Checkpoint, options: TextOptions) -> Result<Self, TextLoadError> {
-        match checkpoint.get_tokenizer_source() {
-            TokenizerSource::Gguf(metadata) => Self::from_metadata(metadata, options),
-            TokenizerSource::Directory(directory) => Self::load_directory(directory, options),
-        }
+        Self::from_definition(read_definition(checkpoint)?, options, &[])
+    }
+
+    /// Like `load`, with the template that `self` has read from `chat_template_override`, since that file may have changed.
+    pub fn reload(&self, checkpoint: &Checkpoint, options: TextOptions) -> Result<Self, TextLoadError> {
+        Self::build_model(read_definition(checkpoint)?, options, self.override_source.clone(), &[])
     }
 
     pub fn from_metadata(metadata: &Metadata, options: TextOptions) -> Result<Self, TextLoadError> {
@@ -57,7 +61,7 @@ impl TextModel {
 
     /// Loads `tokenizer.json` and the configuration files beside it.
     pub fn load_directory(directory: &Path, options: TextOptions) -> Result<Self, TextLoadError> {
-        Self::from_definition(read_directory(directory)?, options, &[])
+        Self::from_definition(read_directory(&TextFiles::read_directory(directory)?)?, options, &[])
     }
 
     /// Builds a model for scripted tests. IDs below 256 are bytes, and text encodes to those. `pieces[i]` has the ID
@@ -77,12 +81,22 @@ impl TextModel {
     }
 
     fn from_definition(
-        mut definition: TextDefinition,
+        definition: TextDefinition,
         options: TextOptions,
         extra_entries: &[TokenEntry],
     ) -> Result<Self, TextLoadError> {
-        if let Some(path) = &options.chat_template_override {
-            definition.chat_template = Some(read_text_file(path)?);
+        let override_source = options.chat_template_override.as_deref().map(read_text_file).transpose()?;
+        Self::build_model(definition, options, override_source, extra_entries)
+    }
+
+    fn build_model(
+        mut definition: TextDefinition,
+        options: TextOptions,
+        override_source: Option<String>,
+        extra_entries: &[TokenEntry],
+    ) -> Result<Self, TextLoadError> {
+        if override_source.is_some() {
+            definition.chat_template.clone_from(&override_source);
             definition.tool_template = None;
         }
         let TextDefinition { mut tokenizer_json, chat_template, tool_template, prefix_ids, .. } = definition;
@@ -147,6 +161,7 @@ impl TextModel {
             unsupported_sampling_names: definition.sampling.unsupported_names,
             encoding_hash,
             template_hash,
+            override_source,
         })
     }
 
@@ -240,6 +255,13 @@ impl TextModel {
     /// Returns a hash of the chat templates, their special-token variables and their clock.
     pub fn get_template_hash(&self) -> [u8; 32] {
         self.template_hash
+    }
+}
+
+fn read_definition(checkpoint: &Checkpoint) -> Result<TextDefinition, TextLoadError> {
+    match checkpoint.get_tokenizer_source() {
+        TokenizerSource::Gguf(metadata) => read_metadata(metadata),
+        TokenizerSource::Directory(files) => read_directory(files),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Groups whose model is on one node only.
 
+mod changes;
+
 use std::fs;
 use std::path::PathBuf;
 
@@ -130,7 +132,8 @@ fn changed_model_replaces_the_slices_and_full_copies_remove_them() {
     site.start_node(SOURCE_INDEX);
     wait_for_slices(&site);
     assert_ne!(site.get_status(0).system_fingerprint, old_fingerprint);
-    assert!(!old_files.is_empty() && old_files.iter().all(|path| !path.exists()));
+    assert!(!old_files.is_empty());
+    wait_until(TIMEOUT, "the old slices are deleted", || old_files.iter().all(|path| !path.exists()));
     run_request(&mut site);
 
     restart_nodes(&mut site, |site| _ = fs::copy(site.get_path("model.gguf"), site.get_path("absent.gguf")).unwrap());

@@ -19,7 +19,7 @@ pub(crate) use types::get_type_id;
 pub use writer::encode_header;
 
 use crate::binding::bind_tensors;
-use crate::checkpoint::ModelFiles;
+use crate::checkpoint::{ModelFiles, TokenizerSource};
 use crate::error::Result;
 use crate::file::{SourceFile, WeightContent};
 pub use crate::tensor::TensorEntry;
@@ -45,7 +45,7 @@ fn bind_model(split::Parts { stem, metadata, mut table, files, is_realigned }: s
         tensors,
         prediction_model,
         files,
-        metadata: Some(metadata),
+        tokenizer: TokenizerSource::Gguf(Arc::new(metadata)),
         is_reinterpreted: is_realigned,
     })
 }

@@ -10,18 +10,20 @@ mod safetensors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use self::quantization::read_quantization;
 use crate::binding::bind_tensors;
-use crate::checkpoint::ModelFiles;
+use crate::checkpoint::{ModelFiles, TokenizerSource};
 use crate::error::{CheckpointError, Result, ensure, refusal};
 use crate::file::{SourceFile, WeightContent};
 use crate::fp8_layout::is_activation_scale;
 use crate::separate_scales::Quantization;
 use crate::tensor::TensorTable;
+use crate::text_files::TextFiles;
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
 const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
@@ -62,6 +64,19 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
         entries.into_iter().try_for_each(|entry| table.insert(entry, &file))?;
         files.push(file);
     }
+    let text_files = match content {
+        WeightContent::Excerpts(manifest) => TextFiles {
+            directory: directory.to_owned(),
+            contents: manifest.text_files.clone(),
+            modification_times: Vec::new(),
+        },
+        _ => TextFiles::read_directory(directory)?,
+    };
+    ensure!(
+        files.iter().all(|file| file.source.is_at_path()),
+        "{}: the model's files were replaced while they were being opened",
+        directory.display()
+    );
     names::detect_expert_names(&table, &mut schema.names);
     let (tensors, prediction_model) =
         bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;
@@ -71,7 +86,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
         tensors,
         prediction_model,
         files,
-        metadata: None,
+        tokenizer: TokenizerSource::Directory(Arc::new(text_files)),
         is_reinterpreted,
     })
 }

@@ -56,6 +56,29 @@ fn cache_entry_is_reused_unless_corrupt() {
     assert_eq!(compute_hash(&path, Some(&path.join("not-a-directory"))), expected);
 }
 
+/// The test runs itself again in a mount namespace, in which it has a writable and a read-only file system.
+#[test]
+#[cfg(target_os = "linux")]
+fn file_in_a_read_only_image_gets_no_cache_entry() {
+    const SCRIPT: &str = "cd $MOUNT_DIRECTORY && for name in image writable; do \
+        mkdir $name && mount -t tmpfs tmpfs $name && cp model.gguf $name || exit; done && \
+        mount -o remount,ro image && mount -o remount,bind,ro writable && exec \"$@\"";
+    let Some(directory) = std::env::var_os("MOUNT_DIRECTORY") else {
+        let directory = tempfile::tempdir().unwrap();
+        generate_model(directory.path().join("model.gguf"), &get_preset("tiny"), 1).unwrap();
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--mount", "--map-root-user", "sh", "-c", SCRIPT, "sh"]).arg(std::env::current_exe().unwrap());
+        command.arg("file_in_a_read_only_image_gets_no_cache_entry").env("MOUNT_DIRECTORY", directory.path());
+        let output = command.output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    };
+    for (name, entry_count) in [("image", 0), ("writable", 1)] {
+        let cache = tempfile::tempdir().unwrap();
+        compute_hash(&Path::new(&directory).join(name).join("model.gguf"), Some(cache.path()));
+        assert_eq!(fs::read_dir(&cache).unwrap().count(), entry_count, "{name}");
+    }
+}
+
 #[test]
 fn write_after_open_is_detected() {
     let directory = tempfile::tempdir().unwrap();

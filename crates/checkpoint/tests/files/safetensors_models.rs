@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use caldera_checkpoint::{Checkpoint, OpenOptions, ReadBuffers, WeightType};
+use caldera_checkpoint::{Checkpoint, OpenOptions, ReadBuffers, TokenizerSource, WeightType};
 use serde_json::{Map, Value, json};
 
 use crate::fixture::{assert_refused, compute_rms, list_matrices, open_path, read_matrices};
@@ -71,21 +71,24 @@ fn shards_equal_the_single_file() {
 
 #[test]
 fn manifest_opens_a_sharded_directory_with_the_same_hash_and_tokenizer_files() {
-    let (source, target) = (create_directory(), tempfile::tempdir().unwrap());
+    let source = create_directory();
     fs::rename(source.path().join("model.safetensors"), source.path().join("a.safetensors")).unwrap();
     fs::write(source.path().join("model.safetensors.index.json"), r#"{"weight_map": {"x": "a.safetensors"}}"#).unwrap();
     let digest_without_template = open_path(source.path()).unwrap().create_manifest(None).unwrap().compute_digest();
     fs::write(source.path().join("chat_template.jinja"), "template").unwrap();
-    fs::write(target.path().join("generation_config.json"), "of an earlier model").unwrap();
     let original = open_path(source.path()).unwrap();
+    // The next version of the model replaces the files before a peer asks for the manifest.
+    fs::write(source.path().join("chat_template.jinja"), "next template").unwrap();
+    fs::write(source.path().join("generation_config.json"), "{}").unwrap();
     let manifest = original.create_manifest(None).unwrap();
     assert_ne!(manifest.compute_digest(), digest_without_template);
     drop(source);
-    let copy = Checkpoint::open_manifest(&manifest, target.path(), OpenOptions::default()).unwrap();
+    let copy = Checkpoint::open_manifest(&manifest, OpenOptions::default()).unwrap();
     assert_eq!((copy.get_name(), copy.get_config()), (original.get_name(), original.get_config()));
     assert_eq!(copy.get_content_hash(None).unwrap(), original.get_content_hash(None).unwrap());
-    assert_eq!(fs::read(target.path().join("chat_template.jinja")).unwrap(), b"template");
-    assert!(!target.path().join("generation_config.json").exists());
+    let TokenizerSource::Directory(files) = copy.get_tokenizer_source() else { panic!("expected text files") };
+    assert_eq!(files.get_text("chat_template.jinja").unwrap(), Some("template"));
+    assert_eq!(files.get_text("generation_config.json").unwrap(), None);
 }
 
 #[test]

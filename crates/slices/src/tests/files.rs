@@ -24,6 +24,17 @@ fn disk_without_room_is_refused_before_the_transfer() {
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
+#[test]
+fn full_disk_message_names_the_slices_of_the_previous_model() {
+    let (directory, grid) = (tempfile::tempdir().unwrap(), Arc::new(open_grid("kimi-k2,layers=4096").1));
+    let header = crate::protocol::encode_message(&(grid.id ^ 1, create_set(0..1)));
+    let path = directory.path().join("previous.slices");
+    fs::write(&path, [&[COMPLETE_FLAG], &header[..]].concat()).unwrap();
+    let slices = create_set(0..grid.slice_count);
+    let error = SliceStore::open(directory.path(), grid).unwrap().allocate_slices(&slices).unwrap_err();
+    assert!(path.exists() && error.to_string().contains("give up the previous model: stop this node"), "{error}");
+}
+
 /// Yields the encodings of sets within and beyond the grid, with and without run containers, some of them edited.
 fn generate_encoded_set() -> impl Strategy<Value = Vec<u8>> {
     let runs = prop::collection::vec((prop_oneof![9 => 0..20u32, 1 => any::<u32>()], 0..30u32), 0..4);

@@ -1,4 +1,5 @@
 mod files;
 mod group;
+mod revisions;
 mod shares;
 mod transfers;

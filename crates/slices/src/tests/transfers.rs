@@ -1,7 +1,11 @@
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use caldera_checkpoint::{GeneratedShape, WeightType, WeightTypeMix};
+use caldera_checkpoint::{
+    CheckpointError, GeneratedShape, ReadBuffers, RowSource, Tensor, TensorArea, WeightType, WeightTypeMix,
+};
 
 use super::group::{Group, create_share, wait_until};
 use crate::Discovery;
@@ -60,6 +64,53 @@ fn slice_that_arrives_damaged_is_never_stored() {
     group.verify_weights(1, &checkpoint);
     let status = group.get_status(1);
     assert!(status.received_byte_count > status.required_byte_count && status.damaged_slice_count == 0, "{status:?}");
+}
+
+/// Flips a bit in the read with `faulty_read_index`, after the verification of the file's blocks.
+#[derive(Debug)]
+struct FaultyMemory {
+    tensors: Vec<Tensor>,
+    read_count: AtomicUsize,
+    faulty_read_index: usize,
+}
+
+impl RowSource for FaultyMemory {
+    fn read_area(&self, area: &TensorArea, output: &mut [u8], _: &mut Vec<u8>) -> Result<(), CheckpointError> {
+        let tensor = self.tensors[area.tensor_index].select_rows(area.rows.clone());
+        output.copy_from_slice(tensor.convert_rows(area.columns.clone(), &mut ReadBuffers::default())?);
+        output[0] ^= u8::from(self.read_count.fetch_add(1, SeqCst) == self.faulty_read_index);
+        Ok(())
+    }
+
+    fn get_row_alignment(&self, _: usize) -> usize {
+        1
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_read_buffer_of_the_source_enters_no_slice() {
+    for faulty_read_index in 0..2 {
+        let group = Group::new(&get_shape("tiny"), 2);
+        let memory =
+            Arc::new(FaultyMemory { tensors: group.model.list_tensors(), read_count: 0.into(), faulty_read_index });
+        let model = group.model.with_row_source(&(Arc::clone(&memory) as Arc<dyn RowSource>));
+        group.start_node(0).get_providers()[0].offer_files(Arc::new(model));
+        let checkpoint = group.load_node(1);
+        group.store_share(0);
+        assert!(memory.read_count.load(SeqCst) > faulty_read_index);
+        group.verify_weights(1, &checkpoint);
+        group.verify_weights(0, &group.load_node(0));
+    }
+}
+
+#[test]
+fn file_that_cannot_be_opened_is_fetched_again() {
+    let group = Group::install(&get_shape("tiny"), 3);
+    group.stop_node(1);
+    let path = group.list_files(1).remove(0);
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    group.verify_weights(1, &group.load_node(1));
 }
 
 #[test]

@@ -1,33 +1,33 @@
 //! Reads the tokenizer files of a Hugging Face model directory.
 
-use std::path::Path;
-
+use caldera_checkpoint::TextFiles;
 use serde_json::Value;
 
 use super::config_tokens::{TokenConfig, get_spelling};
-use super::tiktoken::read_tiktoken_model;
-use super::{TextDefinition, parse_added_tokens, read_text_file};
+use super::tiktoken::parse_tiktoken_model;
+use super::{TextDefinition, parse_added_tokens};
 use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 use crate::tokenizer::AddedToken;
 
-pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, TextLoadError> {
-    let read_optional_json = |name: &str| {
-        let path = directory.join(name);
-        if path.exists() { read_json(&path) } else { Ok(Value::Null) }
-    };
+pub(crate) fn read_directory(files: &TextFiles) -> Result<TextDefinition, TextLoadError> {
+    let read_optional_json = |name: &str| read_json(files, name).map(Option::unwrap_or_default);
     let config = TokenConfig {
         tokenizer_config: read_optional_json("tokenizer_config.json")?,
         special_tokens_map: read_optional_json("special_tokens_map.json")?,
         added_token_ids: read_optional_json("added_tokens.json")?,
     };
     let model_configs = [read_optional_json("generation_config.json")?, read_optional_json("config.json")?];
-    let (json_path, tiktoken_path) = (directory.join("tokenizer.json"), directory.join("tiktoken.model"));
     // The file does not say how text is split into words, so the model must be known.
     let is_kimi = model_configs[1]["model_type"].as_str().is_some_and(|name| name.starts_with("kimi_k2"));
-    let tokenizer_json = match is_kimi && tiktoken_path.exists() && !json_path.exists() {
-        true => read_tiktoken_model(&tiktoken_path)?,
-        false => read_json(&json_path)?,
+    let tokenizer_json = match read_json(files, "tokenizer.json")? {
+        Some(json) => json,
+        None => {
+            let text = files.get_text("tiktoken.model")?.filter(|_| is_kimi).ok_or_else(|| {
+                TextLoadError::UnreadableFile { path: files.get_path("tokenizer.json"), cause: "No such file".into() }
+            })?;
+            parse_tiktoken_model(&files.get_path("tiktoken.model"), text)?
+        }
     };
 
     let vocabulary = &tokenizer_json["model"]["vocab"];
@@ -46,7 +46,7 @@ pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, TextLoa
         .collect();
     let configured_eos_id = token_spellings.get("eos_token").and_then(|spelling| find_id(&configured_tokens, spelling));
     let prefix_ids = list_prefix_ids(&tokenizer_json["post_processor"]);
-    let [chat_template, tool_template] = read_templates(directory, &config.tokenizer_config["chat_template"])?;
+    let [chat_template, tool_template] = read_templates(files, &config.tokenizer_config["chat_template"])?;
     Ok(TextDefinition {
         configured_tokens: Some(configured_tokens),
         token_spellings,
@@ -66,9 +66,9 @@ pub(crate) fn read_directory(directory: &Path) -> Result<TextDefinition, TextLoa
     })
 }
 
-fn read_json(path: &Path) -> Result<Value, TextLoadError> {
-    serde_json::from_str(&read_text_file(path)?)
-        .map_err(|error| TextLoadError::UnreadableFile { path: path.into(), cause: error.to_string() })
+fn read_json(files: &TextFiles, name: &str) -> Result<Option<Value>, TextLoadError> {
+    let json = files.get_text(name)?.map(serde_json::from_str).transpose();
+    json.map_err(|error| TextLoadError::UnreadableFile { path: files.get_path(name), cause: error.to_string() })
 }
 
 pub(super) fn read_id(value: &Value) -> Option<u32> {
@@ -95,11 +95,8 @@ fn list_prefix_ids(post_processor: &Value) -> Vec<u32> {
 
 /// Returns the templates `default` and `tool_use`. As in Transformers, `chat_template.jinja` replaces all of
 /// `config_templates`.
-fn read_templates(directory: &Path, config_templates: &Value) -> Result<[Option<String>; 2], TextLoadError> {
-    let read_optional_file = |name: &str| {
-        let path = directory.join(name);
-        path.exists().then(|| read_text_file(&path)).transpose()
-    };
+fn read_templates(files: &TextFiles, config_templates: &Value) -> Result<[Option<String>; 2], TextLoadError> {
+    let read_optional_file = |name: &str| files.get_text(name).map(|text| text.map(String::from));
     let default_template =
         read_optional_file("additional_chat_templates/default.jinja")?.or(read_optional_file("chat_template.jinja")?);
     let tool_template = read_optional_file("additional_chat_templates/tool_use.jinja")?;

@@ -6,12 +6,12 @@ use std::path::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 
+use super::get_byte_alphabet;
 use super::vocabulary::{TokenKind, Vocabulary};
-use super::{get_byte_alphabet, read_text_file};
 use crate::error::TextLoadError;
 
 /// Returns the equivalent `tokenizer.json`, without the added tokens.
-pub(super) fn read_tiktoken_model(path: &Path) -> Result<Value, TextLoadError> {
+pub(super) fn parse_tiktoken_model(path: &Path, text: &str) -> Result<Value, TextLoadError> {
     let characters = get_byte_alphabet();
     let parse_line = |(id, line): (usize, &str)| {
         let encoded = line.split_once(' ').filter(|(_, id_text)| id_text.parse() == Ok(id));
@@ -21,7 +21,7 @@ pub(super) fn read_tiktoken_model(path: &Path) -> Result<Value, TextLoadError> {
         Ok(bytes.into_iter().map(|byte| characters[usize::from(byte)]).collect())
     };
     let pieces: Vec<String> =
-        read_text_file(path)?.trim_end().lines().enumerate().map(parse_line).collect::<Result<_, TextLoadError>>()?;
+        text.trim_end().lines().enumerate().map(parse_line).collect::<Result<_, TextLoadError>>()?;
 
     // tiktoken merges the adjacent pair whose concatenation has the lowest ID, so every split of a token is a merge.
     let ids: HashMap<&str, usize> = pieces.iter().map(String::as_str).zip(0..).collect();

@@ -154,12 +154,7 @@ fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findi
         findings.add_failure(name, error, "run the version that wrote the request store, as the user who owns it");
     }
     let check_model = || -> anyhow::Result<_> {
-        let (entries, mut temporary_directory) = (ModelEntries::new(config, rank)?, None);
-        let models = match entries.open_files()? {
-            None => entries.describe_models(temporary_directory.insert(tempfile::tempdir()?).path())?,
-            models => models,
-        };
-        let Some(models) = models else { return Ok(None) };
+        let Some(models) = ModelEntries::new(config, rank)?.describe_models()? else { return Ok(None) };
         let (plan, text_model) = NodePlan::with_measurement(config, rank, models)?;
         // Without the cache, in which another user's files could block the node.
         plan.verify_model_sha256(None)?;

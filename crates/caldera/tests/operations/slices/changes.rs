@@ -1,0 +1,222 @@
+//! Changes of the model's files and of the cluster file. `model` is a relative path, so each machine has its own file.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use caldera_cluster::ClusterConfig;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::{list_slice_files, restart_nodes, wait_for_slices};
+use crate::site::*;
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+fn copy_path(source: &Path, target: &Path) {
+    fs::create_dir_all(target.parent().unwrap()).unwrap();
+    assert!(Command::new("cp").arg("-RT").args([source, target]).status().unwrap().success());
+}
+
+fn get_model_path(site: &Site, index: usize) -> PathBuf {
+    site.get_path(&format!("machines/ws{index}/model"))
+}
+
+/// Edits the administrator's cluster file, and rebuilds the bundles.
+fn edit_site_config(site: &Site, edit: impl FnOnce(&mut ClusterConfig)) {
+    let mut config = ClusterConfig::load(&site.get_path("site")).unwrap();
+    edit(&mut config);
+    config.save(&config.directory).unwrap();
+    get_text(site.run_command("init --output site"), true);
+}
+
+fn install_site(machine_count: usize, settings: &str) -> Site {
+    let site = Site::install(machine_count, "mesh", settings);
+    edit_site_config(&site, |config| config.settings.model = Some("model".into()));
+    copy_path(&site.get_path("site/bundles"), &site.get_path("machines"));
+    site
+}
+
+/// Starts a group whose first `source_count` machines have a copy of the safetensors model.
+fn start_site(machine_count: usize, source_count: usize, settings: &str) -> Site {
+    let mut site = install_site(machine_count, settings);
+    (0..source_count).for_each(|index| copy_path(&get_fixture_path("llama"), &get_model_path(&site, index)));
+    (0..machine_count).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    (source_count < machine_count).then(|| wait_for_slices(&site));
+    site
+}
+
+fn read_recording(format: &str) -> Value {
+    serde_json::from_slice(&fs::read(get_fixture_path(&format!("0.7.0/slices/{format}/expected.json"))).unwrap())
+        .unwrap()
+}
+
+/// Compares a reply with that of release 0.7.0.
+#[track_caller]
+fn assert_recorded_reply(site: &Site, format: &str) {
+    let (expected, mut reply) = (read_recording(format), Value::Null);
+    wait_until(TIMEOUT, "the group answers", || {
+        let response = site.send_completion(0, &expected["body"]);
+        response.status() != 503 && {
+            reply = response.json().unwrap();
+            true
+        }
+    });
+    let choice = &reply["choices"][0];
+    assert_eq!((&choice["text"], &choice["token_ids"]), (&expected["text"], &expected["token_ids"]), "{reply}");
+    assert_eq!(choice["logprobs"]["token_logprobs"], expected["token_logprobs"]);
+}
+
+fn read_log(site: &Site, index: usize) -> String {
+    fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap()
+}
+
+#[test]
+fn slices_and_manifests_of_release_0_7_0_give_the_same_reply_without_the_model_files() {
+    for format in ["safetensors", "gguf"] {
+        let mut site = install_site(3, "");
+        copy_path(&get_fixture_path(&format!("0.7.0/slices/{format}")), &site.get_path("data"));
+        let paths = Vec::from_iter((0..3).flat_map(|index| list_slice_files(&site, index)));
+        (0..3).for_each(|index| site.start_node(index));
+        wait_for_slices(&site);
+        assert_recorded_reply(&site, format);
+        restart_nodes(&mut site, |site| fs::remove_dir_all(site.get_path("data/ws1")).unwrap());
+        assert_recorded_reply(&site, format);
+        assert!(paths.iter().all(|path| path.exists()));
+        assert!(site.get_path("data/ws0/slices/model/manifest-1").exists(), "a rollback needs it");
+    }
+}
+
+#[test]
+fn returning_node_with_other_bytes_is_refused_and_replaces_no_slices() {
+    let mut site = start_site(3, 1, "");
+    restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
+    for has_empty_disk in [false, true] {
+        site.stop_node(2, Signal::KILL);
+        has_empty_disk.then(|| fs::remove_dir_all(site.get_path("data/ws2")).unwrap());
+        copy_path(&get_fixture_path("llama"), &get_model_path(&site, 2));
+        let path = get_model_path(&site, 2).join("model.safetensors");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[20_000..24_096].fill(0);
+        fs::write(path, bytes).unwrap();
+        let count_warnings = |site: &Site| read_log(site, 0).matches("ws2 has another version").count();
+        let warning_count = count_warnings(&site);
+        site.start_node(2);
+        wait_until(TIMEOUT, "ws0 has compared the versions", || count_warnings(&site) > warning_count);
+        site.wait_for_problem(0, TIMEOUT, "model hash differs");
+        // A node that starts has the same choice.
+        site.stop_node(1, Signal::KILL);
+        site.start_node(1);
+        site.wait_for_problem(1, TIMEOUT, "model hash differs");
+
+        site.stop_node(2, Signal::KILL);
+        fs::remove_dir_all(get_model_path(&site, 2)).unwrap();
+        site.start_node(2);
+        wait_for_slices(&site);
+        assert_recorded_reply(&site, "safetensors");
+    }
+    assert!(!read_log(&site, 0).contains("this node must restart"));
+}
+
+#[test]
+fn node_waits_for_a_mistyped_model_while_its_peers_offer_the_previous_one() {
+    let mut site = start_site(3, 1, "");
+    for index in [0, 2] {
+        site.stop_node(index, Signal::KILL);
+        site.edit_config(index, |config| config.settings.model = Some("mistyped".into()));
+        site.start_node(index);
+        wait_until(TIMEOUT, "the node says what it lacks", || {
+            read_log(&site, index).contains("no reachable node has mistyped")
+        });
+    }
+    restart_nodes(&mut site, |site| {
+        (0..3).for_each(|index| site.edit_config(index, |config| config.settings.model = Some("model".into())));
+    });
+    assert_recorded_reply(&site, "safetensors");
+}
+
+#[test]
+fn last_node_keeps_its_slices_and_restarts_if_its_open_files_are_deleted() {
+    let mut site = start_site(2, 1, "");
+    fs::remove_dir_all(get_model_path(&site, 0)).unwrap();
+    get_text(site.run_command("init --output site --remove ws1"), true);
+    get_text(site.run_on_machine(0, "apply site/cluster.toml --yes"), true);
+    // A source decides once a second whether it needs its slices, and a decision to keep them has no visible effect.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert!(!list_slice_files(&site, 0).is_empty());
+    let mut removed_process = site.processes[1].take().unwrap();
+    removed_process.kill().and_then(|()| removed_process.wait()).unwrap();
+    site.stop_node(0, Signal::KILL);
+    site.start_node(0);
+    site.wait_until_serving();
+    assert_recorded_reply(&site, "safetensors");
+}
+
+#[test]
+fn apply_reads_no_text_file_again() {
+    let mut site = install_site(2, "");
+    let template_path = site.get_path("template.jinja");
+    fs::write(&template_path, "{{ messages[0].content }}").unwrap();
+    edit_site_config(&site, |config| config.settings.chat_template = Some(template_path.clone()));
+    copy_path(&site.get_path("site/bundles"), &site.get_path("machines"));
+    for index in 0..2 {
+        copy_path(&get_fixture_path("llama"), &get_model_path(&site, index));
+        site.start_node(index);
+    }
+    site.wait_until_serving();
+    fs::write(&template_path, "another {{ messages[0].content }}").unwrap();
+    for index in 0..2 {
+        let directory = get_model_path(&site, index);
+        let tokenizer = fs::read_to_string(directory.join("tokenizer.json")).unwrap();
+        let tokenizer = tokenizer.replace(r#""a": 97"#, r#""A": 97"#).replace(r#""A": 65"#, r#""a": 65"#);
+        fs::write(directory.join("tokenizer.json"), tokenizer).unwrap();
+        fs::remove_file(directory.join("generation_config.json")).unwrap();
+    }
+    edit_site_config(&site, |config| config.settings.time_zone = Some("Asia/Tokyo".into()));
+    get_text(site.run_on_machine(0, "apply site/cluster.toml --yes"), true);
+    assert_recorded_reply(&site, "safetensors");
+    let body = json!({"messages": [{"role": "user", "content": "abc"}], "max_tokens": 1});
+    let reply: Value =
+        site.http.post(site.get_url(0, "/v1/chat/completions")).json(&body).send().unwrap().json().unwrap();
+    assert_eq!(reply["usage"]["prompt_tokens"], 3, "{reply}");
+}
+
+#[test]
+fn node_does_not_serve_a_cached_copy_that_lacks_a_file_of_its_repository() {
+    let mut site = Site::install(1, "mesh", "");
+    site.edit_config(0, |config| config.settings.model = Some("hf:owner/model".into()));
+    let repository = site.get_path("huggingface/hub/models--owner--model");
+    copy_path(&get_fixture_path("llama"), &repository.join("snapshots/c0ffee"));
+    fs::remove_file(repository.join("snapshots/c0ffee/generation_config.json")).unwrap();
+    fs::create_dir(repository.join("refs")).unwrap();
+    fs::write(repository.join("refs/main"), "c0ffee").unwrap();
+    // This hub lists the files, and sends none.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let names = ["config.json", "generation_config.json", "model.safetensors", "tokenizer.json"];
+        let body = json!(names.map(|name| json!({"path": name, "size": 1, "oid": "00"}))).to_string();
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+            let status = if Vec::from_iter(lines)[0].contains("/tree/") { 200 } else { 404 };
+            write!(
+                stream,
+                "HTTP/1.1 {status} Status\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
+            )
+            .unwrap();
+        }
+    });
+    let mut command = site.create_command("node --config site/bundles/ws0/cluster.toml --name ws0 --exit-with-parent");
+    command.env("HF_HOME", site.get_path("huggingface")).env("HF_ENDPOINT", endpoint);
+    let log = fs::File::create(site.get_path("ws0.log")).unwrap();
+    site.processes[0] = Some(command.stdin(std::process::Stdio::piped()).stderr(log).spawn().unwrap());
+    wait_until(TIMEOUT, "the node exits", || site.processes[0].as_mut().unwrap().try_wait().unwrap().is_some());
+    let log = read_log(&site, 0);
+    assert!(log.contains("lacks files of hf:owner/model") && log.contains("generation_config.json"), "{log}");
+}

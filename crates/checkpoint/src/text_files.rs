@@ -1,0 +1,63 @@
+//! A snapshot of the files of a safetensors directory that define its tokenizer, chat template and sampling defaults.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use crate::error::{CheckpointError, Result};
+
+const TEXT_FILE_NAMES: [&str; 10] = [
+    "added_tokens.json",
+    "additional_chat_templates/default.jinja",
+    "additional_chat_templates/tool_use.jinja",
+    "chat_template.jinja",
+    "config.json",
+    "generation_config.json",
+    "special_tokens_map.json",
+    "tiktoken.model",
+    "tokenizer.json",
+    "tokenizer_config.json",
+];
+
+/// Read once with the headers of the weights, because the directory may later contain another version of the model.
+pub struct TextFiles {
+    /// Only for error messages.
+    pub(crate) directory: PathBuf,
+    /// By name.
+    pub(crate) contents: BTreeMap<String, Vec<u8>>,
+    /// In seconds and nanoseconds. It is empty for the files of a manifest.
+    pub(crate) modification_times: Vec<(i64, i64)>,
+}
+
+impl TextFiles {
+    pub fn read_directory(directory: &Path) -> Result<Self> {
+        let (mut contents, mut modification_times) = (BTreeMap::new(), Vec::new());
+        for name in TEXT_FILE_NAMES {
+            let path = directory.join(name);
+            let read_file = |mut file: File| -> io::Result<()> {
+                let status = file.metadata()?;
+                modification_times.push((status.mtime(), status.mtime_nsec()));
+                file.read_to_end(contents.entry(name.to_owned()).or_default()).map(drop)
+            };
+            match File::open(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result.and_then(read_file).map_err(CheckpointError::from_io(&path))?,
+            }
+        }
+        Ok(Self { directory: directory.to_owned(), contents, modification_times })
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.join(name)
+    }
+
+    /// Returns the UTF-8 text without its byte order mark, or `None` if the directory had no file `name`.
+    pub fn get_text(&self, name: &str) -> Result<Option<&str>> {
+        debug_assert!(TEXT_FILE_NAMES.contains(&name), "{name} is not in TEXT_FILE_NAMES");
+        let text = self.contents.get(name).map(|bytes| str::from_utf8(bytes)).transpose();
+        let text = text.map_err(|error| CheckpointError::Refused(error.to_string()).add_path(&self.get_path(name)))?;
+        Ok(text.map(|text| text.trim_start_matches('\u{FEFF}')))
+    }
+}

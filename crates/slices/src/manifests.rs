@@ -1,0 +1,130 @@
+//! The manifests in a node's data directory, one file for each revision of which it may have slices.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use caldera_checkpoint::{Checkpoint, Manifest, OpenOptions};
+
+use crate::protocol::{encode_message, read_message};
+use crate::revision::{Digest, ModelSettings, Revision, SavedRevision, select_revisions};
+use crate::store::write_temporary_file;
+
+/// The number is the version of the format. The start of the digest follows.
+const FILE_NAME_PREFIX: &str = "manifest-2-";
+/// Release 0.7.0 had one manifest, and a copy of its text files. Both stay until their revision is replaced, for a rollback.
+const FORMAT_1_FILE_NAME: &str = "manifest-1";
+const FORMAT_1_TOKENIZER_DIRECTORY_NAME: &str = "tokenizer";
+
+#[derive(Clone, Debug)]
+pub struct ModelOptions {
+    pub settings: ModelSettings,
+    pub open_options: OpenOptions,
+    pub is_draft: bool,
+    pub data_directory: PathBuf,
+    pub cache_directory: PathBuf,
+}
+
+/// Returns `None` if the file is unreadable or damaged.
+fn read_manifest_file(path: &Path) -> Option<(SavedRevision, Manifest)> {
+    let mut file = File::open(path).ok()?;
+    if !path.ends_with(FORMAT_1_FILE_NAME) {
+        return read_message(&mut file).ok();
+    }
+    let (digest, _time_ns, settings, manifest, _change_time_ns): (Digest, u64, ModelSettings, Manifest, u64) =
+        read_message(&mut file).ok()?;
+    let revision = Revision { digest, settings, predecessors: Vec::new(), is_accepted: true };
+    Some((SavedRevision { revision, local_name: None, source_stamp: None, sequence_number: 0 }, manifest))
+}
+
+impl ModelOptions {
+    /// Returns the directories of the durable and of the cached slices.
+    pub(crate) fn list_directories(&self) -> [PathBuf; 2] {
+        let name = if self.is_draft { "draft-model" } else { "model" };
+        [self.data_directory.join("slices").join(name), self.cache_directory.join("replicated-slices").join(name)]
+    }
+
+    fn get_manifest_path(&self, digest: &Digest) -> PathBuf {
+        let prefix = u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
+        self.list_directories()[0].join(format!("{FILE_NAME_PREFIX}{prefix:016x}"))
+    }
+
+    pub(crate) fn list_manifest_paths(&self) -> Vec<PathBuf> {
+        let entries = self.list_directories()[0].read_dir().into_iter().flatten().flatten();
+        let is_manifest = |name: &str| name == FORMAT_1_FILE_NAME || name.starts_with(FILE_NAME_PREFIX);
+        entries.filter(|entry| entry.file_name().to_str().is_some_and(is_manifest)).map(|entry| entry.path()).collect()
+    }
+
+    /// Returns each digest once, in the order in which this node has last opened them.
+    pub(crate) fn list_saved_revisions(&self) -> Vec<SavedRevision> {
+        let paths = self.list_manifest_paths();
+        let mut files = Vec::from_iter(paths.iter().filter_map(|path| Some(read_manifest_file(path)?.0)));
+        files.sort_by_key(|saved| (saved.revision.digest, std::cmp::Reverse(saved.sequence_number)));
+        files.dedup_by_key(|saved| saved.revision.digest);
+        files.sort_by_key(|saved| saved.sequence_number);
+        files
+    }
+
+    pub(crate) fn load_manifest(&self, digest: &Digest) -> Option<Manifest> {
+        let paths = [self.get_manifest_path(digest), self.list_directories()[0].join(FORMAT_1_FILE_NAME)];
+        let mut files = paths.iter().filter_map(|path| read_manifest_file(path));
+        files.find_map(|(saved, manifest)| (saved.revision.digest == *digest).then_some(manifest))
+    }
+
+    /// Records that this node opens `revision`. `saved` is the result of `list_saved_revisions`.
+    pub(crate) fn save_manifest(
+        &self,
+        revision: &Revision,
+        source_stamp: Option<Digest>,
+        manifest: &Manifest,
+        saved: &[SavedRevision],
+    ) -> Result<()> {
+        let is_last = saved.last().is_some_and(|last| last.revision.digest == revision.digest);
+        let sequence_number = saved.last().map_or(0, |last| last.sequence_number + u64::from(!is_last)).max(1);
+        let local_name = Some(self.settings.name.clone());
+        let entry = SavedRevision { revision: revision.clone(), local_name, source_stamp, sequence_number };
+        if saved.last() == Some(&entry) {
+            return Ok(());
+        }
+        let ([directory, _], path) = (self.list_directories(), self.get_manifest_path(&revision.digest));
+        let write_file = || {
+            fs::create_dir_all(&directory)?;
+            fs::rename(write_temporary_file(&directory, &[&encode_message(&(&entry, manifest))])?, &path)?;
+            let mut directories = directory.ancestors().take_while(|path| path.starts_with(&self.data_directory));
+            directories.try_for_each(|directory| File::open(directory)?.sync_all())
+        };
+        match write_file().with_context(|| format!("cannot write {}", path.display())) {
+            // A full disk must not prevent a restart with the same revision.
+            Err(error) if is_last => {
+                tracing::warn!("{error:#}");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Deletes all manifests but that of `retained_digest`.
+    pub(crate) fn delete_manifests(&self, retained_digest: Option<&Digest>) -> Result<()> {
+        for path in self.list_manifest_paths() {
+            if read_manifest_file(&path).is_some_and(|(saved, _)| Some(&saved.revision.digest) == retained_digest) {
+                continue;
+            }
+            let delete_file = || {
+                let tokenizer_directory = path.with_file_name(FORMAT_1_TOKENIZER_DIRECTORY_NAME);
+                if path.ends_with(FORMAT_1_FILE_NAME) && tokenizer_directory.exists() {
+                    fs::remove_dir_all(tokenizer_directory)?;
+                }
+                fs::remove_file(&path)
+            };
+            delete_file().with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the model of the saved manifest without its weights, if the node would start with it.
+    pub fn describe_saved_model(&self) -> Option<Checkpoint> {
+        let offers = Default::default();
+        let candidate = select_revisions(&self.settings, &self.list_saved_revisions(), &offers, 0).pop()?;
+        Checkpoint::open_manifest(&self.load_manifest(&candidate.revision.digest)?, self.open_options).ok()
+    }
+}

@@ -1,0 +1,141 @@
+//! Which revision a node opens, and when it deletes the slices of another.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+
+use super::group::{Group, wait_until};
+use crate::Discovery;
+use crate::protocol::Offer;
+
+fn get_shape() -> GeneratedShape {
+    GeneratedShape::from_name("tiny").unwrap()
+}
+
+/// Returns a group whose node 0 is a source, and whose nodes have all their slices.
+fn start_group(rank_count: usize) -> Group {
+    let group = Group::new(&get_shape(), rank_count);
+    (1..rank_count).for_each(|rank| drop(group.load_node(rank)));
+    group.store_share(0);
+    group
+}
+
+fn get_model_path(group: &Group, seed: u64) -> PathBuf {
+    group.get_directory(0).with_file_name(format!("seed-{seed}.gguf"))
+}
+
+fn create_model(group: &Group, seed: u64) -> Arc<Checkpoint> {
+    generate_model(get_model_path(group, seed), &get_shape(), seed).unwrap();
+    Arc::new(Checkpoint::open(get_model_path(group, seed), OpenOptions::default()).unwrap())
+}
+
+fn start_source(group: &Group, rank: usize, model: &Arc<Checkpoint>) {
+    let provider = Arc::clone(&group.start_node(rank).get_providers()[0]);
+    provider.offer_files(Arc::clone(model));
+    wait_until("the source offers its files", || matches!(provider.get_offer(false), Offer::Ready { .. }));
+}
+
+#[track_caller]
+fn assert_opens_model(group: &Group, rank: usize, expected: &Checkpoint) {
+    assert_eq!(group.load_node(rank).get_content_hash(None).unwrap(), expected.get_content_hash(None).unwrap());
+}
+
+#[test]
+fn replaced_slices_stay_until_the_group_is_complete_with_their_successor() {
+    let group = start_group(3);
+    let (old_files, new_model) = (group.list_files(1), create_model(&group, 2));
+    start_source(&group, 0, &new_model);
+    (1..3).for_each(|rank| assert_opens_model(&group, rank, &new_model));
+    group.store_share(0);
+    // The source's copy may be deleted before the group has served.
+    (0..3).for_each(|rank| group.stop_node(rank));
+    [1, 0, 2].into_iter().for_each(|rank| assert_opens_model(&group, rank, &new_model));
+    assert!(old_files.iter().all(|path| path.exists()));
+    group.network.is_complete.store(true, SeqCst);
+    wait_until("the old slices are deleted", || old_files.iter().all(|path| !path.exists()));
+    assert_eq!(group.get_service(1).get_providers()[0].options.list_manifest_paths().len(), 1);
+    assert_opens_model(&group, 1, &new_model);
+    assert_eq!(group.get_status(1).received_byte_count, 0);
+}
+
+#[test]
+fn source_can_return_to_its_earlier_files() {
+    let group = start_group(3);
+    for model in [&create_model(&group, 2), &group.model] {
+        start_source(&group, 0, model);
+        (1..3).for_each(|rank| assert_opens_model(&group, rank, model));
+    }
+    assert_eq!(group.get_status(1).received_byte_count, 0);
+}
+
+#[test]
+fn model_setting_selects_either_model_until_one_has_served() {
+    let mut group = Group::install(&get_shape(), 3);
+    let new_model = create_model(&group, 2);
+    (0..3).for_each(|rank| group.stop_node(rank));
+    group.settings.name = "second.gguf".to_owned();
+    start_source(&group, 0, &new_model);
+    assert_opens_model(&group, 1, &new_model);
+    group.store_share(0);
+    for (name, model) in [("first.gguf", Arc::clone(&group.model)), ("second.gguf", new_model)] {
+        (0..3).for_each(|rank| group.stop_node(rank));
+        group.settings.name = name.to_owned();
+        (0..2).for_each(|rank| drop(group.open_node(rank)));
+        [2, 1, 0].into_iter().for_each(|rank| assert_opens_model(&group, rank, &model));
+    }
+}
+
+#[test]
+fn new_files_replace_nothing_while_another_source_has_the_old_ones_or_is_absent() {
+    let group = start_group(3);
+    start_source(&group, 1, &group.model);
+    start_source(&group, 0, &create_model(&group, 2));
+    assert_opens_model(&group, 2, &group.model);
+    group.stop_node(1);
+    assert_opens_model(&group, 2, &group.model);
+    // Without its files, the node returns to the group's model.
+    assert_opens_model(&group, 0, &group.model);
+}
+
+#[test]
+fn source_whose_bytes_change_without_a_write_replaces_nothing() {
+    let group = start_group(3);
+    let path = get_model_path(&group, 2);
+    let modification_time = path.with_file_name("model.gguf").metadata().unwrap().modified().unwrap();
+    create_model(&group, 2);
+    File::options().write(true).open(&path).unwrap().set_modified(modification_time).unwrap();
+    start_source(&group, 0, &Arc::new(Checkpoint::open(path, OpenOptions::default()).unwrap()));
+    assert_opens_model(&group, 1, &group.model);
+}
+
+#[test]
+fn empty_node_takes_the_revision_of_the_slices_and_not_that_of_a_reinstalled_source() {
+    let group = Group::install(&get_shape(), 4);
+    for rank in [2, 3] {
+        group.stop_node(rank);
+        fs::remove_dir_all(group.get_directory(rank)).unwrap();
+    }
+    start_source(&group, 3, &create_model(&group, 2));
+    assert_eq!(group.open_node(2).get_content_hash(None).unwrap(), group.model.get_content_hash(None).unwrap());
+}
+
+#[test]
+fn first_start_waits_if_two_sources_differ() {
+    let group = Group::new(&get_shape(), 3);
+    start_source(&group, 0, &group.model);
+    start_source(&group, 1, &create_model(&group, 2));
+    let discovery = group.start_node(2).get_providers()[0].discover_model();
+    assert!(matches!(discovery, Discovery::Absent { problem, .. } if problem.contains("have different versions")));
+}
+
+#[test]
+fn name_of_the_source_may_differ_and_need_not_be_reachable_afterwards() {
+    let mut group = Group::new(&get_shape(), 3);
+    group.settings.name = "other-path.gguf".to_owned();
+    (1..3).for_each(|rank| drop(group.load_node(rank)));
+    (0..3).for_each(|rank| group.stop_node(rank));
+    assert_opens_model(&group, 1, &group.model);
+}
