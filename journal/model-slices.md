@@ -29,9 +29,8 @@ A node stores its standby slices even if it does not load them, because nothing 
 ## The resulting rules
 
 - A source stores slices only after a node without the files has asked for the model, and deletes them once all peers are sources.
-- A node prefers the revision with the name in its cluster file, and then the one whose files have the latest ctime. A
-  source never lowers that time. "Any source wins" would let a forgotten old copy erase the only slices of a new model.
-- The slices of an earlier share are deleted only while all nodes serve and have all their slices.
+- [Only the operator changes the revision](bug-returning-node-replaces-model.md), and no time orders revisions.
+- The slices of an earlier share or revision are deleted only while all nodes serve and have all their slices.
 - The tensor order and the grid are stored data. A test pins them, because a change would discard every node's slices.
 
 ## Measurements
