@@ -6,6 +6,8 @@
 
 **Fix.** The manual prints a configuration with `supported_endpoints`, with which LiteLLM forwards the body. The tests use that block.
 
-**Open.** LiteLLM forwards no label of a compaction, and 16 labels of a chat. The server cannot detect that, and the manual states it.
+**Cost.** A forwarded Messages call keeps only the label `user_id`. None of four configurations (translation by `openai/` or `hosted_vllm/`, `anthropic/`, and a pass-through route) delivered both documents and labels. The manual prefers the documents, since a label needed a body that no SDK sends by itself, and names the alternative.
+
+**Open.** LiteLLM also forwards no label of a compaction, and only 16 of a chat. The server cannot detect that, and the manual states it.
 
 **Test.** `test_litellm_forwards_the_documents_of_the_messages_api`.
