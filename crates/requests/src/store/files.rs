@@ -114,6 +114,11 @@ pub(super) fn get_partial_state_path(database_path: &Path) -> PathBuf {
     database_path.with_added_extension(PARTIAL_EXTENSION)
 }
 
+/// Returns whether the database at `path` was quarantined because it had failed a check.
+pub(super) fn is_corrupt_database(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(CORRUPT_PREFIX.as_bytes()))
+}
+
 /// Returns the device and inode numbers of a database and of its WAL, or `None` for a file that does not exist.
 pub(super) fn get_file_ids(database_path: &Path) -> io::Result<[Option<(u64, u64)>; 2]> {
     let get_file_id = |path: &Path| match path.metadata() {

@@ -207,6 +207,13 @@ impl<'a> Frame<'a> {
         Some((Self::parse_columns(key, bytes.get(offset..offset + byte_count)?)?, offset + byte_count))
     }
 
+    /// Returns the frame in `bytes`, the range of a `FrameLocation`, after it has corrected up to one flipped bit there.
+    pub fn parse_and_correct(bytes: &'a mut [u8], kind: FrameKind) -> Option<Self> {
+        let offset = kind.get_key_byte_count();
+        let is_valid = Frame::parse_at(bytes, offset).is_some() || correct_bit(bytes, offset);
+        is_valid.then(|| Self::parse_at(bytes, offset))?.map(|(frame, _)| frame)
+    }
+
     pub fn get_id(&self) -> RequestId {
         RequestId(*self.key.first_chunk().expect("every key starts with a request ID"))
     }

@@ -48,6 +48,11 @@ impl Database for MemoryDatabase {
         Ok(self.written.rows.range(first_id..=last_id).map(|(_, row)| row.clone()).collect())
     }
 
+    /// Values in memory have no parts.
+    fn verify_part_counts(&mut self, _: usize, _: &[Row]) -> StoreResult<()> {
+        Ok(())
+    }
+
     fn visit_lookup_entries(
         &mut self,
         bounds: [LookupKey; 2],

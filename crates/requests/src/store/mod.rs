@@ -103,6 +103,8 @@ pub(crate) trait Database {
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>>;
     /// Returns the rows in the order of their IDs.
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>>;
+    /// Returns `Corrupt` unless the parts in `bucket` are those that `rows`, its result of `list_bucket`, have counted.
+    fn verify_part_counts(&mut self, bucket: usize, rows: &[Row]) -> StoreResult<()>;
     /// The bounds are inclusive.
     fn visit_lookup_entries(
         &mut self,
@@ -179,6 +181,7 @@ impl<D: Database> Store<D> {
         let (mut store, mut id_checksum) = (Self { database, metadata, index, is_dirty: false }, 0u64);
         for bucket in 0..BUCKET_COUNT {
             let rows = store.database.list_bucket(bucket)?;
+            store.database.verify_part_counts(bucket, &rows)?;
             for row in &rows {
                 store.index.add_row(row);
                 id_checksum = id_checksum.wrapping_add(hash_id(row.summary.id));
@@ -351,6 +354,19 @@ impl<D: Database> Store<D> {
         Ok(records)
     }
 
+    /// Returns `updates` without those that `apply_update` has skipped, since an earlier part of their record is missing.
+    fn select_saved_updates<'a>(&mut self, updates: &'a [Update]) -> StoreResult<Vec<&'a Update>> {
+        let mut saved_updates = Vec::new();
+        for update in updates {
+            let has_tokens =
+                |row: Row| row.summary.state.is_erased() || row.summary.token_count >= update.get_end_index();
+            if update.get_end_index() == 0 || self.database.read_row(update.id)?.is_some_and(has_tokens) {
+                saved_updates.push(update);
+            }
+        }
+        Ok(saved_updates)
+    }
+
     /// Joins `update` into its record.
     fn apply_update(&mut self, update: &Update) -> StoreResult<()> {
         let id = update.id;
@@ -374,7 +390,7 @@ impl<D: Database> Store<D> {
                 row.min_retention_s = previous.as_ref().map_or(0, |previous| previous.min_retention_s);
             }
         } else {
-            // The earlier part is missing only after a salvage or a local expiry, and a merge follows both.
+            // The earlier part is missing only after a salvage, a local expiry or a failed write. A merge follows each.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
             match (previous.as_ref().filter(|previous| !previous.summary.state.is_erased()), &update.body) {
                 (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::retry::RETRY_INTERVAL;
 use self::retry::{RetryResult, start_retries};
-use super::files::{BLOCK_BYTE_COUNT, StoreFiles, get_partial_state_path, open_private_file};
+use super::files::{BLOCK_BYTE_COUNT, StoreFiles, get_partial_state_path, is_corrupt_database, open_private_file};
 use super::salvage::{SalvageReport, SourceFile, erase_deleted_frames, is_any_block_readable, salvage_records};
 use super::sqlite::{SqliteDatabase, read_format_versions};
 use super::{Store, StoreError, StoreResult};
@@ -193,8 +193,10 @@ impl QuarantinedFile {
         self.retry_results.is_some() && !self.has_timed_out
     }
 
+    /// No salvage can show that a corrupt file had no later commit than those that it found.
     fn has_unmerged_loss(&self) -> bool {
-        !self.state.is_merged && (!self.report.has_found_all_ids || !self.report.lost_ids.is_empty())
+        let is_incomplete = !self.report.has_found_all_ids || !self.report.lost_ids.is_empty();
+        !self.state.is_merged && (is_incomplete || is_corrupt_database(&self.path))
     }
 
     fn are_all_records_in(&self, store: &mut Store<SqliteDatabase>) -> StoreResult<bool> {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -146,8 +147,8 @@ enum Payload {
     /// Client content stays in its file until its record is copied, which bounds memory.
     InFile {
         file_index: usize,
-        offset: u64,
-        byte_count: usize,
+        /// Of the whole frame.
+        range: Range<u64>,
     },
     InMemory(Vec<u8>),
 }
@@ -264,7 +265,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             corrected_count += usize::from(location.payload_offset.is_none());
             let payload = match location.payload_offset {
                 _ if kind == FrameKind::Metadata => return metadata_payloads.push(payload.to_vec()),
-                Some(offset) => Payload::InFile { file_index, offset, byte_count: payload.len() },
+                Some(_) => Payload::InFile { file_index, range: location.range },
                 None => Payload::InMemory(payload.to_vec()),
             };
             record_frames.entry(frame.get_id()).or_default().push(FoundFrame { kind, key: key.to_vec(), payload });
@@ -291,17 +292,25 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         for FoundFrame { kind, key, payload } in frames {
             let payload = match payload {
                 Payload::InMemory(bytes) => bytes,
-                Payload::InFile { file_index, offset, byte_count } => {
-                    let mut reader = DamagedFileReader::new(&files[file_index], offset + byte_count as u64);
-                    reader.offset = offset;
-                    let mut bytes = vec![0; byte_count];
+                Payload::InFile { file_index, range } => {
+                    let mut reader = DamagedFileReader::new(&files[file_index], range.end);
+                    reader.offset = range.start;
+                    let mut bytes = vec![0; (range.end - range.start) as usize];
                     reader.read_exact(&mut bytes)?;
-                    // A block can fail after the scan has read it.
+                    // A block can fail or change after the scan has read it.
                     if !reader.unreadable_offsets.is_empty() {
                         salvage.report.add_unreadable_blocks(file_index, &reader);
                         continue;
                     }
-                    bytes
+                    let Some(frame) = Frame::parse_and_correct(&mut bytes, kind).filter(|frame| frame.key == key)
+                    else {
+                        salvage
+                            .report
+                            .unreadable_blocks
+                            .insert((file_index, range.start - range.start % BLOCK_BYTE_COUNT));
+                        continue;
+                    };
+                    frame.payload.to_vec()
                 }
             };
             let frame = Frame { kind, key: &key, payload: &payload };

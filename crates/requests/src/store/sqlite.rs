@@ -29,7 +29,8 @@ use super::files::{
     PREALLOCATED_BYTE_COUNT, StoreFiles, convert_read_error, get_file_ids, get_wal_path, preallocate_space,
 };
 use super::frame::{
-    BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, ValueAssembler, find_marker, get_key_bounds, split_value,
+    BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, PartKey, ValueAssembler, find_marker, get_key_bounds,
+    split_value,
 };
 use super::lookup::LookupKey;
 use super::stored::{
@@ -66,7 +67,7 @@ const MAX_ERASED_PART_COUNT: usize = 256;
 /// SQLite reports progress after this many instructions, or pages of a check.
 const PROGRESS_STEP_COUNT: i32 = 64;
 
-/// `frame` defines `key` and `data`, which must stay adjacent.
+/// `frame` defines `key` and `data`, which must stay adjacent. `vfs` needs `metadata` to be the first table.
 const SCHEMA: [&str; 4] = [
     "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE requests (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
@@ -491,6 +492,10 @@ impl SqliteDatabase {
     }
 }
 
+fn create_part_count_error(row: &Row, part_count: u32) -> StoreError {
+    StoreError::Corrupt(format!("{} has {part_count} of {} parts", row.summary.id, row.part_count))
+}
+
 impl Database for SqliteDatabase {
     fn read_metadata(&mut self) -> StoreResult<Metadata> {
         let mut values =
@@ -506,6 +511,27 @@ impl Database for SqliteDatabase {
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
         let statement = "SELECT key, data FROM requests WHERE key BETWEEN ? AND ? ORDER BY key";
         self.query_frames(statement, get_bucket_bounds(bucket), decode_row)
+    }
+
+    fn verify_part_counts(&mut self, bucket: usize, rows: &[Row]) -> StoreResult<()> {
+        let [first_id, last_id] = get_bucket_bounds(bucket).map(RequestId);
+        let bounds = [get_key_bounds(first_id, [0, BODY_INDEX])[0], get_key_bounds(last_id, [0, BODY_INDEX])[1]];
+        let (statement, mut part_counts) = ("SELECT key FROM chunks WHERE key BETWEEN ? AND ?", vec![0; rows.len()]);
+        visit_rows(&self.connection, statement, bounds, &self.progress_count, |part| {
+            let id = RequestId(*part.get::<_, PartKey>(0)?.first_chunk().expect("every key starts with a request ID"));
+            let index = rows.binary_search_by_key(&id, |row| row.summary.id);
+            part_counts[index.map_err(|_| StoreError::Corrupt(format!("{id} has a part and no row")))?] += 1;
+            Ok(())
+        })?;
+        // An interrupted erasure leaves parts of a tombstone.
+        match rows
+            .iter()
+            .zip(part_counts)
+            .find(|&(row, count)| !row.summary.state.is_erased() && count != row.part_count)
+        {
+            Some((row, count)) => Err(create_part_count_error(row, count)),
+            None => Ok(()),
+        }
     }
 
     fn visit_lookup_entries(
@@ -578,7 +604,7 @@ impl Database for SqliteDatabase {
         })?;
         self.unerased_ids.push(id);
         if part_count != row.part_count {
-            return Err(StoreError::Corrupt(format!("{id} has {part_count} of {} parts", row.part_count)));
+            return Err(create_part_count_error(row, part_count));
         }
         Ok(())
     }

@@ -151,7 +151,8 @@ impl TokenLog {
     /// Commits all queued runs with one sync. After an error, the next call or the next save makes them durable.
     pub fn sync_queued_runs(&self) {
         let mut segments = self.lock_segments();
-        let result = self.write_runs(&mut segments, true);
+        let result =
+            self.reopen_changed_segments(&mut segments, false).and_then(|()| self.write_runs(&mut segments, true));
         if let Err(error) = &result
             && !segments.is_failing
         {
@@ -167,6 +168,16 @@ impl TokenLog {
         let unsynced_number = batch_numbers.find(|&number| number > unsaved.synced_batch_count).unwrap_or(u64::MAX);
         let count = unsaved.unconfirmed_batches.partition_point(|&(number, _)| number < unsynced_number);
         unsaved.unconfirmed_batches.drain(..count).next_back().map(|(_, address)| (address, StoreReply::TokensSynced))
+    }
+
+    /// Schedules a rotation if another program has removed or replaced a segment. See `Segment::reopen_if_changed`.
+    fn reopen_changed_segments(&self, segments: &mut Segments, verifies_zeros: bool) -> io::Result<()> {
+        for segment in [&mut segments.active, &mut segments.spare] {
+            if segment.reopen_if_changed(verifies_zeros)? {
+                self.lock_unsaved().needs_rotation = true;
+            }
+        }
+        Ok(())
     }
 
     /// Does the rotation that is due. Without `includes_queued_runs`, it needs no free space.
@@ -232,8 +243,10 @@ impl TokenLog {
         runs.map(|(_, run)| run.clone()).collect()
     }
 
-    /// Erases the runs that the committed `updates` supersede. A deletion's are off the disk when it returns.
-    pub(super) fn erase_saved_runs(&self, updates: &[Update]) -> io::Result<()> {
+    /// Erases the runs that `updates` supersede, which the store must have committed in full. A deletion's are off the disk
+    /// when it returns.
+    pub(super) fn erase_saved_runs<'a>(&self, updates: impl IntoIterator<Item = &'a Update>) -> io::Result<()> {
+        let updates = Vec::from_iter(updates);
         let has_deletion = updates.iter().any(|update| update.state.is_tombstone());
         self.erase_runs(|_, run| updates.iter().any(|update| run.is_superseded_by(update)), has_deletion)
     }
@@ -248,6 +261,9 @@ impl TokenLog {
         }
         drop(unsaved);
         let mut segments = self.lock_segments();
+        if needs_sync {
+            self.reopen_changed_segments(&mut segments, true)?;
+        }
         self.write_runs(&mut segments, false)?;
         if !needs_sync || !segments.has_unsynced_erasure {
             return Ok(());

@@ -4,6 +4,9 @@
 //! SQLite trusts its page headers, cell sizes and free list. If a bit of those flips, its next write can overwrite intact
 //! records. The store is verified in full when it is opened, which reads every page that is in use. From then on, a
 //! read must return what this connection last read or wrote there. The files are those of the default VFS.
+//!
+//! SQLite's cache hides a file that was overwritten in place, as by `cp`. So each write and commit also reads a sentinel:
+//! a page that differs in every older copy of its file.
 #![allow(unsafe_code)]
 
 mod pending_writes;
@@ -24,6 +27,9 @@ use super::wal::{FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
 
 const MISSING_METHOD: &str = "every VFS has the methods of version 1";
 
+/// The root page of the table `metadata`, which each commit changes.
+const METADATA_PAGE_INDEX: usize = 1;
+
 thread_local! {
     /// While it is set, this thread overwrites a write-ahead log instead of truncating it to 0 bytes.
     pub static KEEPS_WAL_SPACE: Cell<bool> = const { Cell::new(false) };
@@ -37,6 +43,8 @@ struct PageChecksums {
     checksums: Vec<u32>,
     /// Of a write-ahead log, as last read or written. With another header, the next process would ignore every frame.
     header: Option<[u8; HEADER_BYTE_COUNT]>,
+    /// The index of the sentinel: `METADATA_PAGE_INDEX`, or the page that was last written to a write-ahead log.
+    sentinel_index: Option<usize>,
     /// SQLite ignores the errors of automatic checkpoints, so every read and write fails after the first mismatch.
     is_damaged: bool,
 }
@@ -46,6 +54,14 @@ fn compute_checksum(page: &[u8]) -> u32 {
 }
 
 impl PageChecksums {
+    fn is_wal(&self) -> bool {
+        self.first_page_offset > 0
+    }
+
+    fn get_sentinel_offset(&self) -> Option<usize> {
+        self.sentinel_index.map(|index| self.first_page_offset + index * self.page_stride)
+    }
+
     /// Returns the checksum of the page in which an access starts, and whether it covers exactly that page. SQLite
     /// never writes across the start or end of a page.
     fn find_page(&mut self, offset: usize, byte_count: usize) -> Option<(&mut u32, bool)> {
@@ -57,7 +73,7 @@ impl PageChecksums {
     }
 
     fn record_header(&mut self, offset: usize, bytes: &[u8]) {
-        if offset == 0 && self.first_page_offset > 0 {
+        if offset == 0 && self.is_wal() {
             self.header = bytes.try_into().ok();
         }
     }
@@ -74,6 +90,9 @@ impl PageChecksums {
         self.record_header(offset, if has_succeeded { bytes } else { &[] });
         if let Some((saved_checksum, is_whole_page)) = self.find_page(offset, bytes.len()) {
             *saved_checksum = if is_whole_page && has_succeeded { compute_checksum(bytes) } else { 0 };
+            if self.is_wal() {
+                self.sentinel_index = Some((offset - self.first_page_offset) / self.page_stride);
+            }
         }
     }
 }
@@ -108,6 +127,29 @@ macro_rules! return_on_error {
     };
 }
 
+/// Returns `SQLITE_CORRUPT` if the sentinel has changed since it was last read or written. A failed read is no evidence.
+///
+/// # Safety
+///
+/// As for `get_checked_file`.
+unsafe fn verify_sentinel(file: *mut sqlite3_file) -> c_int {
+    let mut page = [0; PAGE_BYTE_COUNT];
+    // SAFETY: the file is open, and `page` has the length that is read.
+    unsafe {
+        let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
+        let Some(offset) = pages.get_sentinel_offset() else { return ffi::SQLITE_OK };
+        let read_bytes = default_methods.xRead.expect(MISSING_METHOD);
+        match read_bytes(file, page.as_mut_ptr().cast(), page.len() as c_int, offset as i64) {
+            ffi::SQLITE_OK => pages.record_read(offset, &page),
+            ffi::SQLITE_IOERR_SHORT_READ => {
+                pages.is_damaged |= pages.find_page(offset, page.len()).is_some_and(|(checksum, _)| *checksum != 0);
+            }
+            _ => {}
+        }
+        if pages.is_damaged { ffi::SQLITE_CORRUPT } else { ffi::SQLITE_OK }
+    }
+}
+
 /// Empties `CheckedFile::pending`, also after an error, which must abort the commit or the checkpoint.
 ///
 /// # Safety
@@ -116,9 +158,13 @@ macro_rules! return_on_error {
 unsafe fn flush_writes(file: *mut sqlite3_file) -> c_int {
     // SAFETY: the file is open, and each buffer has the length that is written.
     unsafe {
-        let CheckedFile { default_methods, pages, pending, lost_write_code, .. } = get_checked_file(file);
-        return_on_error!(*lost_write_code);
-        let (pending, write_bytes) = (std::mem::take(pending), default_methods.xWrite.expect(MISSING_METHOD));
+        return_on_error!(get_checked_file(file).lost_write_code);
+        let pending = std::mem::take(&mut get_checked_file(file).pending);
+        if pending.list_writes().next().is_some() {
+            return_on_error!(verify_sentinel(file));
+        }
+        let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
+        let write_bytes = default_methods.xWrite.expect(MISSING_METHOD);
         let code = (pending.merge_writes().iter())
             .map(|(offset, bytes)| write_bytes(file, bytes.as_ptr().cast(), bytes.len() as c_int, *offset as i64))
             .find(|&code| code != ffi::SQLITE_OK)
@@ -193,6 +239,10 @@ unsafe extern "C" fn control_file(file: *mut sqlite3_file, opcode: c_int, argume
         if opcode == ffi::SQLITE_FCNTL_SYNC {
             return_on_error!(flush_writes(file));
         }
+        // A commit to the write-ahead log has no other access to the database file.
+        if opcode == ffi::SQLITE_FCNTL_COMMIT_PHASETWO {
+            return_on_error!(verify_sentinel(file));
+        }
         get_checked_file(file).default_methods.xFileControl.expect(MISSING_METHOD)(file, opcode, argument)
     }
 }
@@ -217,13 +267,18 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64)
     unsafe {
         return_on_error!(flush_writes(file));
         let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
-        let (mut byte_count, is_wal) = (0, pages.first_page_offset > 0);
+        let (mut byte_count, is_wal) = (0, pages.is_wal());
         let code = default_methods.xFileSize.expect(MISSING_METHOD)(file, &mut byte_count);
         // Each checkpoint truncates the database to its own size, which would release the space allocated after it.
         if code != ffi::SQLITE_OK || byte_count == new_byte_count {
             return code;
         }
         pages.header.take_if(|_| new_byte_count == 0);
+        if is_wal
+            && pages.get_sentinel_offset().is_some_and(|offset| offset + PAGE_BYTE_COUNT > new_byte_count as usize)
+        {
+            pages.sentinel_index = None;
+        }
         let kept_byte_count = byte_count.min(PREALLOCATED_BYTE_COUNT as i64);
         let write_bytes = |bytes: &[u8], offset: i64| {
             let length = bytes.len().min((kept_byte_count - offset) as usize) as c_int;
@@ -272,12 +327,18 @@ unsafe extern "C" fn open_file(
         if code != ffi::SQLITE_OK || flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) == 0 {
             return code;
         }
-        let (first_page_offset, page_stride) = match flags & ffi::SQLITE_OPEN_WAL {
-            0 => (0, PAGE_BYTE_COUNT),
-            _ => (HEADER_BYTE_COUNT + FRAME_HEADER_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT),
+        let (first_page_offset, page_stride, sentinel_index) = match flags & ffi::SQLITE_OPEN_WAL {
+            0 => (0, PAGE_BYTE_COUNT, Some(METADATA_PAGE_INDEX)),
+            _ => (HEADER_BYTE_COUNT + FRAME_HEADER_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT, None),
         };
-        let pages =
-            PageChecksums { first_page_offset, page_stride, checksums: Vec::new(), header: None, is_damaged: false };
+        let pages = PageChecksums {
+            first_page_offset,
+            page_stride,
+            checksums: Vec::new(),
+            header: None,
+            sentinel_index,
+            is_damaged: false,
+        };
         let default_methods = &*(*file).pMethods;
         let methods = sqlite3_io_methods {
             xRead: Some(read_file),
@@ -292,7 +353,8 @@ unsafe extern "C" fn open_file(
         let (pending, lost_write_code) = (PendingWrites::default(), ffi::SQLITE_OK);
         let checked_file = CheckedFile { methods, default_methods, pages, pending, lost_write_code };
         (*file).pMethods = Box::into_raw(Box::new(checked_file)).cast();
-        code
+        // SQLite never reads the sentinel while the write-ahead log has that page. The first read cannot mismatch.
+        verify_sentinel(file)
     }
 }
 

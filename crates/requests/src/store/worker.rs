@@ -289,7 +289,7 @@ impl StoreWorker {
         }
         for command in commands {
             if let StoreCommand::Write(updates) = command {
-                self.token_log.erase_saved_runs(updates)?;
+                self.token_log.erase_saved_runs(store.select_saved_updates(updates)?)?;
             }
         }
         if !self.may_have_hidden_records() {
@@ -339,7 +339,7 @@ impl StoreWorker {
         self.counters.record_progress();
     }
 
-    /// The source verifies its file during the transfer, which takes no time and is one check for all targets.
+    /// The source verifies its file during the transfer, so that no target joins its records into a damaged image.
     fn read_image(&mut self, store: &mut Store<SqliteDatabase>, offset: u64) -> StoreResult<StoreReply> {
         if offset == 0 {
             // An epoch may have ended during an earlier copy.
@@ -407,7 +407,7 @@ impl StoreWorker {
         Ok(Store { database, metadata, index, is_dirty })
     }
 
-    /// Returns the image, once its file is synced and also holds every record and tombstone of `store`.
+    /// Returns the image, once its file is synced and verified, and also holds every record and tombstone of `store`.
     fn complete_image(&self, store: &mut Store<SqliteDatabase>) -> StoreResult<Store<SqliteDatabase>> {
         let path = self.files.get_image_path();
         let file = File::open(&path)?;
@@ -420,6 +420,7 @@ impl StoreWorker {
             image.database.finish_erasure()?;
             image.database.enable_wal()?;
             sync.join().expect("a sync does not panic")?;
+            Verification::start(&path, &self.counters.progress_count).wait_for_result()?;
             Ok(image)
         })
     }

@@ -12,6 +12,7 @@ mod quarantine;
 #[cfg(target_os = "linux")]
 mod reserve;
 mod salvage;
+mod stale_files;
 mod token_log;
 pub(super) mod unreadable_file;
 

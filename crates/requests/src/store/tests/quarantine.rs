@@ -357,3 +357,27 @@ fn unreadable_state_hides_no_record_of_the_current_format() {
     wait_for_recovery(&mut worker);
     assert!(read_one_record(&mut worker, HIDDEN_INDEX).unwrap().is_some());
 }
+
+/// One flipped bit is corrected, and two are retried like a read error.
+#[test]
+fn bits_that_flip_in_any_read_of_a_salvage_are_not_saved() {
+    let expected = create_canary_record(1, 3);
+    // The first read of the value is the scan, and the second is the copy.
+    for (flip_mask, successful_read_count) in [(1, 0), (1, 1), (3, 1)] {
+        let directory = tempdir().unwrap();
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![expected.clone()]));
+        let path = get_files(directory.path()).quarantine_database(true).unwrap();
+        let offset = list_offsets(&path, CANARY_PREFIX)[0] as u64;
+        let fault = ReadFault::inject_flips(&path, offset..offset + 1, flip_mask);
+        fault.successful_read_count.store(successful_read_count, Ordering::Relaxed);
+        let mut worker = open_worker(directory.path());
+        assert!(fault.successful_read_count.load(Ordering::Relaxed) < 0, "no read had the flip");
+        drop(fault);
+        if read_one_record(&mut worker, 1).unwrap().is_none() {
+            assert_eq!(flip_mask, 3);
+            wait_for_recovery(&mut worker);
+        }
+        let record = read_one_record(&mut worker, 1).unwrap().unwrap();
+        assert!(is_same_record(&record, &expected), "mask {flip_mask} after {successful_read_count} reads");
+    }
+}

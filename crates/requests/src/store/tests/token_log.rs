@@ -182,3 +182,79 @@ fn kept_runs_survive_a_rebuild_of_the_store() {
     execute_command(&mut worker, StoreCommand::RequireReadableFiles);
     assert_eq!(count_tokens(&mut worker, [0, 1]), [5, 9]);
 }
+
+/// Returns the token count of request 1 after a crash of the process that uses `directory`.
+fn count_tokens_after_crash(directory: &Path) -> usize {
+    let copy = tempdir().unwrap();
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    count_tokens(&mut open_worker(copy.path()), [1])[0]
+}
+
+#[test]
+fn write_after_a_failed_save_erases_no_run_that_the_store_lacks() {
+    for phase in [Phase::Running(CrashHistory::default()), COMPLETED] {
+        let directory = tempdir().unwrap();
+        let mut worker = open_worker(directory.path());
+        execute_command(&mut worker, StoreCommand::Write(vec![create_running_record(1, 2)]));
+        [2..5, 5..9].into_iter().for_each(|indexes| log_tokens(&mut worker, 1, indexes));
+        // The save of the tokens 2 to 4 has failed.
+        let record = create_record(create_id(1), create_request(1, 100), phase, 9);
+        let suffix = Update { body: None, first_index: 5, tokens: record.tokens[5..].to_vec(), ..record };
+        execute_command(&mut worker, StoreCommand::Write(vec![suffix]));
+        assert_eq!(count_tokens_after_crash(directory.path()), 9);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Replacement {
+    Removal,
+    Rename,
+    Overwrite,
+}
+
+impl Replacement {
+    fn replace_file(self, path: &Path, bytes: &[u8]) {
+        if !matches!(self, Self::Overwrite) {
+            fs::remove_file(path).unwrap();
+        }
+        if !matches!(self, Self::Removal) {
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn next_sync_restores_a_log_that_was_removed_or_replaced() {
+    for replacement in [Replacement::Removal, Replacement::Rename, Replacement::Overwrite] {
+        let directory = tempdir().unwrap();
+        let mut worker = open_worker(directory.path());
+        execute_command(&mut worker, StoreCommand::Write(vec![create_running_record(1, 2)]));
+        log_tokens(&mut worker, 1, 2..4);
+        let backup = get_files(directory.path()).get_token_log_paths().map(|path| (fs::read(&path).unwrap(), path));
+        log_tokens(&mut worker, 1, 4..6);
+        backup.iter().for_each(|(bytes, path)| replacement.replace_file(path, bytes));
+        log_tokens(&mut worker, 1, 6..9);
+        assert_eq!(count_tokens_after_crash(directory.path()), 9, "{replacement:?}");
+    }
+}
+
+#[test]
+fn deletion_erases_a_log_that_was_restored_under_the_process() {
+    let (_, backup_bytes) = write_log(tempdir().unwrap().path());
+    for (replacement, has_segments) in
+        [(Replacement::Rename, true), (Replacement::Overwrite, true), (Replacement::Overwrite, false)]
+    {
+        let directory = tempdir().unwrap();
+        let mut worker = open_worker(directory.path());
+        if has_segments {
+            worker.token_log.reserve_segments();
+        }
+        for path in get_files(directory.path()).get_token_log_paths() {
+            replacement.replace_file(&path, &backup_bytes);
+        }
+        execute_command(&mut worker, create_deletion(&[1]));
+        assert!(read_used_segments(directory.path()).is_empty(), "{replacement:?}, {has_segments}");
+    }
+}

@@ -21,12 +21,19 @@ pub(crate) struct ReadFault {
     pub read_lock: Mutex<()>,
     /// This many further reads succeed.
     pub successful_read_count: AtomicI64,
+    /// If it is not 0, a failing read succeeds, and these bits of each byte in `range` are flipped.
+    flip_mask: u8,
 }
 
 impl ReadFault {
     pub fn inject(path: &Path, range: Range<u64>) -> Arc<Self> {
+        Self::inject_flips(path, range, 0)
+    }
+
+    pub fn inject_flips(path: &Path, range: Range<u64>, flip_mask: u8) -> Arc<Self> {
         let file = File::open(path).unwrap();
-        let fault = Arc::new(Self { file, range, read_lock: Mutex::default(), successful_read_count: 0.into() });
+        let fault =
+            Arc::new(Self { file, range, read_lock: Mutex::default(), successful_read_count: 0.into(), flip_mask });
         FAULTS.lock().unwrap().push(Arc::downgrade(&fault));
         fault
     }
@@ -51,11 +58,21 @@ impl Deref for FaultyFile {
 impl FileExt for FaultyFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let get_id = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino())).unwrap();
-        let is_hit = |fault: &Arc<ReadFault>| fault.range.contains(&offset) && get_id(&fault.file) == get_id(self);
+        let read_offsets = offset..offset + buffer.len() as u64;
+        let is_hit = |fault: &Arc<ReadFault>| {
+            let has_flip = fault.flip_mask != 0 && read_offsets.contains(&fault.range.start);
+            (fault.range.contains(&offset) || has_flip) && get_id(&fault.file) == get_id(self)
+        };
         let fault = FAULTS.lock().unwrap().iter().filter_map(Weak::upgrade).find(is_hit);
         let Some(fault) = fault.filter(|fault| fault.successful_read_count.fetch_sub(1, Ordering::Relaxed) <= 0) else {
             return self.0.read_at(buffer, offset);
         };
+        if fault.flip_mask != 0 {
+            let byte_count = self.0.read_at(buffer, offset)?;
+            let faulty_bytes = read_offsets.zip(buffer).filter(|(offset, _)| fault.range.contains(offset));
+            faulty_bytes.for_each(|(_, byte)| *byte ^= fault.flip_mask);
+            return Ok(byte_count);
+        }
         drop(fault.read_lock.lock());
         Err(Errno::IO.into())
     }

@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use caldera_system::overwrite_blocks;
@@ -57,6 +57,8 @@ pub(super) struct Segment {
     reserved_byte_count: u64,
     /// The end of the synced frames.
     pub end_offset: u64,
+    /// Of the frame that this process has appended before `end_offset`.
+    last_checksum: Option<[u8; CHECKSUM_BYTE_COUNT]>,
     /// The end of the bytes that may not be zero.
     dirty_byte_count: u64,
     /// The maximum of `dirty_byte_count` before an erasure.
@@ -99,6 +101,38 @@ impl Segment {
             self.read_offset + u64::from(payload_byte_count) + (size_of::<u32>() + checksum_byte_count) as u64;
         self.has_unread_frames = reader.unreadable_offsets.iter().any(|&offset| offset < frame_end);
         Ok(runs)
+    }
+
+    /// Returns whether `path` still names the open file, and that still has the last frame. With `verifies_zeros`, no byte
+    /// may be outside the range that `erase_frames` overwrites.
+    fn is_unchanged(&self, verifies_zeros: bool) -> io::Result<bool> {
+        let Some(file) = &self.file else { return Ok(!self.path.try_exists()?) };
+        let [metadata, open_metadata] = [self.path.metadata()?, file.metadata()?];
+        let is_same_file = (metadata.dev(), metadata.ino()) == (open_metadata.dev(), open_metadata.ino());
+        if !is_same_file || metadata.len() < self.reserved_byte_count {
+            return Ok(false);
+        }
+        let read_bytes = |offset: u64, byte_count: u64| {
+            let mut bytes = vec![0; byte_count as usize];
+            File::open(&self.path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+        };
+        if let Some(checksum) = self.last_checksum
+            && read_bytes(self.end_offset - CHECKSUM_BYTE_COUNT as u64, CHECKSUM_BYTE_COUNT as u64)? != checksum
+        {
+            return Ok(false);
+        }
+        let offset = self.dirty_byte_count;
+        Ok(!verifies_zeros || read_bytes(offset, metadata.len().saturating_sub(offset))?.iter().all(|&byte| byte == 0))
+    }
+
+    /// Opens `path` again unless `is_unchanged` holds, and returns whether it did. A rotation must then follow.
+    pub fn reopen_if_changed(&mut self, verifies_zeros: bool) -> io::Result<bool> {
+        if self.is_unchanged(verifies_zeros).is_ok_and(|is_unchanged| is_unchanged) {
+            return Ok(false);
+        }
+        *self = Self { has_unread_frames: false, ..Self::open(self.path.clone())? };
+        tracing::warn!(file = %self.path.display(), "the token log was removed, replaced or damaged; writing it again");
+        Ok(true)
     }
 
     /// Returns whether the file has frames of an earlier process.
@@ -146,13 +180,14 @@ impl Segment {
         self.dirty_byte_count = self.dirty_byte_count.max(end_offset);
         file.write_all_at(frame, self.end_offset)?;
         sync_file(file)?;
-        self.end_offset = end_offset;
+        (self.end_offset, self.last_checksum) = (end_offset, frame.last_chunk().copied());
         Ok(())
     }
 
     /// Overwrites all frames with zeros, without a sync.
     pub fn erase_frames(&mut self) -> io::Result<()> {
         (self.read_offset, self.erased_byte_count) = (0, self.erased_byte_count.max(self.dirty_byte_count));
+        self.last_checksum = None;
         if let Some(file) = self.file.as_ref().filter(|_| self.dirty_byte_count > 0) {
             overwrite_blocks(file, vec![0; self.dirty_byte_count as usize], 0)?;
         }
