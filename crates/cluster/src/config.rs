@@ -202,6 +202,12 @@ impl ClusterConfig {
         self.directory.join(&self.custom_file_name)
     }
 
+    /// Returns the path of the cluster file itself.
+    pub(crate) fn find_file_path(&self) -> PathBuf {
+        let has_default_name = self.custom_file_name.as_os_str().is_empty();
+        if has_default_name { self.directory.join(CLUSTER_FILE_NAME) } else { self.get_path() }
+    }
+
     pub fn find_node(&self, identity: &NodeIdentity) -> Option<usize> {
         self.nodes.iter().position(|node| node.name == identity.name && node.id == identity.id)
     }

@@ -31,11 +31,18 @@ pub struct InstallationHistory {
     data_directories: BTreeMap<String, BTreeSet<PathBuf>>,
 }
 
-fn compute_authority_id(certificate_directory: &Path) -> Result<String> {
+pub(crate) fn compute_authority_id(certificate_directory: &Path) -> Result<String> {
     let path = CertificateUse::Cluster.get_authority_path(certificate_directory);
     let certificate =
         CertificateDer::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(blake3::hash(&certificate).to_string())
+}
+
+/// Returns the authority in `certificate_directory`, and every earlier one of its installation.
+pub(crate) fn list_authority_ids(certificate_directory: &Path) -> Result<BTreeSet<String>> {
+    let mut ids = InstallationHistory::load_file(certificate_directory)?.authority_ids;
+    ids.insert(compute_authority_id(certificate_directory)?);
+    Ok(ids)
 }
 
 fn compute_api_authority_id(certificate_directory: &Path) -> Option<String> {

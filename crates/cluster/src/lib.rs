@@ -8,6 +8,7 @@ pub mod formation;
 mod groups;
 mod installation;
 mod local;
+mod machine_marker;
 pub mod network;
 mod own_certificate;
 mod own_thread;

@@ -148,7 +148,7 @@ pub fn write_local_cluster(
     for (rank, name) in names.into_iter().enumerate().take(rank_count) {
         authority.issue_certificate(&directory.join("certificates"), &name, &[])?;
         // Each start has a new authority and a new cluster file.
-        SavedConfiguration::remove_file(&directory.join(&name))?;
+        SavedConfiguration::remove_copies(&directory.join(&name), &directory.join("certificates"), &name)?;
         remove_authority_ids(&directory.join(&name))?;
         let api_port = if first_api_port == 0 { reserve_port()? } else { first_api_port + rank as u16 };
         let [control, api] = [reserve_port()?, api_port].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));

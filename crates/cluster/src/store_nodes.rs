@@ -4,6 +4,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::config::ClusterConfig;
@@ -43,10 +44,15 @@ impl StoreNodes {
         let is_applied = self.applied_version.zip(current.applied_version).is_some_and(|(old, new)| old < new);
         let is_unchanged = (&self.nodes, self.witness_count) == (&current.nodes, current.witness_count);
         (!is_applied && !is_unchanged).then(|| PreviousStore {
-            kept_nodes: self.nodes.iter().filter_map(|node| store_config.find_node(node)).collect(),
+            kept_nodes: self.list_kept_nodes(store_config),
             node_count: self.nodes.len(),
             witness_count: self.witness_count,
         })
+    }
+
+    /// Returns the ranks in `store_config` of the nodes that it still has.
+    pub fn list_kept_nodes(&self, store_config: &ClusterConfig) -> NodeSet {
+        self.nodes.iter().filter_map(|node| store_config.find_node(node)).collect()
     }
 
     /// Blocks. Returns `None` if the file is missing or damaged.

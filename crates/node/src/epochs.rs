@@ -19,6 +19,7 @@ use futures_util::FutureExt;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use self::merged_epoch::MergedEpochFile;
 use crate::observer::Observer;
@@ -241,7 +242,7 @@ impl EpochRunner {
     /// Returns why the request service left the epoch.
     async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
         let nodes = session.list_store_nodes();
-        let EpochSession { id, counter, may_lack_writes, receiver, ended, .. } = session;
+        let EpochSession { id, counter, may_lack_writes, has_pending_change, receiver, ended, .. } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
         let epoch = RequestEpoch {
             counter,
@@ -257,8 +258,16 @@ impl EpochRunner {
             lease: Box::new(move || lease_membership.has_lease(id)),
             ended,
         };
+        let merged = CancellationToken::new();
+        let run_service = async {
+            match has_pending_change {
+                // Other nodes may have adopted the change, and may be serving.
+                true => self.requests.run_merge_epoch(epoch, scheduler, merged.clone()).await,
+                false => self.requests.run_epoch(epoch, scheduler).await,
+            }
+        };
         let report_joined = async {
-            while !self.requests.is_serving() {
+            while !self.requests.is_serving() && !merged.is_cancelled() {
                 sleep(POLL_INTERVAL).await;
             }
             self.save_store_nodes().await;
@@ -268,7 +277,7 @@ impl EpochRunner {
             std::future::pending().await
         };
         tokio::select! {
-            end = self.requests.run_epoch(epoch, scheduler) => end,
+            end = run_service => end,
             never = report_joined => never,
         }
     }

@@ -476,7 +476,10 @@ fn format_service_file(config: &ClusterConfig, rank: usize) -> String {
     let installed_config = ClusterConfig { directory: BUNDLE_DIRECTORY.into(), ..config.clone() };
     let cache_directory = config.nodes[rank].settings.merge_defaults(&config.settings).cache_directory;
     let cache_directory = cache_directory.map(|directory| installed_config.directory.join(directory));
-    let directories = [installed_config.get_data_directory(rank)].into_iter().chain(cache_directory);
+    let certificate_directory = Some(installed_config.get_installed_certificate_directory(rank))
+        .filter(|directory| !directory.starts_with(BUNDLE_DIRECTORY));
+    let directories =
+        [installed_config.get_data_directory(rank)].into_iter().chain(cache_directory).chain(certificate_directory);
     let lines: String = directories
         .map(|directory| format!("ReadWritePaths=\"-{}\"\n", directory.to_string_lossy().replace('%', "%%")))
         .collect();

@@ -9,9 +9,9 @@ use crate::failover::{wait_until_covered, wait_until_reduced};
 use crate::faults::SLOW_LINKS;
 use crate::site::*;
 
-const APPLY_COMMAND: &str = "apply site/cluster.toml --config site/cluster.toml";
+pub const APPLY_COMMAND: &str = "apply site/cluster.toml --config site/cluster.toml";
 
-fn copy_directory(site: &Site, source: &str, target: &str) {
+pub fn copy_directory(site: &Site, source: &str, target: &str) {
     fs::create_dir_all(site.get_path(target)).unwrap();
     let mut command = std::process::Command::new("cp");
     assert!(
@@ -24,13 +24,13 @@ fn copy_directory(site: &Site, source: &str, target: &str) {
     );
 }
 
-fn install_machine(site: &mut Site, index: usize) {
+pub fn install_machine(site: &mut Site, index: usize) {
     copy_directory(site, &format!("site/bundles/ws{index}"), &format!("machines/ws{index}"));
     site.processes.resize_with(site.processes.len().max(index + 1), || None);
     site.start_node(index);
 }
 
-fn start_site(machine_count: usize, max_missing_count: usize) -> Site {
+pub fn start_site(machine_count: usize, max_missing_count: usize) -> Site {
     let mut site =
         Site::install(machine_count, "mesh", &format!("{SLOW_LINKS}\nmax_missing_nodes = {max_missing_count}"));
     (0..machine_count).for_each(|index| install_machine(&mut site, index));
@@ -39,17 +39,17 @@ fn start_site(machine_count: usize, max_missing_count: usize) -> Site {
     site
 }
 
-fn edit_site_config(site: &Site, edit: impl FnOnce(&mut ClusterConfig)) {
+pub fn edit_site_config(site: &Site, edit: impl FnOnce(&mut ClusterConfig)) {
     let mut config = ClusterConfig::load(&site.get_path("site")).unwrap();
     edit(&mut config);
     config.save(&config.directory).unwrap();
 }
 
-fn run_init(site: &Site, options: &str) {
+pub fn run_init(site: &Site, options: &str) {
     get_text(site.run_command(format!("init --output site {options}").trim()), true);
 }
 
-fn add_machine(site: &Site, index: usize) {
+pub fn add_machine(site: &Site, index: usize) {
     let first_ip = site.load_config(0).nodes[0].control.ip().to_string();
     run_init(
         site,
@@ -63,19 +63,19 @@ fn add_machine(site: &Site, index: usize) {
 }
 
 #[track_caller]
-fn assert_apply(site: &Site, is_success_expected: bool, expected_part: &str) {
+pub fn assert_apply(site: &Site, is_success_expected: bool, expected_part: &str) {
     let text = get_text(site.run_command(APPLY_COMMAND), is_success_expected);
     assert!(text.contains(expected_part), "{text}");
 }
 
-fn wait_until_full(site: &Site, index: usize, node_count: usize) {
+pub fn wait_until_full(site: &Site, index: usize, node_count: usize) {
     wait_until(TIMEOUT, "the full group serves", || {
         let status = site.is_healthy(index).then(|| site.get_status(index));
         status.is_some_and(|status| (status.state, status.nodes.len()) == (GroupState::Serving, node_count))
     });
 }
 
-fn wait_until_fenced(site: &mut Site, index: usize) {
+pub fn wait_until_fenced(site: &mut Site, index: usize) {
     wait_until(TIMEOUT, "the node exits", || site.processes[index].as_mut().unwrap().try_wait().unwrap().is_some());
     site.processes[index] = None;
     let log = fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
@@ -138,7 +138,7 @@ fn stream_continues_while_a_machine_joins_and_the_leader_is_removed() {
         assert_apply(&site, true, "add node ws3");
         wait_until_full(&site, 3, 4);
         assert!(get_text(site.run_on_machine(1, "status"), true).contains("ws3"));
-        assert!(get_text(site.run_on_machine(1, "apply"), false).contains("from before ws3 joined"));
+        assert!(get_text(site.run_on_machine(1, "apply"), true).contains("already runs this configuration"));
         run_init(&site, "--remove ws0");
         assert_apply(&site, true, "remove node ws0");
         site.finish_stream(stream);
@@ -190,6 +190,7 @@ fn replaced_machine_that_wakes_is_fenced_and_a_rotation_outlasts_restarts() {
 
     let mut stream = site.open_stream(1, 20, 300);
     stream.read_tokens(5).unwrap();
+    copy_directory(&site, "machines/ws2", "lost-bundle");
     (0..2).for_each(|_| run_init(&site, "--rotate"));
     assert_apply(&site, true, "load new certificates");
     site.finish_stream(stream);
@@ -198,10 +199,11 @@ fn replaced_machine_that_wakes_is_fenced_and_a_rotation_outlasts_restarts() {
     site.start_node(1);
     wait_until_full(&site, 1, 3);
     get_text(site.run_on_machine(1, "status"), true);
-    // Without its data directory, the machine has only the certificate from before the rotation.
     site.stop_node(2, Signal::KILL);
     fs::remove_dir_all(site.get_path("data/ws2")).unwrap();
-    assert!(get_text(site.run_on_machine(2, "status"), false).contains("no node answers"));
+    assert!(get_text(site.run_command("status --config lost-bundle"), false).contains("no node answers"));
+    site.start_node(2);
+    wait_until_full(&site, 2, 3);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod memory;
 mod memory_errors;
 mod model_text;
 mod pauses;
+mod saved_configuration;
 mod site;
 mod slices;
 mod start;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{CertificateUse, create_private_directory};
-use crate::durable_file::replace_file;
+use crate::durable_file::{remove_optional_file, replace_file};
 use crate::installation::HISTORY_FILE_NAME;
 
 /// The content by file name. It has private keys, and so no `Debug`.
@@ -45,8 +45,24 @@ impl CertificateFiles {
         create_private_directory(directory)?;
         let mut names = CertificateUse::ALL.into_iter().flat_map(|kind| list_file_names(kind, node_name));
         names.try_for_each(|name| {
-            self.0.get(&name).map_or(Ok(()), |text| replace_file(&directory.join(name), text, 0o600))
+            self.0.get(&name).map_or(Ok(()), |text| {
+                let mode = if name.ends_with(".key") { 0o600 } else { 0o644 };
+                replace_file(&directory.join(name), text, mode)
+            })
         })
+    }
+
+    /// Like `write_directory`, and removes each file of `certificate_use` that this value lacks.
+    pub(super) fn replace_files(
+        &self,
+        directory: &Path,
+        node_name: &str,
+        certificate_use: CertificateUse,
+    ) -> Result<()> {
+        self.write_directory(directory, node_name)?;
+        let mut absent_names =
+            list_file_names(certificate_use, node_name).into_iter().filter(|name| !self.0.contains_key(name));
+        absent_names.try_for_each(|name| remove_optional_file(&directory.join(name)))
     }
 
     pub fn compute_digest(&self) -> String {

@@ -64,17 +64,18 @@ fn compare_values(path: &[&str], values: [Option<&Value>; 2], lines: &mut Vec<St
     }
 }
 
-/// Returns `current` with the edits that turn `base` into `edited`. It may be invalid.
-pub(super) fn merge_edits(
-    base: &ClusterConfig,
-    edited: &ClusterConfig,
-    current: &ClusterConfig,
+/// Returns `applied` with each value in which `own` and `peer` agree. The operator has edited those on every node since
+/// `applied` was committed, whereas the other values of `own` are older. The result may be invalid.
+pub(super) fn keep_shared_edits(
+    applied: &ClusterConfig,
+    own: &ClusterConfig,
+    peer: &ClusterConfig,
 ) -> Result<ClusterConfig> {
-    let trees = [create_tree(base)?, create_tree(edited)?, create_tree(current)?];
+    let trees = [create_tree(applied)?, create_tree(own)?, create_tree(peer)?];
     let mut tree = merge_values(&[], trees.each_ref().map(Some)).context("the merged cluster file is empty")?;
     for (index, key) in ARRAY_KEYS.into_iter().enumerate() {
-        let [base, edited, current] = [base, edited, current].map(|config| list_names(config)[index].clone());
-        let names = if base == edited { current } else { [edited, current].concat() };
+        let [applied, own, peer] = [applied, own, peer].map(|config| list_names(config)[index].clone());
+        let names = if own == peer { own } else { [applied, own].concat() };
         let mut elements: Table = tree[key].clone().try_into()?;
         tree[key] = Value::Array(names.iter().filter_map(|name| elements.remove(name)).collect());
     }
@@ -84,25 +85,43 @@ pub(super) fn merge_edits(
     Ok(merged)
 }
 
-fn merge_values(path: &[&str], values @ [base, edited, current]: [Option<&Value>; 3]) -> Option<Value> {
+fn merge_values(path: &[&str], values @ [applied, own, peer]: [Option<&Value>; 3]) -> Option<Value> {
     let is_element = matches!(path, [kind, _] if ARRAY_KEYS.contains(kind));
     match list_keys(&values) {
-        _ if base == edited => current.cloned(),
-        // An edit does not restore a removed node or cable.
-        _ if is_element && base.is_some() && current.is_none() => None,
-        Some(keys) if !is_element || base.is_some() && edited.is_some() => {
+        _ if own == peer => own.cloned(),
+        Some(keys) if !is_element || values.iter().all(Option::is_some) => {
             let merge_entry = |key: &String| {
                 Some((key.clone(), merge_values(&[path, &[key]].concat(), values.map(|value| value?.get(key)))?))
             };
             let table: Table = keys.into_iter().filter_map(merge_entry).collect();
-            (edited.is_some() || !table.is_empty()).then(|| table.into())
+            (applied.is_some() || !table.is_empty()).then(|| table.into())
         }
-        _ => edited.cloned(),
+        _ => applied.cloned(),
     }
 }
 
+/// Returns `config` with the settings of `file` that determine the model. `caldera apply` cannot change them.
+pub(super) fn keep_model_settings(mut config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
+    let copy_settings = |target: &mut Settings, source: &Settings| {
+        let Settings { model, model_sha256, quantize, precision, kv_type, chat_template, .. } = source.clone();
+        *target = Settings { model, model_sha256, quantize, precision, kv_type, chat_template, ..target.clone() };
+    };
+    let default_model = file.settings.model.clone().or(config.settings.model.take());
+    copy_settings(&mut config.settings, &file.settings);
+    for target in &mut config.nodes {
+        match file.find_node(&(&*target).into()) {
+            Some(rank) => copy_settings(&mut target.settings, &file.nodes[rank].settings),
+            None if file.settings.model.is_none() => {
+                target.settings.model = target.settings.model.take().or(default_model.clone());
+            }
+            None => {}
+        }
+    }
+    config
+}
+
 /// Returns `config` with the directories and the `control_dial` addresses of `file`. They may differ between the cluster
-/// files of a group, so `caldera apply` does not change them.
+/// files of a group, so `caldera apply` does not change them. Nor does it remove the `dial` address of a cable.
 pub fn keep_local_settings(mut config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
     let copy_directories = |target: &mut Settings, source: &Settings| {
         target.data_directory.clone_from(&source.data_directory);
@@ -115,6 +134,17 @@ pub fn keep_local_settings(mut config: ClusterConfig, file: &ClusterConfig) -> C
             copy_directories(&mut target.settings, &source.settings);
             if target.control == source.control {
                 target.control_dial = source.control_dial;
+            }
+        }
+    }
+    for cable in &mut config.cables {
+        let name = get_cable_name(cable);
+        let sources = file.cables.iter().filter(|source| get_cable_name(source) == name);
+        for source in sources.flat_map(|source| [&source.a, &source.b]) {
+            for target in [&mut cable.a, &mut cable.b] {
+                if (&target.node, target.address) == (&source.node, source.address) {
+                    target.dial = target.dial.or(source.dial);
+                }
             }
         }
     }

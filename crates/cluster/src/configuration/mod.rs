@@ -1,16 +1,22 @@
 //! The replicated configuration that `caldera apply` changes. See journal/online-reconfiguration.md.
 
+mod bundle;
 mod certificate_files;
+mod checked_file;
 mod differences;
 mod record;
+mod resolution;
 mod safety;
 mod saved;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use bundle::{AppliedCertificates, check_bundle_is_writable};
 pub use certificate_files::CertificateFiles;
+pub(crate) use checked_file::{read_checked_file, write_checked_file};
 pub use differences::{keep_local_settings, list_differences};
 pub use record::{ConfigurationRecord, NodeIdentity};
+pub use resolution::{format_applied_header, load_applied_config};
 pub use safety::{check_availability, check_online_change, check_stores, list_kept_nodes};
-pub(crate) use saved::{AppliedCertificates, PendingChange, StagedCertificates};
-pub use saved::{SavedConfiguration, load_applied_config};
+pub use saved::SavedConfiguration;
+pub(crate) use saved::{PendingChange, StagedCertificates};

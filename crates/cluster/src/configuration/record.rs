@@ -1,9 +1,9 @@
-//! The record that all nodes share, and how it combines with a node's cluster file.
+//! The record that all nodes share, and what a node runs when it adopts it.
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
-use super::differences::{keep_local_settings, list_differences, merge_edits};
+use super::differences::{keep_local_settings, keep_shared_edits};
 use crate::config::{ClusterConfig, NodeConfig};
 
 /// Keeps a record well below the size limit of a message. The files that nodes use are kept beyond it.
@@ -59,8 +59,9 @@ impl ConfigurationRecord {
         Ok(Self { version: self.version + 1, texts, fenced_nodes })
     }
 
-    pub(crate) fn has_text(&self, text: &String) -> bool {
-        self.texts.contains(text)
+    /// Returns the cluster files that the record has superseded, and the applied one.
+    pub(super) fn list_configs(&self) -> impl Iterator<Item = ClusterConfig> {
+        self.texts.iter().filter_map(|text| ClusterConfig::parse(text).ok())
     }
 
     /// Returns the applied cluster file.
@@ -68,39 +69,21 @@ impl ConfigurationRecord {
         ClusterConfig::parse(self.texts.last().context("no configuration has been applied")?)
     }
 
-    /// Returns the applied configuration, with the edits that distinguish `file` from the most similar known file.
-    /// `previous_text` is an earlier content of `file`, so no older file is its origin.
-    pub fn resolve_file(&self, file: &ClusterConfig, previous_text: Option<&String>) -> Result<ClusterConfig> {
-        if self.version == 0 {
-            return Ok(file.clone());
-        }
-        // Several groups exchange no records, so a new group could not follow this one.
-        if file.has_several_groups() {
-            return self.check_no_fenced_node(file).map(|()| file.clone());
-        }
-        let mut config = self.parse_config()?;
-        if !self.texts.contains(&file.format_text()?) {
-            let first_index = self.texts.iter().position(|text| Some(text) == previous_text).unwrap_or(0);
-            let compare_text = |text: &String| {
-                let base = ClusterConfig::parse(text).ok()?;
-                Some((list_differences(&base, file).ok()?.len(), base))
-            };
-            let candidates = self.texts[first_index..].iter().rev().filter_map(compare_text);
-            let (_, base) = candidates.min_by_key(|&(count, _)| count).context("no applied file is readable")?;
-            config = merge_edits(&base, file, &config)?;
-            config.validate().and_then(|()| self.check_no_fenced_node(&config)).with_context(|| {
-                format!(
-                    "the edits of the cluster file conflict with the applied configuration {}; edit the output of \
-                     `caldera apply --show` instead",
-                    self.version
-                )
-            })?;
-        }
-        let ClusterConfig { settings, api, nodes, cables, .. } = keep_local_settings(config, file);
-        Ok(ClusterConfig { settings, api, nodes, cables, applied_version: self.version, ..file.clone() })
+    /// Returns what the node `name` runs once it has adopted this record from a peer that runs `peer`. Until then, it runs
+    /// `running`. A machine that the record does not list yet keeps that.
+    pub(crate) fn derive_config(
+        &self,
+        running: &ClusterConfig,
+        name: &str,
+        peer: &ClusterConfig,
+    ) -> Result<ClusterConfig> {
+        let applied = self.parse_config()?;
+        let merged = keep_shared_edits(&applied, running, peer).ok().filter(|config| config.validate().is_ok());
+        let (config, identity) = (merged.unwrap_or(applied), (&running.nodes[running.get_rank(name)?]).into());
+        Ok(if config.find_node(&identity).is_some() { keep_local_settings(config, running) } else { running.clone() })
     }
 
-    fn check_no_fenced_node(&self, config: &ClusterConfig) -> Result<()> {
+    pub(super) fn check_no_fenced_node(&self, config: &ClusterConfig) -> Result<()> {
         if let Some(NodeIdentity { name, .. }) = self.fenced_nodes.iter().find(|node| config.find_node(node).is_some())
         {
             bail!(

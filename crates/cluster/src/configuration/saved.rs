@@ -1,30 +1,21 @@
-//! The copy of the record in a node's data directory, since a node cannot write its cluster file or its bundle.
+//! What a node saves of `caldera apply`. One copy is in its data directory and one in its bundle, so that neither an
+//! emptied directory nor a damaged file undoes a change.
 
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::certificate_files::CertificateFiles;
+use super::bundle::AppliedCertificates;
+use super::checked_file::{read_checked_file, write_checked_file};
 use super::record::ConfigurationRecord;
-use crate::certificates::CertificateUse;
-use crate::config::{ClusterConfig, normalize_name};
-use crate::durable_file::replace_file;
-use crate::network::Credentials;
+use crate::certificates::create_private_directory;
+use crate::config::ClusterConfig;
+use crate::durable_file::remove_optional_file;
+use crate::installation::{check_data_directory, list_authority_ids};
 
 const FILE_NAME: &str = "configuration";
-/// Has one subdirectory for each `AppliedCertificates::digest`.
-const CERTIFICATES_DIRECTORY_NAME: &str = "applied-certificates";
-
-/// Certificates that `caldera apply` has sent to this node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct AppliedCertificates {
-    digest: String,
-    /// Of the installed files that they supersede. Files that the operator installs later take precedence.
-    superseded_digests: BTreeMap<CertificateUse, String>,
-}
 
 /// The first write of a change. See `formation::reconfiguration`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,123 +31,100 @@ pub(crate) struct StagedCertificates {
     pub certificates: AppliedCertificates,
 }
 
+/// Version 0.7.0 saved none of the fields that have `serde(default)`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedConfiguration {
     pub record: ConfigurationRecord,
     /// This node's cluster file when it adopted `record`.
     pub(crate) file_text: Option<String>,
+    /// The configuration that this node last ran with `record`.
+    #[serde(default)]
+    pub(crate) applied_text: Option<String>,
+    /// The cluster file has had `applied_text`, so any other content is a later edit.
+    #[serde(default)]
+    pub(crate) is_file_current: bool,
+    /// The installed certificates may be a mix of old files and those of `certificates`.
+    #[serde(default)]
+    pub(crate) is_installing_certificates: bool,
+    /// Every cluster authority that the installation is known to have had.
+    #[serde(default)]
+    pub(crate) authority_ids: BTreeSet<String>,
+    /// Those that a rotation has replaced.
+    #[serde(default)]
+    pub(crate) superseded_authority_ids: BTreeSet<String>,
+    /// Until they are installed.
     pub(crate) certificates: Option<AppliedCertificates>,
     pub(crate) staged_certificates: Option<StagedCertificates>,
     pub(crate) pending_change: Option<PendingChange>,
 }
 
-fn format_file(text: &str) -> String {
-    format!("# {}\n{text}", blake3::hash(text.as_bytes()))
-}
-
-fn compute_installed_digest(config: &ClusterConfig, rank: usize, certificate_use: CertificateUse) -> String {
-    let get_directory = |_| config.get_installed_certificate_directory(rank);
-    CertificateFiles::read_files(&config.nodes[rank].name, &[certificate_use], get_directory).compute_digest()
-}
-
-impl AppliedCertificates {
-    /// An installed API certificate from the site's own authority stays in use.
-    pub fn save_files(files: &CertificateFiles, config: &ClusterConfig, rank: usize) -> Result<Self> {
-        let (name, installed_directory) = (&config.nodes[rank].name, config.get_installed_certificate_directory(rank));
-        let is_own = CertificateUse::Api.get_paths(&installed_directory, name).is_issued_by_init().ok() == Some(false);
-        let uses = CertificateUse::ALL.into_iter().filter(|&kind| kind == CertificateUse::Cluster || !is_own);
-        let superseded_digests = uses.map(|kind| (kind, compute_installed_digest(config, rank, kind))).collect();
-        let certificates = Self { digest: files.compute_digest(), superseded_digests };
-        files.write_directory(&certificates.get_directory(&config.get_data_directory(rank)), name)?;
-        Ok(certificates)
-    }
-
-    fn get_directory(&self, data_directory: &Path) -> PathBuf {
-        data_directory.join(CERTIFICATES_DIRECTORY_NAME).join(&self.digest)
-    }
+fn get_bundle_path(certificate_directory: &Path, node_name: &str) -> PathBuf {
+    certificate_directory.join(format!("{node_name}.{FILE_NAME}"))
 }
 
 impl SavedConfiguration {
-    /// A damaged file counts as missing, so that the node gets the record from its peers.
-    pub fn load_file(data_directory: &Path) -> Result<Self> {
-        let path = data_directory.join(FILE_NAME);
-        let bytes = match std::fs::read(&path) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                return Ok(Self::default());
-            }
-            Err(error) if caldera_system::is_unreadable_block(&error) => Vec::new(),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+    /// Returns the later copy of the node `rank`. A damaged copy counts as missing, as does another installation's.
+    pub fn load_copies(file: &ClusterConfig, rank: usize) -> Result<Self> {
+        let certificate_directory = file.get_installed_certificate_directory(rank);
+        let bundle_ids = list_authority_ids(&certificate_directory).unwrap_or_default();
+        let load_copy = |path: PathBuf| {
+            let saved = read_checked_file(&path)?.map(|text| toml::from_str::<Self>(&text)).transpose();
+            let is_own = |saved: &Self| saved.authority_ids.is_empty() || !saved.authority_ids.is_disjoint(&bundle_ids);
+            anyhow::Ok(saved.with_context(|| path.display().to_string())?.filter(is_own))
         };
-        let content = String::from_utf8_lossy(&bytes);
-        let Some((_, text)) = content.split_once('\n').filter(|(_, text)| format_file(text) == content) else {
-            tracing::warn!("{} is damaged, and is ignored", path.display());
-            return Ok(Self::default());
+        let data_copy = match check_data_directory(file, rank) {
+            Ok(()) => load_copy(file.get_data_directory(rank).join(FILE_NAME))?,
+            Err(_) => None,
         };
-        toml::from_str(text).with_context(|| path.display().to_string())
-    }
-
-    pub(crate) fn save_file(&self, data_directory: &Path) -> Result<()> {
-        replace_file(&data_directory.join(FILE_NAME), &format_file(&toml::to_string(self)?), 0o600)
-    }
-
-    /// Makes the node follow its cluster file again.
-    pub(crate) fn remove_file(data_directory: &Path) -> Result<()> {
-        crate::durable_file::remove_optional_file(&data_directory.join(FILE_NAME))
-    }
-
-    /// Returns the certificates that this node uses once it adopts `record`.
-    pub(crate) fn find_certificates(&self, record: &ConfigurationRecord) -> Option<AppliedCertificates> {
-        let staged = self.staged_certificates.as_ref().filter(|staged| staged.record == *record);
-        staged.map(|staged| &staged.certificates).or(self.certificates.as_ref()).cloned()
-    }
-
-    /// Removes the keys of superseded and abandoned changes.
-    pub(crate) fn remove_unused_certificates(&self, data_directory: &Path) {
-        let used_directory = self.certificates.as_ref().map(|certificates| certificates.get_directory(data_directory));
-        let entries = std::fs::read_dir(data_directory.join(CERTIFICATES_DIRECTORY_NAME)).into_iter().flatten();
-        for path in entries.flatten().map(|entry| entry.path()).filter(|path| Some(path) != used_directory.as_ref()) {
-            if let Err(error) = std::fs::remove_dir_all(&path) {
-                tracing::warn!("cannot remove {}: {error}", path.display());
+        Ok(match (data_copy, load_copy(get_bundle_path(&certificate_directory, &file.nodes[rank].name))?) {
+            (Some(mut saved), Some(other)) if saved.record.version >= other.record.version => {
+                // The data directory may be a restored one.
+                saved.is_file_current |= other.is_file_current && saved.record == other.record;
+                saved.superseded_authority_ids.extend(other.superseded_authority_ids);
+                saved
             }
+            (data_copy, bundle_copy) => bundle_copy.or(data_copy).unwrap_or_default(),
+        })
+    }
+
+    /// Only the copy in the data directory must succeed. See `check_bundle_is_writable`.
+    pub(crate) fn save_copies(&mut self, file: &ClusterConfig, rank: usize) -> Result<()> {
+        let (data_directory, certificate_directory) =
+            (file.get_data_directory(rank), file.get_installed_certificate_directory(rank));
+        self.authority_ids.extend(list_authority_ids(&certificate_directory).unwrap_or_default());
+        let text = toml::to_string(self)?;
+        create_private_directory(&data_directory)?;
+        write_checked_file(&data_directory.join(FILE_NAME), &text)?;
+        if let Err(error) = write_checked_file(&get_bundle_path(&certificate_directory, &file.nodes[rank].name), &text)
+        {
+            tracing::warn!("{error:#}");
         }
+        Ok(())
     }
 
-    /// Returns the configuration of the node `name`, whose cluster file is `file`. Fails if that node is fenced.
-    pub fn resolve_file(&self, file: &ClusterConfig, name: &str) -> Result<ClusterConfig> {
-        let (mut config, name) = (self.record.resolve_file(file, self.file_text.as_ref())?, normalize_name(name));
-        let rank = config.get_rank(&name).ok();
-        if let Some((rank, certificates)) = rank.zip(self.certificates.as_ref()) {
-            let directory = certificates.get_directory(&config.get_data_directory(rank));
-            for (&certificate_use, digest) in &certificates.superseded_digests {
-                if directory.is_dir() && *digest == compute_installed_digest(&config, rank, certificate_use) {
-                    config.applied_certificate_directories.insert((rank, certificate_use), directory.clone());
-                }
-            }
-        }
-        let has_fenced_name = self.record.fenced_nodes.iter().any(|node| node.name == name);
-        let is_predecessor = |rank: usize| {
-            Credentials::load(&config.get_certificate_directory(rank), &name)
-                .is_ok_and(|credentials| credentials.id != config.nodes[rank].id)
-        };
-        ensure!(
-            !has_fenced_name || !rank.is_none_or(is_predecessor),
-            "this machine is fenced: `caldera apply` has removed or replaced {name}. Disable its service, and erase its \
-             data directory"
-        );
-        Ok(config)
+    /// Makes the node `node_name` forget every `caldera apply`.
+    pub(crate) fn remove_copies(data_directory: &Path, certificate_directory: &Path, node_name: &str) -> Result<()> {
+        remove_optional_file(&get_bundle_path(certificate_directory, node_name))?;
+        remove_optional_file(&data_directory.join(FILE_NAME))
     }
-}
 
-/// Like `ClusterConfig::load`, but follows the latest record in the data directories on this machine.
-pub fn load_applied_config(path: &Path) -> Result<ClusterConfig> {
-    let file = ClusterConfig::load(path)?;
-    let resolve_node = |rank: usize| {
-        // The record in another installation's directory has no effect.
-        crate::check_data_directory(&file, rank).ok()?;
-        let saved = SavedConfiguration::load_file(&file.get_data_directory(rank)).ok()?;
-        Some((saved.record.version, saved.resolve_file(&file, &file.nodes[rank].name).ok()?))
-    };
-    let local_ranks = (0..file.nodes.len()).rev().filter(|&rank| file.has_node_key(rank));
-    let latest = local_ranks.filter_map(resolve_node).max_by_key(|&(version, _)| version);
-    Ok(latest.map_or(file, |(_, config)| config))
+    /// Returns the state of a node that has adopted `record`, runs `config`, and has not yet replaced `file`.
+    pub(crate) fn create_successor(
+        &self,
+        record: ConfigurationRecord,
+        config: &ClusterConfig,
+        file: &ClusterConfig,
+    ) -> Result<Self> {
+        let staged = self.staged_certificates.as_ref().filter(|staged| staged.record == record);
+        Ok(Self {
+            certificates: staged.map(|staged| &staged.certificates).or(self.certificates.as_ref()).cloned(),
+            record,
+            file_text: Some(file.format_text()?),
+            applied_text: Some(config.format_text()?),
+            is_file_current: false,
+            staged_certificates: None,
+            pending_change: None,
+            ..self.clone()
+        })
+    }
 }

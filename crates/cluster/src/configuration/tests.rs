@@ -24,36 +24,35 @@ fn apply_configs(configs: &[ClusterConfig]) -> ConfigurationRecord {
     configs.windows(2).fold(ConfigurationRecord::default(), apply_pair)
 }
 
-#[track_caller]
-fn assert_resolution(
-    record: &ConfigurationRecord,
-    file: &ClusterConfig,
-    previous: &ClusterConfig,
-    expected: &ClusterConfig,
-) {
-    let config = record.resolve_file(file, Some(&previous.format_text().unwrap())).unwrap();
-    assert_eq!(config.format_text().unwrap(), expected.format_text().unwrap());
-}
-
 #[test]
-fn older_file_follows_the_record_and_its_edits_apply_on_top() {
-    let configs =
-        [create_config("threads = 2", &[1, 2, 3]), create_config("threads = 2\npeak_sessions = 4", &[1, 2, 4])];
-    let record = apply_configs(&configs);
+fn adopting_node_keeps_only_the_edits_that_its_peer_has_too() {
+    let old = create_config("threads = 2\nrequest_retention_s = 3", &[1, 2, 3]);
+    let applied = create_config("threads = 2\npeak_sessions = 4", &[1, 2, 4]);
+    let record = apply_configs(&[old.clone(), applied.clone()]);
+    // (what the node runs, what its peer runs, the expected result)
     let cases = [
-        (configs[0].clone(), configs[1].clone()),
-        (create_config("queue_limit = 9", &[1, 2, 3]), create_config("queue_limit = 9\npeak_sessions = 4", &[1, 2, 4])),
-        (create_config("threads = 2", &[1, 3]), create_config("threads = 2\npeak_sessions = 4", &[1, 4])),
-        (create_config("peak_sessions = 5", &[1, 2, 4, 5]), create_config("peak_sessions = 5", &[1, 2, 4, 5])),
+        (old.clone(), applied.clone(), applied.clone()),
+        (create_config("queue_limit = 9", &[1, 2, 3]), applied.clone(), applied.clone()),
+        (old, create_config("queue_limit = 9", &[1, 2, 4]), create_config("threads = 2", &[1, 2, 4])),
+        (
+            create_config("queue_limit = 9\nrequest_retention_s = 3", &[1, 2, 3]),
+            create_config("queue_limit = 9\npeak_sessions = 4", &[1, 2, 4]),
+            create_config("queue_limit = 9\npeak_sessions = 4", &[1, 2, 4]),
+        ),
+        (create_config("", &[1, 2, 5]), create_config("", &[1, 2, 5]), create_config("", &[1, 2, 5])),
     ];
-    cases.iter().for_each(|(file, expected)| assert_resolution(&record, file, &configs[0], expected));
+    for (index, (running, peer, expected)) in cases.into_iter().enumerate() {
+        let config = record.derive_config(&running, "ws2", &peer).unwrap();
+        assert_eq!(config, expected, "case {index}");
+    }
 }
 
 #[test]
-fn edited_file_is_not_attributed_to_one_before_its_previous_content() {
-    let configs = ["", "threads = 2\npeak_sessions = 4"].map(|settings| create_config(settings, &[1, 2]));
-    let file = create_config("queue_limit = 9", &[1, 2]);
-    assert_resolution(&apply_configs(&configs), &file, &configs[1], &file);
+fn machine_that_the_record_does_not_list_keeps_its_file() {
+    let configs = [create_config("", &[1, 2, 3]), create_config("threads = 2", &[1, 2])];
+    let mut file = create_config("queue_limit = 9", &[1, 2, 3]);
+    file.nodes[2].id = Some(7);
+    assert_eq!(apply_configs(&configs).derive_config(&file, "ws3", &configs[1]).unwrap(), file);
 }
 
 #[test]
@@ -68,15 +67,15 @@ fn fenced_node_returns_only_with_a_new_id() {
 #[test]
 fn damaged_record_counts_as_missing() {
     let record = apply_configs(&[create_config("", &[1, 2]), create_config("threads = 2", &[1])]);
-    let (directory, saved) = (tempfile::tempdir().unwrap(), SavedConfiguration { record, ..Default::default() });
-    saved.save_file(directory.path()).unwrap();
-    assert_eq!(SavedConfiguration::load_file(directory.path()).unwrap(), saved);
+    let (directory, text) = (tempfile::tempdir().unwrap(), toml::to_string(&record).unwrap());
     let path = directory.path().join("configuration");
+    write_checked_file(&path, &text).unwrap();
+    assert_eq!(read_checked_file(&path).unwrap(), Some(text));
     let bytes = std::fs::read(&path).unwrap();
     for index in 0..bytes.len() {
         let mut damaged_bytes = bytes.clone();
         damaged_bytes[index] ^= 1 << (index % 8);
         std::fs::write(&path, damaged_bytes).unwrap();
-        assert_eq!(SavedConfiguration::load_file(directory.path()).unwrap(), SavedConfiguration::default());
+        assert_eq!(read_checked_file(&path).unwrap(), None);
     }
 }

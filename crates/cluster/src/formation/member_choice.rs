@@ -43,6 +43,8 @@ pub enum Obstacle {
     StaleStores,
     /// The members have too few stores of the previous nodes, and no waiver accepts that.
     UnprovenChange(PreviousStore),
+    /// These members have the bundles of machines that could still form a group by themselves, and no waiver accepts that.
+    NewMachines(NodeSet),
 }
 
 impl GroupRules {

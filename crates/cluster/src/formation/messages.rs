@@ -90,7 +90,7 @@ pub struct Waiver {
     pub absent_nodes: NodeSet,
     /// Drawn at random for each command.
     pub id: u64,
-    /// Also permits a group with `Obstacle::StaleStores` or `Obstacle::UnprovenChange`, even a full one.
+    /// Also permits a group with `Obstacle::StaleStores`, `UnprovenChange` or `NewMachines`, even a full one.
     pub accepts_stale_stores: bool,
 }
 
@@ -258,9 +258,13 @@ pub struct Announcement {
     pub merged_epoch_counter: u64,
     /// `None` once this process has served.
     pub previous_store: Option<PreviousStore>,
+    /// The nodes that were in the cluster file when this store last served.
+    pub known_nodes: NodeSet,
+    /// Nothing outside its data directory shows that this machine has been in a group.
+    pub is_new_machine: bool,
     /// This process has joined an epoch with `may_lack_writes`, and has since served in none without it.
     pub has_unproven_merge: bool,
-    /// Of the latest epoch without a pending change in which this process has served.
+    /// Of the latest epoch without a pending change in which this node has served.
     pub served_epoch_counter: u64,
     /// Of the epoch in which the node has saved a change of the configuration that it has not adopted.
     pub pending_change_counter: Option<u64>,

@@ -330,6 +330,12 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
+    /// Takes the fields of `Announcement` with these names. Must precede the first `handle_prepared`.
+    pub fn handle_machine_history(&mut self, known_nodes: NodeSet, is_new_machine: bool, now_ns: u64) {
+        (self.own.known_nodes, self.own.is_new_machine) = (known_nodes, is_new_machine);
+        self.update_and_announce(now_ns, |_| false);
+    }
+
     /// Reports that the rank has loaded, or that the work of the last epoch has returned.
     pub fn handle_prepared(&mut self, store: StoreState, now_ns: u64) {
         if matches!(self.own.stage, Stage::Loading | Stage::Stopping) {
@@ -356,6 +362,7 @@ impl Formation {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
             (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
             (self.own.has_unproven_merge, self.own.previous_store) = (self.may_lack_writes(), None);
+            (self.own.known_nodes, self.own.is_new_machine) = (self.rules.get_all_nodes(), false);
             if !self.has_pending_change() {
                 self.own.served_epoch_counter = self.own.last_epoch_counter;
             }

@@ -18,6 +18,15 @@ impl Formation {
         self.update_and_announce(now_ns, |_| false);
     }
 
+    /// Takes `Announcement::served_epoch_counter` and `pending_change_counter` from the disk, before the first epoch.
+    pub fn handle_saved_counters(&mut self, served_counter: u64, pending_counter: Option<u64>, now_ns: u64) {
+        let own = &mut self.own;
+        own.served_epoch_counter = own.served_epoch_counter.max(served_counter);
+        // Later epochs must outrank both, also if every store has been restored from a backup.
+        own.last_epoch_counter = own.last_epoch_counter.max(served_counter).max(pending_counter.unwrap_or(0));
+        self.handle_pending_change(pending_counter, now_ns);
+    }
+
     /// Continues `previous`, which is this process's state machine for the previous configuration. `renumber_nodes`
     /// returns the new IDs of those nodes that remain.
     pub fn inherit_state(&mut self, previous: &Formation, renumber_nodes: impl Fn(NodeSet) -> NodeSet, now_ns: u64) {

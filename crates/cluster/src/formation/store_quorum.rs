@@ -71,8 +71,16 @@ impl StoreQuorum {
 
     /// Fails if the newest stores last served with other nodes, unless `members` have all of those or enough of their
     /// merged stores. Otherwise the other previous nodes may have later writes, and may still be confirming more.
+    /// For the same reason, it fails if the predecessors of the members' new machines could form a group.
     pub fn check_node_change(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
         let stores = self.list_stores(members, announcements);
+        let known_nodes = stores.iter().fold(NodeSet::EMPTY, |nodes, store| nodes | store.known_nodes);
+        let is_new =
+            |&node: &usize| announcements[node].is_some_and(|node| node.is_new_machine && node.last_epoch_counter == 0);
+        let new_machines: NodeSet = (members & known_nodes).iter().filter(is_new).collect();
+        if self.check_member_count(new_machines).is_ok() {
+            return Err(Obstacle::NewMachines(new_machines));
+        }
         let max_counter = stores.iter().map(|store| store.merged_epoch_counter).max();
         let is_unproven = |previous: &PreviousStore| {
             let kept_stores = self.list_stores(members & previous.kept_nodes, announcements);

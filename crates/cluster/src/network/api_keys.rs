@@ -132,6 +132,10 @@ impl Membership {
         let (state, nodes) = (self.lock_state(), NodeSet::from_count(self.config.nodes.len()));
         let get_echoed_ns = |peer| state.formation.get_echoed_ns(ChannelId::for_control(peer));
         let quorum = state.formation.get_store_quorum();
+        // A group of the new configuration may be confirming revocations.
+        if state.formation.has_pending_change() {
+            return false;
+        }
         if state.formation.get_own_announcement().stage == Stage::Serving {
             // A later epoch has one of any f peers, and starts after its echo. See `State::get_confirmation_delay`.
             let echoes_ns = state.formation.get_members().without(self.rank).iter().filter_map(get_echoed_ns);
@@ -158,7 +162,7 @@ impl Membership {
         let get_digest =
             |report: &NodeReport| report.api_key_digest.filter(|&digest| report.saved_api_key_digest == Some(digest));
         let state = self.lock_state();
-        if state.formation.has_unproven_change() {
+        if state.formation.has_unproven_change() || state.formation.has_pending_change() {
             return None;
         }
         let unmerged_node = state.formation.get_excluded_nodes().first().filter(|_| state.formation.may_lack_writes());

@@ -34,6 +34,7 @@ use crate::formation::{
     Action, Activity, Cable, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, Obstacle,
     StoreState, Waiver, hash_bytes,
 };
+use crate::machine_marker::MachineMarker;
 use crate::panic_guard::exit_on_panic;
 use crate::store_nodes::StoreNodes;
 
@@ -99,6 +100,8 @@ pub struct EpochSession {
     pub disabled_cables: Vec<Cable>,
     /// See `Epoch::may_lack_writes`.
     pub may_lack_writes: bool,
+    /// See `Epoch::has_pending_change`.
+    pub has_pending_change: bool,
     /// (index of the source in `list_store_nodes`, message), from the first message of the epoch.
     pub receiver: mpsc::UnboundedReceiver<(usize, Vec<u8>)>,
     pub ended: CancellationToken,
@@ -306,8 +309,13 @@ impl Membership {
     /// Announces what the disk has saved about the latest merge, before the first `report_prepared`.
     pub fn report_merged_epoch(&self, counter: u64, store_nodes: Option<&StoreNodes>) {
         let previous_store = store_nodes.and_then(|nodes| nodes.find_change(&self.config));
+        let known_nodes = store_nodes.map_or(NodeSet::EMPTY, |nodes| nodes.list_kept_nodes(&self.config));
+        let is_new_machine = !MachineMarker::new(&self.config, self.rank).is_saved();
         let mut state = self.lock_state();
-        self.apply_event(&mut state, |formation, now_ns| formation.handle_previous_store(previous_store, now_ns));
+        self.apply_event(&mut state, |formation, now_ns| {
+            formation.handle_machine_history(known_nodes, is_new_machine, now_ns);
+            formation.handle_previous_store(previous_store, now_ns)
+        });
         state.drain_epoch_counter = state.drain_epoch_counter.max(counter);
         self.apply_event(&mut state, |formation, now_ns| formation.handle_merged_epoch(counter, now_ns));
     }
@@ -346,6 +354,10 @@ impl Membership {
         state.last_formation_ns = Some(formation_ns);
         self.update_drain_state(&mut state);
         self.local.update_report(self.get_own_report(&mut state));
+        if state.formation.get_own_announcement().is_new_machine {
+            let (config, rank) = (self.config.clone(), self.rank);
+            tokio::task::spawn_blocking(move || MachineMarker::new(&config, rank).save_file());
+        }
         self.apply_event(&mut state, Formation::handle_joined);
         self.reconfiguration.epoch_joined.notify_one();
     }
@@ -550,7 +562,8 @@ impl Membership {
         let (id, ended, (inbox, receiver)) = (epoch.compute_id(), CancellationToken::new(), mpsc::unbounded_channel());
         state.epoch =
             Some(CurrentEpoch { id, step_control: None, started_ns: get_monotonic_ns(), inbox, ended: ended.clone() });
-        let Epoch { counter, members, leader, disabled_cables, may_lack_writes, .. } = epoch.clone();
+        let Epoch { counter, members, leader, disabled_cables, may_lack_writes, has_pending_change, .. } =
+            epoch.clone();
         // The receiver is closed only during shutdown.
         let _ = self.sessions.send(EpochSession {
             id,
@@ -559,6 +572,7 @@ impl Membership {
             leader,
             disabled_cables,
             may_lack_writes,
+            has_pending_change,
             receiver,
             ended,
         });

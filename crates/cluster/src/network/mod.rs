@@ -38,7 +38,7 @@ pub use links::DataLink;
 pub use maintenance::NodeDrainState;
 pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};
 pub use reconfiguration::{
-    Compatibility, ConfigurationSession, ConfigurationState, Configurator, Preparation, StagedChange,
+    CommitReply, Compatibility, ConfigurationSession, ConfigurationState, Configurator, Preparation, StagedChange,
 };
 pub use status_view::compute_system_fingerprint;
 pub use store_client::{StoreClient, add_other_groups};

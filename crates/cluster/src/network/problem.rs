@@ -22,6 +22,12 @@ impl Membership {
             return format!("no progress in a write or a step: {}", describe_node(&self.config, node));
         }
         let joining = || "the nodes are joining an epoch".to_owned();
+        if state.formation.has_pending_change() && !state.formation.get_excluded_nodes().is_empty() {
+            let names = self.config.join_names(state.formation.get_excluded_nodes());
+            return format!(
+                "the nodes are completing an interrupted `caldera apply`; if that lasts, start or reconnect {names}"
+            );
+        }
         if state.epoch.is_some() {
             return joining();
         }
@@ -34,6 +40,7 @@ impl Membership {
         let Some(cause) = cause else {
             return match state.formation.check_group_without_nodes(NodeSet::EMPTY) {
                 Err(Obstacle::UnprovenChange(previous)) => self.describe_unproven_change(previous, NodeSet::EMPTY),
+                Err(Obstacle::NewMachines(nodes)) => self.describe_new_machines(nodes),
                 _ => joining(),
             };
         };
@@ -155,6 +162,7 @@ impl Membership {
             }
             Obstacle::StaleStores => self.describe_stale_stores(state, absent_nodes),
             Obstacle::UnprovenChange(previous) => self.describe_unproven_change(previous, absent_nodes),
+            Obstacle::NewMachines(nodes) => self.describe_new_machines(nodes),
         };
         Some(format!("no group forms without {name}, because {cause}"))
     }
@@ -162,6 +170,14 @@ impl Membership {
     fn describe_failover_command(&self, absent_nodes: NodeSet) -> String {
         let options = absent_nodes.iter().map(|node| format!(" --without {}", self.config.nodes[node].name));
         format!("caldera failover{}", options.collect::<String>())
+    }
+
+    fn describe_new_machines(&self, nodes: NodeSet) -> String {
+        format!(
+            "{} are new machines with the bundles of earlier ones, which may still serve as a group; power off or erase \
+             those, and run `caldera failover --accept-stale-stores`",
+            self.config.join_names(nodes)
+        )
     }
 
     pub(super) fn describe_unproven_change(&self, previous: PreviousStore, absent_nodes: NodeSet) -> String {

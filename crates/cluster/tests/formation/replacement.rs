@@ -1,5 +1,7 @@
 //! Groups whose members may lack confirmed writes, because a machine or a disk was replaced.
 
+use caldera_system::NodeSet;
+
 use crate::histories::History;
 use crate::world::{CaughtUpRule, Event, IDENTITY};
 
@@ -37,21 +39,25 @@ fn group_of_restarted_nodes_may_lack_writes_until_the_absent_node_has_merged() {
 
 /// Returns the nodes that serve on each side of a partition: the old nodes 1 and 2, and node 0 with their successors.
 /// No message passes between the sides, so each is also a whole history without a replaced machine.
-fn list_serving_nodes_by_side() -> [Vec<usize>; 2] {
+fn list_serving_nodes_by_side(is_new_machine: bool) -> [Vec<usize>; 2] {
     let mut replaced_side = History::start(3, 1, CaughtUpRule::AtSync);
     let mut successor_side = replaced_side.repair_cuts(false).isolate_node(0).clone();
-    successor_side.restart_node(1, true).restart_node(2, true).repair_cuts(false);
+    successor_side.restart_node(1, true).restart_node(2, true);
+    for rank in 1..3 {
+        successor_side.world.run_handler(rank, |formation, now_ns| {
+            formation.handle_machine_history(NodeSet::EMPTY, is_new_machine, now_ns)
+        });
+    }
+    successor_side.repair_cuts(false);
     [replaced_side, successor_side].map(|side| side.list_serving_nodes())
 }
 
 #[test]
 fn group_of_three_survives_the_loss_of_one_node_and_of_two_disks() {
-    assert_eq!(list_serving_nodes_by_side(), [vec![1, 2], vec![0, 1, 2]]);
+    assert_eq!(list_serving_nodes_by_side(false), [vec![1, 2], vec![0, 1, 2]]);
 }
 
-/// No implementation passes both this test and the previous one. See journal/bug-replaced-machine-forms-second-group.md.
 #[test]
-#[should_panic(expected = "two groups serve")]
-fn known_issue_two_replaced_nodes_serve_beside_their_successors() {
-    assert!(list_serving_nodes_by_side().iter().any(Vec::is_empty), "two groups serve");
+fn two_new_machines_do_not_serve_beside_their_predecessors() {
+    assert_eq!(list_serving_nodes_by_side(true), [vec![1, 2], vec![]]);
 }

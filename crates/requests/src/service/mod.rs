@@ -18,6 +18,7 @@ use caldera_system::panic_guard::PanicGuard;
 use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 pub use self::relay::{RelayEnd, RelayLink};
 use self::router::{CallRouter, Route, RouteId};
@@ -420,12 +421,31 @@ impl RequestService {
     /// Merges the stores, then serves. The epoch must end when this returns. `scheduler` is `Some` on rank 0 of a single group.
     /// Dropping the future also stops serving. Calls must not overlap.
     pub async fn run_epoch(&self, epoch: RequestEpoch, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
+        self.run_member(epoch, scheduler, None).await
+    }
+
+    /// Like `run_epoch`, but accepts no call and delivers no event. It cancels `merged` once every node has synced the merge.
+    pub async fn run_merge_epoch(
+        &self,
+        epoch: RequestEpoch,
+        scheduler: Option<LeaderScheduler>,
+        merged: CancellationToken,
+    ) -> RequestEpochEnd {
+        self.run_member(epoch, scheduler, Some(merged)).await
+    }
+
+    async fn run_member(
+        &self,
+        epoch: RequestEpoch,
+        scheduler: Option<LeaderScheduler>,
+        merged: Option<CancellationToken>,
+    ) -> RequestEpochEnd {
         let RequestEpoch { counter, rank, node_names, is_full, may_lack_writes, send, mut receiver, lease, ended } =
             epoch;
         let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
-        let route = Route { is_relayed: false, may_lack_writes, lease: lease.into(), ended: ended.clone() };
+        let route = Route { is_relayed: false, may_lack_writes, lease: lease.into(), ended: ended.clone(), merged };
         let mut route = shared.router.open_route(route).expect("a local route replaces any other");
         let _guard = EpochGuard(shared);
         shared.lock_node().connections = Some(Connections { counter, send, route_id: route.id });

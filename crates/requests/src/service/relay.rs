@@ -83,8 +83,13 @@ impl RequestService {
         };
         let router = &self.shared.router;
         // The member checks its lease for each call.
-        let route =
-            Route { is_relayed: true, may_lack_writes, lease: Arc::new(|| true), ended: CancellationToken::new() };
+        let route = Route {
+            is_relayed: true,
+            may_lack_writes,
+            lease: Arc::new(|| true),
+            ended: CancellationToken::new(),
+            merged: None,
+        };
         let Some(mut route) = router.open_route(route) else { return RelayEnd::EpochChanged };
         router.deliver_message(route.id, Message::Serve);
         loop {

@@ -34,6 +34,8 @@ pub struct Route {
     /// New calls are refused while it returns false.
     pub lease: Arc<dyn Fn() -> bool + Send + Sync>,
     pub ended: CancellationToken,
+    /// If present, the route never serves, and `Message::Serve` cancels this token instead.
+    pub merged: Option<CancellationToken>,
 }
 
 pub type RouteId = u64;
@@ -215,6 +217,9 @@ impl CallRouter {
     pub fn deliver_message(&self, route_id: RouteId, message: Message) {
         self.update_state(|state, now| {
             let route = state.open_route.as_ref().filter(|open| open.id == route_id);
+            if let (Message::Serve, Some(merged)) = (&message, route.and_then(|open| open.route.merged.as_ref())) {
+                return merged.cancel();
+            }
             match route.and_then(|route| route.forward_to_sessions(message)) {
                 Some(Message::Groups(groups)) => state.groups = groups,
                 Some(own_message) => state.clients.handle_message(own_message, now),

@@ -28,6 +28,10 @@ pub struct Change<'a> {
     leader: NodeId,
     members: NodeSet,
     certificates: BTreeMap<NodeId, CertificateFiles>,
+    /// `Epoch::may_lack_writes` of the epoch of `members`.
+    may_lack_writes: bool,
+    /// The operator permits the loss of writes that only a fenced node has.
+    pub accepts_stale_stores: bool,
     /// One line for each difference.
     pub description: Vec<String>,
 }
@@ -68,14 +72,47 @@ impl<'a> Change<'a> {
             |(line, nodes)| if nodes == members { line } else { format!("{line} (on {})", old.join_names(nodes)) };
         let description = lines.into_iter().map(describe_line).collect();
         let record = state.record.create_successor(&old, new, &file_texts)?;
-        Ok(Self { credentials, old, new, record, leader, members, certificates, description })
+        let (may_lack_writes, accepts_stale_stores) = (state.may_lack_writes, false);
+        Ok(Self {
+            credentials,
+            old,
+            new,
+            record,
+            leader,
+            members,
+            certificates,
+            may_lack_writes,
+            accepts_stale_stores,
+            description,
+        })
     }
 
     /// Returns an error if the change is unsafe, and otherwise the ranks in `new` that its first group will lack.
     pub async fn check_safety(&self) -> Result<NodeSet> {
         check_stores(&self.old, self.new, self.members)?;
+        self.check_fenced_stores(self.members, self.may_lack_writes)?;
         check_online_change(&self.old, self.new, self.leader)?;
         self.check_new_nodes(&self.get_new_node_states().await)
+    }
+
+    /// Fails if the change fences an absent node that may be the only one with a confirmed write.
+    fn check_fenced_stores(&self, members: NodeSet, may_lack_writes: bool) -> Result<()> {
+        let is_fenced = |&rank: &NodeId| self.new.find_node(&(&self.old.nodes[rank]).into()).is_none();
+        let absent_nodes = NodeSet::from_count(self.old.nodes.len()) - members;
+        let names = self.old.join_names(absent_nodes.iter().filter(is_fenced));
+        ensure!(
+            names.is_empty() || !may_lack_writes || self.accepts_stale_stores,
+            "{names} may be the only one with the latest requests, deletions and revocations, because the others have \
+             restarted without it; start {names} and let it rejoin first, or if its disk is lost, add --accept-stale-stores"
+        );
+        Ok(())
+    }
+
+    /// Returns the counter of the epoch in which the change can be committed. It may have changed during the preparation.
+    pub async fn check_epoch(&self, leader_session: &mut ConfigurationSession) -> Result<u64> {
+        let state = leader_session.get_state().await?;
+        let (_, members) = state.group.context("the group is changing its epoch")?;
+        self.check_fenced_stores(members, state.may_lack_writes).map(|()| state.epoch_counter)
     }
 
     /// Returns the state of each added or replacing node that runs, by its rank in `new`.

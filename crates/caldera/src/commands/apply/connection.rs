@@ -20,7 +20,7 @@ pub struct Connector {
 }
 
 /// Returns whether `file` is in the `--output` of `caldera init`.
-fn has_bundles(file: &ClusterConfig) -> bool {
+pub fn has_bundles(file: &ClusterConfig) -> bool {
     file.directory.join("bundles").is_dir()
 }
 

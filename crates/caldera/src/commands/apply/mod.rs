@@ -8,21 +8,22 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_cluster::configuration::{ConfigurationRecord, load_applied_config};
-use caldera_cluster::network::ConfigurationState;
+use caldera_cluster::configuration::{ConfigurationRecord, format_applied_header, load_applied_config};
+use caldera_cluster::network::{CommitReply, ConfigurationState, Credentials};
 use caldera_cluster::{CertificateUse, ClusterConfig, remove_optional_file};
 use caldera_server::ServerOptions;
 use caldera_system::NodeSet;
 use clap::Args;
+use futures_util::future::join_all;
 
 use self::change::{Change, POLL_INTERVAL};
-use self::connection::Connector;
+use self::connection::{Connector, has_bundles, open_session};
 use super::init::AUTHORITY_DIRECTORY_NAME;
 use super::status::ClusterArguments;
 
 /// For the first group of the new configuration, and for the new nodes to join it.
 const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// After a failed commit, the next group completes the change or proves that it has no effect.
+/// For a group that is changing its epoch.
 const SETTLING_DELAY: Duration = Duration::from_secs(3);
 const REFUSAL: &str = "nothing has changed";
 
@@ -39,12 +40,17 @@ pub struct ApplyArguments {
     /// Do not ask for confirmation on a terminal
     #[arg(long, conflicts_with = "dry_run")]
     yes: bool,
+    /// Remove or replace an absent machine even if it may hold the only copy of requests, deletions or revocations
+    #[arg(long)]
+    accept_stale_stores: bool,
     /// Print the configuration in effect as a cluster file
-    #[arg(long, conflicts_with_all = ["dry_run", "yes"])]
+    #[arg(long, conflicts_with_all = ["dry_run", "yes", "accept_stale_stores"])]
     show: bool,
 }
 
-pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArguments) -> Result<()> {
+pub async fn run(
+    ApplyArguments { file, cluster, dry_run, yes, accept_stale_stores, show }: ApplyArguments,
+) -> Result<()> {
     let path = file.as_deref().unwrap_or(cluster.get_path());
     let new = ClusterConfig::load(path)?;
     let runs_several_groups = ClusterConfig::load(cluster.get_path()).is_ok_and(|config| config.has_several_groups());
@@ -57,14 +63,16 @@ pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArgu
     let connector = Connector::new(&new, &Vec::from_iter(local_paths.flat_map(load_applied_config)))?;
     let (credentials, state) = wait_for_group(&connector).await?;
     if show {
-        print!("# Applied configuration {}\n{}", state.record.version, state.running_text);
+        print!("{}\n{}", format_applied_header(state.record.version), state.running_text);
         return Ok(());
     }
     if file.is_none() {
-        check_file_is_recent(&new, &state.record)?;
+        check_file_is_recent(&new, &state)?;
     }
-    let change = Change::plan(credentials, state, &new).await.context(REFUSAL)?;
+    let mut change = Change::plan(credentials, state.clone(), &new).await.context(REFUSAL)?;
+    change.accepts_stale_stores = accept_stale_stores;
     if change.description.is_empty() {
+        wait_for_saved_epoch(credentials, &state).await?;
         println!("The group already runs this configuration.");
         return Ok(());
     }
@@ -78,9 +86,13 @@ pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArgu
     }
     ensure!(yes || ask_for_confirmation()?, REFUSAL);
     let mut sessions = change.prepare_nodes(&mut absent_nodes).await.context(REFUSAL)?;
-    let commit_result = sessions[0].commit_change().await;
+    let epoch_counter = change.check_epoch(&mut sessions[0]).await.context(REFUSAL)?;
+    let commit_result = match sessions[0].commit_change(epoch_counter).await {
+        Ok(CommitReply::Refused(cause)) => bail!("{REFUSAL}: {cause}"),
+        result => result.map(drop),
+    };
     let expected_members = NodeSet::from_count(new.nodes.len()) - absent_nodes;
-    let members = wait_for_change(&connector, &change.record, expected_members, commit_result).await?;
+    let members = wait_for_change(&connector, &change.record, expected_members, epoch_counter, commit_result).await?;
     let authority_paths = CertificateUse::Cluster.get_paths(&new.directory.join(AUTHORITY_DIRECTORY_NAME), "");
     remove_optional_file(&authority_paths.get_previous_authorities_path())?;
     println!("The group serves with configuration {}.", change.record.version);
@@ -91,7 +103,7 @@ pub async fn run(ApplyArguments { file, cluster, dry_run, yes, show }: ApplyArgu
 }
 
 /// Tolerates a change of the epoch.
-async fn wait_for_group(connector: &Connector) -> Result<(&caldera_cluster::network::Credentials, ConfigurationState)> {
+async fn wait_for_group(connector: &Connector) -> Result<(&Credentials, ConfigurationState)> {
     let start = Instant::now();
     loop {
         match connector.find_serving_node().await {
@@ -101,11 +113,12 @@ async fn wait_for_group(connector: &Connector) -> Result<(&caldera_cluster::netw
     }
 }
 
-/// `caldera apply` does not update the nodes' own cluster files, so one of those may lack a node by age alone.
-fn check_file_is_recent(file: &ClusterConfig, record: &ConfigurationRecord) -> Result<()> {
-    if let Some(node) =
-        record.resolve_file(file, None)?.nodes.iter().find(|&node| file.find_node(&node.into()).is_none())
-    {
+/// A node's own cluster file may lack a node by age alone, if it has missed a change or its bundle is read-only.
+fn check_file_is_recent(file: &ClusterConfig, state: &ConfigurationState) -> Result<()> {
+    let local_config = load_applied_config(&file.get_path())?;
+    let has_missed_change = local_config.applied_version < state.record.version && !has_bundles(file);
+    let config = if has_missed_change { ClusterConfig::parse(&state.running_text)? } else { local_config };
+    if let Some(node) = config.nodes.iter().find(|&node| file.find_node(&node.into()).is_none()) {
         bail!(
             "this machine's cluster file is from before {} joined, and would remove that node; edit the output of `caldera \
              apply --show` instead",
@@ -126,11 +139,38 @@ fn ask_for_confirmation() -> Result<bool> {
     Ok(["y", "yes"].contains(&answer.trim().to_ascii_lowercase().as_str()))
 }
 
+/// An absent node may hold an interrupted change, which must not take effect after this command's verdict.
+async fn wait_for_saved_epoch(credentials: &Credentials, state: &ConfigurationState) -> Result<()> {
+    let start = Instant::now();
+    while !has_saved_epoch(credentials, state).await {
+        ensure!(
+            start.elapsed() < FORMATION_TIMEOUT,
+            "a member cannot save its epoch, so an interrupted change may still take effect"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Returns whether every member of the group of `state` has synced that it has served in that epoch. Each later group has
+/// one of them, and so discards a change that is pending since an earlier epoch.
+async fn has_saved_epoch(credentials: &Credentials, state: &ConfigurationState) -> bool {
+    let (Ok(config), Some((_, members))) = (ClusterConfig::parse(&state.running_text), state.group) else {
+        return false;
+    };
+    let sessions = join_all(members.iter().map(|rank| open_session(credentials, &config.nodes[rank]))).await;
+    let has_saved = |member: &ConfigurationState| {
+        member.saved_epoch_counter >= state.epoch_counter && member.record == state.record
+    };
+    sessions.iter().all(|result| result.as_ref().is_ok_and(|(_, state)| has_saved(state)))
+}
+
 /// Returns the members that serve with `record`. The leader's answer can be lost although it has committed the change.
 async fn wait_for_change(
     connector: &Connector,
     record: &ConfigurationRecord,
     expected_members: NodeSet,
+    epoch_counter: u64,
     commit_result: Result<()>,
 ) -> Result<NodeSet> {
     let start = Instant::now();
@@ -143,7 +183,11 @@ async fn wait_for_change(
                     return Ok(members);
                 }
             }
-            (Ok(_), Err(error)) if start.elapsed() >= SETTLING_DELAY => bail!("{REFUSAL}: {error:#}"),
+            (Ok((credentials, state)), Err(error)) => {
+                let is_discarded = state.epoch_counter > epoch_counter && has_saved_epoch(credentials, &state).await;
+                ensure!(!is_discarded, "{REFUSAL}: {error:#}");
+                ensure!(!is_late, "the change was interrupted, and may still take effect: {error:#}");
+            }
             (Ok((_, state)), Ok(())) if is_late => {
                 bail!("the group serves with configuration {}", state.record.version)
             }

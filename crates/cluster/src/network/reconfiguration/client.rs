@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::messages::{ConfigurationRequest, ConfigurationState, Preparation};
+use super::messages::{CommitReply, ConfigurationRequest, ConfigurationState, Preparation};
 use crate::config::NodeConfig;
 use crate::configuration::{CertificateFiles, ConfigurationRecord};
 use crate::network::tls::{ClientStream, Credentials, DialRoute};
@@ -41,12 +41,13 @@ impl ConfigurationSession {
     }
 
     /// After an error, the change may still take effect.
-    pub async fn commit_change(&mut self) -> Result<()> {
-        self.send_request(ConfigurationRequest::Commit).await
+    pub async fn commit_change(&mut self, epoch_counter: u64) -> Result<CommitReply> {
+        self.send_request(ConfigurationRequest::Commit { epoch_counter }).await
     }
 
     pub(super) async fn send_request<T: DeserializeOwned>(&mut self, request: ConfigurationRequest) -> Result<T> {
-        let answer_timeout = ANSWER_TIMEOUT * if matches!(request, ConfigurationRequest::Commit) { 3 } else { 1 };
+        let answer_timeout =
+            ANSWER_TIMEOUT * if matches!(request, ConfigurationRequest::Commit { .. }) { 3 } else { 1 };
         let exchange = async {
             write_message(&mut self.0, &request).await?;
             read_message::<Result<T, String>>(&mut self.0).await

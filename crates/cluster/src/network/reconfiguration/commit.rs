@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::client::ConfigurationSession;
-use super::messages::{ConfigurationRequest, RecordReply};
+use super::messages::{AdoptedRecord, CommitReply, ConfigurationRequest, RecordReply};
 use crate::configuration::{ConfigurationRecord, check_stores};
 use crate::formation::{EndCause, Epoch, Stage};
 use crate::network::membership::Membership;
@@ -27,11 +27,17 @@ impl Membership {
     pub(in crate::network) fn start_reconfiguration_tasks(self: &Arc<Self>) {
         let Ok(configurator) = self.get_configurator() else { return };
         let counter = configurator.saved.borrow().pending_change.as_ref().map(|change| change.epoch_counter);
-        self.announce_pending_change(counter);
+        let served_counter = configurator.served_epoch_file.get_counter();
+        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
+            formation.handle_saved_counters(served_counter, counter, now_ns)
+        });
         let membership = Arc::clone(self);
         self.spawn_task(async move {
             loop {
                 membership.reconfiguration.epoch_joined.notified().await;
+                if let Err(error) = membership.save_served_epoch().await {
+                    tracing::warn!("{error:#}");
+                }
                 if let Err(error) = membership.settle_pending_change().await {
                     tracing::error!("cannot complete an interrupted `caldera apply`: {error:#}");
                 }
@@ -42,10 +48,10 @@ impl Membership {
         }
     }
 
-    fn announce_pending_change(&self, epoch_counter: Option<u64>) {
-        self.apply_event(&mut self.lock_state(), |formation, now_ns| {
-            formation.handle_pending_change(epoch_counter, now_ns)
-        });
+    async fn save_served_epoch(&self) -> Result<()> {
+        let counter = self.lock_state().formation.get_own_announcement().served_epoch_counter;
+        let configurator = self.get_configurator()?;
+        spawn_blocking(move || configurator.served_epoch_file.save_counter(counter)).await?
     }
 
     /// Returns the current epoch, if this node leads it and its merge is complete.
@@ -55,9 +61,14 @@ impl Membership {
         own.epoch.clone().filter(|_| own.stage == Stage::Serving && state.formation.get_leader() == Some(self.rank))
     }
 
-    pub(super) async fn commit_change(&self, record: &ConfigurationRecord) -> Result<()> {
-        let epoch = self.find_led_epoch().filter(|epoch| !epoch.has_pending_change);
-        self.write_change(&epoch.context("the group has changed its leader")?, record).await
+    /// After an error, the change may be pending on some members.
+    pub(super) async fn commit_change(&self, epoch_counter: u64, record: &ConfigurationRecord) -> Result<CommitReply> {
+        let epoch = self.find_led_epoch().filter(|epoch| epoch.counter == epoch_counter && !epoch.has_pending_change);
+        let Some(epoch) = epoch else { return Ok(CommitReply::Refused("the group has changed its epoch".to_owned())) };
+        if let Err(error) = check_stores(&self.config, &record.parse_config()?, epoch.members) {
+            return Ok(CommitReply::Refused(format!("{error:#}")));
+        }
+        self.write_change(&epoch, record).await.map(|()| CommitReply::Committed)
     }
 
     async fn settle_pending_change(&self) -> Result<()> {
@@ -74,12 +85,14 @@ impl Membership {
         };
         let end_epoch =
             |error: &anyhow::Error| self.end_epoch(epoch.compute_id(), EndCause::Failed(format!("{error:#}")));
-        self.write_change(&epoch, &record.inspect_err(end_epoch)?).await
+        let record = record.inspect_err(end_epoch)?;
+        // After a refusal, the epoch lasts until another node returns, and confirms nothing.
+        check_stores(&self.config, &record.parse_config()?, epoch.members)?;
+        self.write_change(&epoch, &record).await
     }
 
     /// The epoch ends after its first write, so no two changes have one counter.
     async fn write_change(&self, epoch: &Epoch, record: &ConfigurationRecord) -> Result<()> {
-        check_stores(&self.config, &record.parse_config()?, epoch.members)?;
         let epoch_id = epoch.compute_id();
         if let Err(error) = self.set_pending_on_members(epoch, Some(record)).await {
             // Only this leader could have let a node adopt a change that began in this epoch.
@@ -89,6 +102,7 @@ impl Membership {
             self.end_epoch(epoch_id, EndCause::Failed(format!("{error:#}")));
             return Err(error);
         }
+        let record = AdoptedRecord { record: record.clone(), running_text: None };
         for peer in epoch.members.without(self.rank) {
             let (credentials, node, record) =
                 (self.credentials.clone(), self.config.nodes[peer].clone(), record.clone());
@@ -100,7 +114,7 @@ impl Membership {
                     .await
             });
         }
-        let result = self.get_configurator()?.adopt_record(record.clone()).await;
+        let result = self.get_configurator()?.adopt_record(record).await;
         self.end_epoch(epoch_id, EndCause::Reconfigured);
         result
     }
@@ -173,12 +187,12 @@ impl Membership {
     async fn exchange_records(&self, credentials: &Credentials, peer: NodeId) -> Result<()> {
         let configurator = self.get_configurator()?;
         let mut session = ConfigurationSession::connect(credentials, &self.config.nodes[peer]).await?;
-        let own_record = configurator.saved.borrow().record.clone();
+        let own_record = configurator.get_adopted_record();
         let reply: RecordReply =
-            session.send_request(ConfigurationRequest::GetRecord { known_version: own_record.version }).await?;
+            session.send_request(ConfigurationRequest::GetRecord { known_version: own_record.record.version }).await?;
         match reply.record {
             Some(record) => configurator.adopt_record(record).await,
-            None if reply.version < own_record.version => {
+            None if reply.version < own_record.record.version => {
                 session.send_request(ConfigurationRequest::Adopt(own_record)).await
             }
             None => Ok(()),

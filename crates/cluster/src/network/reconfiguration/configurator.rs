@@ -1,6 +1,5 @@
 //! A process's saved configuration and its staged change. They outlive each `Membership`.
 
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
@@ -8,15 +7,17 @@ use anyhow::{Context, Result, ensure};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use super::messages::{Compatibility, Preparation};
+use super::messages::{AdoptedRecord, Compatibility, Preparation};
+use super::served_epoch::ServedEpochFile;
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
 use crate::configuration::{
     AppliedCertificates, CertificateFiles, ConfigurationRecord, PendingChange, SavedConfiguration, StagedCertificates,
-    list_differences,
+    check_bundle_is_writable, list_differences,
 };
 use crate::installation::check_data_directory;
 use crate::network::tls::Credentials;
+use crate::resources::check_directory_unlocked;
 
 /// Checks the part of a configuration that this crate does not interpret, for one rank.
 type ConfigValidator = fn(&ClusterConfig, usize) -> Result<()>;
@@ -24,10 +25,12 @@ type ConfigValidator = fn(&ClusterConfig, usize) -> Result<()>;
 pub struct Configurator {
     /// The cluster file with which the process started.
     pub(super) file: ClusterConfig,
+    /// This node's index in `file`.
+    rank: usize,
     name: String,
-    data_directory: PathBuf,
     validate_config: ConfigValidator,
     pub(super) saved: watch::Sender<SavedConfiguration>,
+    pub(super) served_epoch_file: ServedEpochFile,
     /// Held during each write.
     write_lock: Mutex<()>,
     staged: watch::Sender<Option<Arc<StagedChange>>>,
@@ -72,36 +75,67 @@ pub(super) fn compute_certificate_digest(config: &ClusterConfig, rank: usize) ->
 }
 
 impl Configurator {
+    /// Fails if the node must not start with `file`. Completes the installation of an adopted change.
     pub fn open(file: ClusterConfig, name: &str, validate_config: ConfigValidator) -> Result<Arc<Self>> {
         let rank = file.get_rank(name)?;
         let (name, data_directory) = (file.nodes[rank].name.clone(), file.get_data_directory(rank));
-        let saved = SavedConfiguration::load_file(&data_directory)?;
-        let differences = list_differences(&file, &saved.resolve_file(&file, &name)?)?;
-        if !differences.is_empty() {
-            let (version, differences) = (saved.record.version, differences.join("; "));
-            tracing::warn!("the applied configuration {version} supersedes the cluster file: {differences}");
+        let mut saved = SavedConfiguration::load_copies(&file, rank)?;
+        let config = saved.complete_config(saved.select_config(&file)?, &file, rank)?;
+        saved.check_file(&file, rank)?;
+        saved.check_authority(&config, config.get_rank(&name)?)?;
+        if saved.record.version > 0 {
+            saved.is_file_current = saved.is_file_in_effect(&file);
+            (saved.applied_text, saved.file_text) = (Some(config.format_text()?), Some(file.format_text()?));
+            check_data_directory(&file, rank)?;
+            check_directory_unlocked(&data_directory)?;
+            // A full disk must not prevent a start.
+            saved.save_and_install(&file, rank).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            if !saved.is_file_current {
+                let (version, differences) = (saved.record.version, list_differences(&file, &config)?.join("; "));
+                tracing::warn!("the applied configuration {version} supersedes the cluster file: {differences}");
+            }
         }
-        // See `ConfigurationRecord::resolve_file`.
+        // Several groups exchange no records.
         let saved = if file.has_several_groups() { SavedConfiguration::default() } else { saved };
         let (saved, staged) = (watch::Sender::new(saved), watch::Sender::default());
-        Ok(Arc::new(Self { file, name, data_directory, validate_config, saved, write_lock: Mutex::default(), staged }))
+        let (served_epoch_file, write_lock) = (ServedEpochFile::open(&data_directory), Mutex::default());
+        Ok(Arc::new(Self { file, rank, name, validate_config, saved, served_epoch_file, write_lock, staged }))
     }
 
     /// Returns the latest adopted configuration, and this node's rank in it. Fails if the node is fenced. It blocks.
     pub fn resolve_config(&self) -> Result<(ClusterConfig, usize)> {
+        // An adoption moves the certificates.
+        let _lock = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let saved = self.saved.borrow().clone();
         self.resolve_saved(&saved)
+    }
+
+    fn get_running_config(&self, saved: &SavedConfiguration) -> Result<ClusterConfig> {
+        if saved.record.version == 0 { Ok(self.file.clone()) } else { saved.parse_applied_config() }
     }
 
     fn resolve_saved(&self, saved: &SavedConfiguration) -> Result<(ClusterConfig, usize)> {
-        let config = saved.resolve_file(&self.file, &self.name)?;
+        let config = saved.complete_config(self.get_running_config(saved)?, &self.file, self.rank)?;
         config.get_rank(&self.name).map(|rank| (config, rank))
     }
 
-    fn resolve_change(&self, record: ConfigurationRecord) -> Result<(ClusterConfig, usize)> {
+    /// Returns the state after the adoption of `record` from a node that runs `peer`.
+    fn derive_successor(&self, record: ConfigurationRecord, peer: &ClusterConfig) -> Result<SavedConfiguration> {
         let saved = self.saved.borrow().clone();
-        let saved = SavedConfiguration { certificates: saved.find_certificates(&record), record, ..saved };
-        self.resolve_saved(&saved)
+        let config = record.derive_config(&self.get_running_config(&saved)?, &self.name, peer)?;
+        let file = ClusterConfig::load(&self.file.get_path()).unwrap_or_else(|_| self.file.clone());
+        saved.create_successor(record, &config, &file)
+    }
+
+    fn resolve_change(&self, record: ConfigurationRecord) -> Result<(ClusterConfig, usize)> {
+        let applied = record.parse_config()?;
+        self.resolve_saved(&self.derive_successor(record, &applied)?)
+    }
+
+    /// Returns the adopted record, as a peer needs it.
+    pub(super) fn get_adopted_record(&self) -> AdoptedRecord {
+        let saved = self.saved.borrow();
+        AdoptedRecord { record: saved.record.clone(), running_text: saved.applied_text.clone() }
     }
 
     /// Returns the latest adopted version.
@@ -130,16 +164,19 @@ impl Configurator {
         let is_next = record.version == saved.record.version + 1 && saved.record.version == running.applied_version;
         ensure!(is_next && self.staged.borrow().is_none(), "another `caldera apply` is in progress");
         let mut staged_config = None;
-        if record.parse_config()?.find_node(&(&running.nodes[running_rank]).into()).is_some() {
+        let applied = record.parse_config()?;
+        if applied.find_node(&(&running.nodes[running_rank]).into()).is_none() {
+            check_bundle_is_writable(running, running_rank, &applied)?;
+        } else {
             let certificates =
                 files.map(|files| AppliedCertificates::save_files(&files, running, running_rank)).transpose()?;
             let staged_certificates =
                 certificates.map(|certificates| StagedCertificates { record: record.clone(), certificates });
-            let saved = SavedConfiguration { staged_certificates, ..saved };
-            self.save_file(&saved)?;
+            self.save_file(SavedConfiguration { staged_certificates, ..saved })?;
             let (config, rank) = self.resolve_change(record.clone())?;
             let authority_hash = Credentials::from_config(&config, rank)?.authority_hash;
             check_data_directory(&config, rank)?;
+            check_bundle_is_writable(running, running_rank, &config)?;
             check_new_addresses((running, running_rank), (&config, rank))?;
             (self.validate_config)(&config, rank)?;
             staged_config = Some((config, authority_hash));
@@ -180,31 +217,29 @@ impl Configurator {
         epoch_counter: u64,
         record: Option<ConfigurationRecord>,
     ) -> Result<()> {
-        self.update_file(move |_, saved| {
+        self.update_file(move |configurator, mut saved| {
             let is_next = record.as_ref().is_none_or(|record| record.version == saved.record.version + 1);
             let is_latest = saved.pending_change.as_ref().is_none_or(|change| change.epoch_counter <= epoch_counter);
             ensure!(is_next && is_latest, "the change has been superseded");
             saved.pending_change = record.map(|record| PendingChange { epoch_counter, record });
-            Ok(())
+            configurator.save_file(saved)
         })
         .await
     }
 
-    /// Has no effect unless `record` is newer than the saved one.
-    pub(super) async fn adopt_record(self: &Arc<Self>, record: ConfigurationRecord) -> Result<()> {
+    /// Has no effect unless the record is newer than the saved one.
+    pub(super) async fn adopt_record(
+        self: &Arc<Self>,
+        AdoptedRecord { record, running_text }: AdoptedRecord,
+    ) -> Result<()> {
         self.update_file(move |configurator, saved| {
             if record.version > saved.record.version {
-                let files =
-                    ClusterConfig::load(&configurator.file.get_path()).into_iter().chain([configurator.file.clone()]);
-                let file_text = files.filter_map(|file| file.format_text().ok()).find(|text| record.has_text(text));
-                let certificates = saved.find_certificates(&record);
-                *saved = SavedConfiguration {
-                    record,
-                    file_text,
-                    certificates,
-                    staged_certificates: None,
-                    pending_change: None,
-                };
+                let peer = running_text.map_or_else(|| record.parse_config(), |text| ClusterConfig::parse(&text))?;
+                let mut successor = configurator.derive_successor(record, &peer)?;
+                // No peer learns of the change from this node before its bundle has it.
+                successor.save_and_install(&configurator.file, configurator.rank)?;
+                configurator.saved.send_replace(successor);
+                configurator.staged.send_replace(None);
             }
             Ok(())
         })
@@ -212,29 +247,24 @@ impl Configurator {
     }
 
     /// Publishes `saved` once it is synced. The caller holds `write_lock`.
-    fn save_file(&self, saved: &SavedConfiguration) -> Result<()> {
-        if *self.saved.borrow() != *saved {
-            saved.save_file(&self.data_directory)?;
-            self.saved.send_replace(saved.clone());
+    fn save_file(&self, mut saved: SavedConfiguration) -> Result<()> {
+        if *self.saved.borrow() != saved {
+            saved.save_copies(&self.file, self.rank)?;
+            self.saved.send_replace(saved);
         }
         Ok(())
     }
 
+    /// Calls `update` with `write_lock` and the saved state.
     async fn update_file(
         self: &Arc<Self>,
-        update: impl FnOnce(&Self, &mut SavedConfiguration) -> Result<()> + Send + 'static,
+        update: impl FnOnce(&Self, SavedConfiguration) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let configurator = Arc::clone(self);
         spawn_blocking(move || {
             let _lock = configurator.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
-            let previous = configurator.saved.borrow().clone();
-            let mut saved = previous.clone();
-            update(&configurator, &mut saved)?;
-            configurator.save_file(&saved)?;
-            if saved.record.version > previous.record.version {
-                configurator.staged.send_replace(None);
-                saved.remove_unused_certificates(&configurator.data_directory);
-            }
+            let saved = configurator.saved.borrow().clone();
+            update(&configurator, saved)?;
             configurator.abandon_orphaned_change();
             Ok(())
         })

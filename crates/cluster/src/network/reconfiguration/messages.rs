@@ -14,23 +14,37 @@ pub enum ConfigurationRequest {
     Stage { record: ConfigurationRecord, certificates: Option<CertificateFiles> },
     /// Answered with the `Preparation` of the staged change.
     GetPreparation,
-    /// The leader makes both writes of the staged change.
-    Commit,
+    /// The leader makes both writes of the staged change, if it still leads that epoch. Answered with a `CommitReply`.
+    Commit { epoch_counter: u64 },
     /// The first write. `None` withdraws it.
     SetPending { epoch_id: u64, record: Option<ConfigurationRecord> },
     /// Answered with the pending `ConfigurationRecord`.
     GetPending,
     /// The second write. Any node that has it may repeat it.
-    Adopt(ConfigurationRecord),
+    Adopt(AdoptedRecord),
     /// Answered with a `RecordReply`.
     GetRecord { known_version: u64 },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AdoptedRecord {
+    pub record: ConfigurationRecord,
+    /// What the sender runs, which has the edits since `record`. `None` if there are none yet.
+    pub running_text: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CommitReply {
+    Committed,
+    /// With the cause. No node has saved the change.
+    Refused(String),
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct RecordReply {
     pub version: u64,
     /// Only if `version` exceeds the known one.
-    pub record: Option<ConfigurationRecord>,
+    pub record: Option<AdoptedRecord>,
 }
 
 /// What must be equal for two nodes to form a group.
@@ -59,6 +73,12 @@ pub struct ConfigurationState {
     pub needs_slices: bool,
     /// The leader and the members of the epoch in which the node serves.
     pub group: Option<(NodeId, NodeSet)>,
+    /// Of the node's latest epoch.
+    pub epoch_counter: u64,
+    /// `Epoch::may_lack_writes` of the current epoch.
+    pub may_lack_writes: bool,
+    /// `Announcement::served_epoch_counter`, as far as it is synced to the node's disk.
+    pub saved_epoch_counter: u64,
     /// Why the node serves in no group.
     pub problem: Option<String>,
 }

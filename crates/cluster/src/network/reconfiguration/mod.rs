@@ -4,11 +4,12 @@ mod client;
 mod commit;
 mod configurator;
 mod messages;
+mod served_epoch;
 mod server;
 mod succession;
 
 pub use client::ConfigurationSession;
 pub use configurator::{Configurator, StagedChange};
-pub use messages::{Compatibility, ConfigurationState, Preparation};
+pub use messages::{CommitReply, Compatibility, ConfigurationState, Preparation};
 pub(super) use server::{answer_configuration_requests, answer_fenced_node};
 pub(super) use succession::Reconfiguration;

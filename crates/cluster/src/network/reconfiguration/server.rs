@@ -32,8 +32,9 @@ async fn write_answer(stream: &mut ServerStream, answer: Result<impl Serialize>)
 }
 
 fn create_record_reply(configurator: &Configurator, known_version: u64) -> RecordReply {
-    let record = &configurator.saved.borrow().record;
-    RecordReply { version: record.version, record: (record.version > known_version).then(|| record.clone()) }
+    let adopted = configurator.get_adopted_record();
+    let version = adopted.record.version;
+    RecordReply { version, record: (version > known_version).then_some(adopted) }
 }
 
 /// Returns with an error when the connection closes or stays silent.
@@ -56,8 +57,8 @@ pub async fn answer_configuration_requests(membership: &Arc<Membership>, mut str
             ConfigurationRequest::GetPreparation => {
                 write_answer(stream, staged.and_then(|change| change.get_preparation())).await?
             }
-            ConfigurationRequest::Commit => {
-                write_answer(stream, membership.commit_change(&staged?.record).await).await?
+            ConfigurationRequest::Commit { epoch_counter } => {
+                write_answer(stream, membership.commit_change(epoch_counter, &staged?.record).await).await?
             }
             ConfigurationRequest::SetPending { epoch_id, record } => {
                 write_answer(stream, membership.set_pending_change(epoch_id, record).await).await?
@@ -94,6 +95,7 @@ impl Membership {
     async fn get_configuration_state(&self) -> Result<ConfigurationState> {
         let configurator = self.get_configurator()?;
         let (record, file_text) = (configurator.saved.borrow().record.clone(), configurator.file.format_text()?);
+        let saved_epoch_counter = configurator.served_epoch_file.get_counter();
         let resolve_config = move || {
             configurator.resolve_config().map(|(config, rank)| (compute_certificate_digest(&config, rank), config))
         };
@@ -117,6 +119,9 @@ impl Membership {
             is_loaded: formation.get_own_announcement().stage != Stage::Loading,
             needs_slices: report.slices.is_some_and(|slices| !slices.is_source && slices.problem.is_some()),
             group: leader.map(|leader| (leader, formation.get_members())),
+            epoch_counter: formation.get_own_announcement().last_epoch_counter,
+            may_lack_writes: formation.may_lack_writes(),
+            saved_epoch_counter,
             problem,
         })
     }

@@ -1,0 +1,271 @@
+//! What `caldera apply` has decided stays so after restarts, edits, lost files and interrupted commits.
+
+use std::fs;
+
+use caldera_cluster::ClusterConfig;
+use rustix::process::Signal;
+
+use crate::apply::*;
+use crate::failover::{wait_until_covered, wait_until_reduced};
+use crate::site::*;
+
+fn get_request_status(site: &Site, index: usize, id: &str) -> u16 {
+    site.send_get(index, &format!("/v1/requests/{id}")).unwrap().status().as_u16()
+}
+
+fn empty_data_directory(site: &mut Site, index: usize) {
+    site.processes[index].is_some().then(|| site.stop_node(index, Signal::KILL));
+    fs::remove_dir_all(site.get_path(&format!("data/ws{index}"))).unwrap();
+}
+
+fn restart_nodes(site: &mut Site, node_count: usize) {
+    (0..node_count).for_each(|index| _ = site.processes[index].is_some().then(|| site.stop_node(index, Signal::KILL)));
+    (0..node_count).for_each(|index| site.start_node(index));
+    (0..node_count).for_each(|index| wait_until_full(site, index, node_count));
+}
+
+#[track_caller]
+fn assert_start_fails(site: &mut Site, index: usize, expected_part: &str) {
+    site.start_node(index);
+    wait_until(TIMEOUT, "the node exits", || site.processes[index].as_mut().unwrap().try_wait().unwrap().is_some());
+    site.processes[index] = None;
+    let log = fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
+    assert!(log.lines().last().unwrap().contains(expected_part), "{log}");
+}
+
+fn list_retentions(site: &Site) -> Vec<u64> {
+    site.get_status(0).nodes.iter().map(|node| node.request_retention_s.unwrap()).collect()
+}
+
+/// Writes the `configuration` of version 0.7.0 whose top level is `table`.
+fn write_saved_configuration(site: &Site, index: usize, table: &toml::Table) {
+    let text = table.to_string();
+    let content = format!("# {}\n{text}", blake3::hash(text.as_bytes()));
+    fs::write(site.get_path(&format!("data/ws{index}/configuration")), content).unwrap();
+}
+
+fn create_record(configs: &[&ClusterConfig]) -> toml::Table {
+    let texts = Vec::from_iter(configs.iter().map(|config| config.format_text().unwrap()));
+    let version = configs.len() as i64 - 1;
+    toml::toml! { version = version
+    texts = texts
+    fenced_nodes = [] }
+}
+
+/// Gives the stopped node `index` the first write of a change to `new`, as its leader does in the epoch `epoch_counter`.
+fn save_pending_change(site: &Site, index: usize, epoch_counter: u64, new: &ClusterConfig) {
+    let old = site.load_config(index);
+    let (record, pending_record, epoch_counter) =
+        (create_record(&[&old]), create_record(&[&old, new]), epoch_counter as i64);
+    let table = toml::toml! { record = record
+    pending_change = { epoch_counter = epoch_counter, record = pending_record } };
+    write_saved_configuration(site, index, &table);
+}
+
+#[test]
+fn change_that_a_later_group_served_without_has_no_effect_after_a_restart_of_all_nodes() {
+    let mut site = start_site(3, 1);
+    let (epoch_counter, mut new) = (site.get_status(0).epoch.unwrap(), site.load_config(0));
+    new.settings.request_retention_s = Some(2);
+    site.stop_node(0, Signal::KILL);
+    save_pending_change(&site, 0, epoch_counter, &new);
+    wait_until_reduced(&site, 0);
+    // This is a verdict too, and so it waits for the members' disks.
+    assert!(get_text(site.run_on_machine(1, "apply"), true).contains("already runs this configuration"));
+    restart_nodes(&mut site, 3);
+    assert!(get_text(site.run_on_machine(0, "apply --show"), true).starts_with("# Applied configuration 0"));
+    assert_eq!(list_retentions(&site), [86_400; 3]);
+}
+
+#[test]
+fn epoch_with_a_pending_change_confirms_no_deletion_or_revocation() {
+    let mut site = start_site(3, 1);
+    let (id, key) = (site.open_stream(1, 5, 2).id, create_key(&site, 1, "alice --name ws1"));
+    create_key(&site, 1, "bob --name ws1");
+    let status = get_text(site.run_on_machine(0, "status --json"), true);
+    let epoch_counter = serde_json::from_str::<serde_json::Value>(&status).unwrap()["epoch"].as_u64().unwrap();
+    let mut new = site.load_config(0);
+    (new.settings.max_missing_nodes, new.cables) = (None, Vec::new());
+    new.nodes.truncate(1);
+    // ws0 may have adopted the change, and may serve alone.
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    for index in 1..3 {
+        save_pending_change(&site, index, epoch_counter, &new);
+        site.start_node(index);
+    }
+    wait_until(TIMEOUT, "ws1 and ws2 have merged, and cannot complete the change", || {
+        site.run_on_machine(1, "failover --without ws0 --timeout-s 1");
+        fs::read_to_string(site.get_path("ws1.log")).unwrap().contains("cannot complete an interrupted")
+    });
+    let deletion = site.http.delete(site.get_url(2, &format!("/v1/requests/{id}"))).bearer_auth(&key).send().unwrap();
+    assert_eq!(deletion.status(), 503);
+    get_text(site.run_on_machine(2, &format!("requests delete {id}")), false);
+    get_text(site.run_on_machine(2, "keys revoke bob --name ws2"), false);
+    assert!(get_text(site.run_on_machine(1, "status"), false).contains("an interrupted `caldera apply`"));
+}
+
+#[test]
+fn emptied_first_machine_rejoins_the_machines_that_were_added() {
+    let mut site = start_site(1, 0);
+    copy_directory(&site, "machines/ws0", "first-bundle");
+    (1..3).for_each(|index| add_machine(&site, index));
+    for index in 1..3 {
+        install_machine(&mut site, index);
+        wait_until(TIMEOUT, "the node runs", || site.send_get(index, "/health").is_ok());
+    }
+    // The new machines' bundles lack this setting.
+    edit_site_config(&site, |config| config.settings.request_retention_s = Some(600));
+    assert_apply(&site, true, "add node ws2");
+    wait_until_full(&site, 0, 3);
+    assert_eq!(list_retentions(&site), [600; 3]);
+    let id = site.open_stream(1, 5, 2).id;
+
+    empty_data_directory(&mut site, 0);
+    copy_directory(&site, "machines/ws0", "current-bundle");
+    fs::copy(site.get_path("first-bundle/cluster.toml"), site.get_path("machines/ws0/cluster.toml")).unwrap();
+    assert_start_fails(&mut site, 0, "remove node ws2");
+    copy_directory(&site, "current-bundle", "machines/ws0");
+    site.start_node(0);
+    wait_until_full(&site, 0, 3);
+    assert_eq!(get_request_status(&site, 0, &id), 200);
+}
+
+#[test]
+fn retired_machine_stays_fenced_without_its_data_directory_and_without_peers() {
+    let mut site = start_site(2, 0);
+    run_init(&site, "--remove ws1");
+    assert_apply(&site, true, "remove node ws1");
+    wait_until_fenced(&mut site, 1);
+    site.stop_node(0, Signal::KILL);
+    empty_data_directory(&mut site, 1);
+    assert_start_fails(&mut site, 1, "this machine is fenced");
+
+    site.start_node(0);
+    wait_until_full(&site, 0, 1);
+    add_machine(&site, 1);
+    install_machine(&mut site, 1);
+    wait_until(TIMEOUT, "ws1 runs", || site.send_get(1, "/health").is_ok());
+    assert_apply(&site, true, "add node ws1");
+    wait_until_full(&site, 1, 2);
+}
+
+#[test]
+fn restarted_nodes_run_an_edited_or_restored_file_whatever_was_applied() {
+    let mut site = start_site(2, 0);
+    let original = site.load_config(0);
+    edit_site_config(&site, |config| {
+        let settings = &mut config.settings;
+        (settings.peak_sessions, settings.queue_limit, settings.request_retention_s) = (Some(24), Some(64), Some(600));
+    });
+    assert_apply(&site, true, "serves with configuration 1");
+    restart_nodes(&mut site, 2);
+    assert_eq!(list_retentions(&site), [600; 2]);
+    edit_site_config(&site, |config| (config.settings.queue_limit, config.settings.request_retention_s) = (None, None));
+    run_init(&site, "");
+    (0..2).for_each(|index| copy_directory(&site, &format!("site/bundles/ws{index}"), &format!("machines/ws{index}")));
+    restart_nodes(&mut site, 2);
+    assert_eq!(list_retentions(&site), [86_400; 2]);
+    (0..2).for_each(|index| _ = original.save(&site.get_path(&format!("machines/ws{index}"))).unwrap());
+    restart_nodes(&mut site, 2);
+    assert!(!get_text(site.run_on_machine(1, "apply --show"), true).contains("peak_sessions"));
+}
+
+#[test]
+fn record_of_version_0_7_0_replaces_its_older_file_and_refuses_an_ambiguous_edit() {
+    let mut site = start_site(1, 0);
+    site.stop_node(0, Signal::KILL);
+    let (old, mut applied) = (site.load_config(0), site.load_config(0));
+    applied.settings.request_retention_s = Some(600);
+    let (record, file_text) = (create_record(&[&old, &applied]), old.format_text().unwrap());
+    write_saved_configuration(
+        &site,
+        0,
+        &toml::toml! { record = record
+        file_text = file_text },
+    );
+    site.edit_config(0, |config| config.settings.queue_limit = Some(9));
+    assert_start_fails(
+        &mut site,
+        0,
+        "settings.queue_limit: default -> 9; settings.request_retention_s: 600 -> default",
+    );
+    // `caldera apply` cannot change the model, so that edit is unambiguous.
+    site.edit_config(0, |config| (config.settings.queue_limit, config.settings.kv_type) = (None, Some("k8v8".into())));
+    restart_nodes(&mut site, 1);
+    assert_eq!(list_retentions(&site), [600]);
+    let settings = site.load_config(0).settings;
+    assert_eq!((settings.request_retention_s, settings.kv_type.as_deref()), (Some(600), Some("k8v8")));
+}
+
+#[test]
+fn rotation_outlasts_a_damaged_record_and_an_older_bundle() {
+    let mut site = start_site(2, 0);
+    copy_directory(&site, "machines/ws0", "lost-bundle");
+    run_init(&site, "--rotate");
+    assert_apply(&site, true, "load new certificates");
+    // A release without `caldera apply` reads only these files.
+    for name in ["cluster-ca.crt", "ws0.cluster.crt", "ws0.cluster.key", "ws0.api.crt"] {
+        let read_file = |bundle: &str| fs::read(site.get_path(&format!("{bundle}/ws0/certificates/{name}"))).unwrap();
+        assert!(read_file("machines") == read_file("site/bundles"), "{name}");
+    }
+    site.stop_node(0, Signal::KILL);
+    let path = site.get_path("data/ws0/configuration");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[200] ^= 1;
+    fs::write(path, bytes).unwrap();
+    site.start_node(0);
+    wait_until_full(&site, 0, 2);
+    assert!(get_text(site.run_command("status --config lost-bundle"), false).contains("no node answers"));
+
+    site.stop_node(0, Signal::KILL);
+    copy_directory(&site, "lost-bundle", "machines/ws0");
+    assert_start_fails(&mut site, 0, "from before a rotation");
+    install_machine(&mut site, 0);
+    wait_until_full(&site, 0, 2);
+}
+
+#[test]
+fn apply_fences_the_only_current_store_only_on_request() {
+    let mut site = start_site(3, 1);
+    site.stop_node(1, Signal::KILL);
+    wait_until_reduced(&site, 1);
+    let id = site.open_stream(0, 5, 2).id;
+    site.stop_node(2, Signal::KILL);
+    empty_data_directory(&mut site, 0);
+    (0..2).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "the stale stores serve", || {
+        site.run_on_machine(0, "failover --without ws2 --accept-stale-stores").status.success()
+    });
+    run_init(&site, "--remove ws2 --max-missing-nodes 0");
+    assert_apply(&site, false, "nothing has changed: ws2 may be the only one with the latest requests");
+    get_text(site.run_command(&format!("{APPLY_COMMAND} --accept-stale-stores --dry-run")), true);
+    site.start_node(2);
+    wait_until_full(&site, 0, 3);
+    wait_until_covered(&site);
+    assert_apply(&site, true, "remove node ws2");
+    assert_eq!(get_request_status(&site, 0, &id), 200);
+}
+
+#[test]
+fn two_emptied_machines_of_three_serve_and_two_new_ones_wait_for_the_operator() {
+    let mut site = start_site(3, 1);
+    let id = site.open_stream(0, 5, 2).id;
+    for index in 1..3 {
+        let path = site.get_path(&format!("machines/ws{index}/certificates/ws{index}.machine"));
+        wait_until(TIMEOUT, "the bundle identifies its machine", || path.exists());
+    }
+    (1..3).for_each(|index| empty_data_directory(&mut site, index));
+    restart_nodes(&mut site, 3);
+    assert_eq!(get_request_status(&site, 1, &id), 200);
+
+    for index in 1..3 {
+        empty_data_directory(&mut site, index);
+        fs::remove_dir_all(site.get_path(&format!("machines/ws{index}"))).unwrap();
+    }
+    (1..3).for_each(|index| install_machine(&mut site, index));
+    site.wait_for_problem(0, TIMEOUT, "ws1, ws2 are new machines");
+    assert_eq!(get_request_status(&site, 1, &id), 503);
+    get_text(site.run_on_machine(0, "failover --accept-stale-stores"), true);
+    wait_until_full(&site, 1, 3);
+    assert_eq!(get_request_status(&site, 1, &id), 200);
+}

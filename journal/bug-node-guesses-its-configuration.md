@@ -1,0 +1,32 @@
+# A node guessed which older file its cluster file was edited from
+
+**Found by** three models, which tested the public documents, several groups and the operator's tools.
+
+**Symptom.** A removed short retention stayed or returned, and erased requests. A return to the previous model was ignored.
+An added machine missed `allowed_hosts`, and served without a key. A machine could not be added again under its name, be
+removed without a serving group, or return to an earlier address.
+
+**Cause.** `apply` left each node's file stale, so a node merged its record with the edits since the most similar known
+file. A file alone does not show whether a missing line was removed or is old.
+
+**Fix.** A node that adopts a change replaces its own cluster file. Any later content is then an edit, and the node runs it.
+
+| Case | Rule |
+|---|---|
+| A node adopts late, or is new | It takes the record. It keeps a value only if the sending peer runs it too, since the operator has then edited it everywhere. A machine that the record does not list yet keeps its file |
+| The file is read-only, or 0.7.0 left it stale | While the file is unchanged, apart from the directories and the model, the node runs the record. Otherwise it refuses to start and names each difference, until the file equals the record or has the header of `apply --show` |
+| The file is a symbolic link | Its target is replaced |
+| A cable's `dial` is only in this node's file | It stays |
+
+**Rejected.** Letting a changed file win without replacing it. An edit of `model` in a stale file would then drop added
+machines, and shorten an applied retention.
+
+**Limit.** An edit that only an absent node's file has is replaced when that node adopts a change that it had missed. Its
+log lists the differences. Nothing shows which of the two came last.
+
+**Tests.** `restarted_nodes_run_an_edited_or_restored_file_whatever_was_applied`,
+`record_of_version_0_7_0_replaces_its_older_file_and_refuses_an_ambiguous_edit` and
+`adopting_node_keeps_only_the_edits_that_its_peer_has_too`.
+
+**Cost.** The unit makes `/etc/caldera` writable. A replaced file loses its comments. An adoption writes five files instead
+of one. `configuration` has further fields, which 0.7.0 ignores.

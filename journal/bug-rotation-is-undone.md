@@ -1,0 +1,15 @@
+# A flipped bit or a rollback undid a certificate rotation
+
+**Found by** a model that tested open leads.
+
+**Symptom.** The node used its installed certificates again. The lost machine joined, and got a later request.
+
+**Cause.** `apply` left the compromised certificates installed, and only `configuration` said that they were superseded.
+
+**Fix.** A node installs the new certificates in its bundle. A saved flag repeats that after a crash between two files. It
+refuses to start with an authority that a rotation has replaced, or if a read-only bundle is superseded and the record or the
+new certificates are lost. `apply` refuses a rotation that a member could not install.
+
+**Test.** `rotation_outlasts_a_damaged_record_and_an_older_bundle`.
+
+**Cost.** A rotation writes up to ten more files on each node. With a read-only bundle, the operator first installs the new one.
