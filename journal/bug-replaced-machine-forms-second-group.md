@@ -25,7 +25,7 @@ three, because this rule stops the shorter histories.
 **Test.** `replaced_process_forms_no_reduced_group_until_it_has_caught_up_again` in
 `crates/cluster/tests/formation/replacement.rs`.
 
-## Two replaced machines of three: no fix is possible
+## Two replaced machines of three
 
 Take three nodes with `max_missing_nodes = 1`, and three histories that start from one full group.
 
@@ -39,12 +39,11 @@ In C, the old nodes 1 and 2 have the disks, clocks and messages that they have i
 those of B. A program that serves in A and in B therefore serves twice in C. No timeout, lease or saved counter changes
 that, since each is among those equal inputs. In particular, the old pair renews its lease without node 0.
 
-So one of A and B would have to stop. Without A, three nodes have no failover. Without B, the loss of two disks, a
-restore and a rollback all wait for an operator to state that the old machines are off. The runbook's first step is that
-statement, and an operator who is wrong about it would get two groups all the same.
+So one of A and B would have to stop, unless a machine keeps something outside its data directory. A
+[marker in the bundle](bug-emptied-machines-form-second-group.md) now distinguishes B from C.
 
 With N nodes, the old side needs N - 1 machines, so eight nodes need seven replaced ones that still reach each other.
 With `max_missing_nodes = 0` it also needs `caldera failover`.
 
 `group_of_three_survives_the_loss_of_one_node_and_of_two_disks` asserts A and B, and
-`known_issue_two_replaced_nodes_serve_beside_their_successors` asserts C, on the same two states.
+`two_new_machines_do_not_serve_beside_their_predecessors` asserts C.

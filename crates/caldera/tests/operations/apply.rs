@@ -50,6 +50,7 @@ pub fn run_init(site: &Site, options: &str) {
 }
 
 pub fn add_machine(site: &Site, index: usize) {
+    // Any machine's address has the site's network, and a last byte of one digit.
     let first_ip = site.load_config(0).nodes[0].control.ip().to_string();
     run_init(
         site,

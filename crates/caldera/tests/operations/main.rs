@@ -6,6 +6,7 @@ mod apply;
 mod cache_scopes;
 mod certificates;
 mod commands;
+mod configuration_histories;
 mod divergence;
 mod doctor;
 mod drain;
