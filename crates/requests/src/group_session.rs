@@ -145,16 +145,19 @@ pub(crate) struct GroupWorker {
     cached_ids: BTreeSet<RequestId>,
     /// By the scheduler's ID. Two leaders can use the same assignment ID, and events can follow a cancellation.
     assignment_ids: BTreeMap<GenerationId, GenerationId>,
+    /// The inverse of `assignment_ids`.
+    generation_ids: BTreeMap<GenerationId, GenerationId>,
     last_generation_id: GenerationId,
 }
 
 impl GroupWorker {
     pub fn new(settings: Arc<ServiceSettings>, scheduler: SchedulerHandle, description: GroupDescription) -> Self {
-        let (cached_ids, assignment_ids) = Default::default();
-        Self { settings, scheduler, description, cached_ids, assignment_ids, last_generation_id: 0 }
+        let (cached_ids, assignment_ids, generation_ids) = Default::default();
+        Self { settings, scheduler, description, cached_ids, assignment_ids, generation_ids, last_generation_id: 0 }
     }
 
     pub fn end_session(&mut self) {
+        self.generation_ids.clear();
         std::mem::take(&mut self.assignment_ids).into_keys().for_each(|id| self.scheduler.cancel(id));
     }
 
@@ -177,20 +180,17 @@ impl GroupWorker {
                 self.last_generation_id += 1;
                 let assignment_id = std::mem::replace(id, self.last_generation_id);
                 self.assignment_ids.extend(has_events.then_some((*id, assignment_id)));
+                self.generation_ids.extend(has_events.then_some((assignment_id, *id)));
             }
-            GroupCommand::PermitStart(id) => *id = self.find_generation_id(*id)?,
+            GroupCommand::PermitStart(id) => *id = *self.generation_ids.get(id)?,
             GroupCommand::Cancel(id) => {
-                *id = self.find_generation_id(*id)?;
+                *id = self.generation_ids.remove(id)?;
                 self.assignment_ids.remove(id);
             }
             GroupCommand::Purge(ids) => ids.iter().for_each(|id| _ = self.cached_ids.remove(id)),
         }
         command.apply_to_scheduler(&self.scheduler, &self.settings);
         None
-    }
-
-    fn find_generation_id(&self, assignment_id: GenerationId) -> Option<GenerationId> {
-        self.assignment_ids.iter().find_map(|(&id, &other)| (other == assignment_id).then_some(id))
     }
 
     /// Returns the events of the current session's assignments.

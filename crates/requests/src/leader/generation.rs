@@ -67,7 +67,7 @@ impl Leader {
         if let Some(generation_id) = self.get_entry(id).generation_id.take()
             && let Some(assignment) = self.generations.remove(&generation_id)
         {
-            self.groups.remove_waiting_generation(assignment.session_id, generation_id);
+            self.groups.remove_assignment(generation_id, &assignment, self.entries[&id].body.request.owner);
             self.send_group_command(assignment.session_id, GroupCommand::Cancel(generation_id));
         }
     }
@@ -108,10 +108,11 @@ impl Leader {
                 self.groups.remove_waiting_generation(assignment.session_id, generation_id);
             }
             if let GenerationEvent::Progress { processed_token_count, .. } = event {
-                assignment.remaining_prefill_count =
-                    self.entries[&id].body.request.prompt.len().saturating_sub(processed_token_count as usize);
+                let prompt_length = self.entries[&id].body.request.prompt.len();
+                self.groups
+                    .set_remaining_prefill(assignment, prompt_length.saturating_sub(processed_token_count as usize));
             } else if let GenerationEvent::Token { .. } = event {
-                assignment.remaining_prefill_count = 0;
+                self.groups.set_remaining_prefill(assignment, 0);
             }
             match event {
                 GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {

@@ -9,7 +9,7 @@ use caldera_engine::{GenerationId, Refusal, SchedulerHandle, SchedulerPort, crea
 use super::entry::Isolation;
 use super::prefix_index::{PrefixIndex, hash_prompt_blocks};
 use super::{Leader, Pending};
-use crate::api::{NewRequest, RequestError, RequestId};
+use crate::api::{NewRequest, Owner, RequestError, RequestId};
 use crate::group_session::{ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId};
 use crate::message::{LEADER_RANK, Message, Operation, ProtocolError};
 use crate::record::Phase;
@@ -24,7 +24,7 @@ pub(super) struct Assignment {
     pub request_id: RequestId,
     pub session_id: GroupSessionId,
     /// Estimated until the first `GenerationEvent::Progress`.
-    pub remaining_prefill_count: usize,
+    remaining_prefill_count: usize,
 }
 
 struct GroupSession {
@@ -40,12 +40,26 @@ struct GroupSession {
     /// The correlation ID of the write for each unanswered `GroupCommand::Sync`.
     waiting_writes: VecDeque<u64>,
     prefixes: PrefixIndex,
+    /// The predicted work of its assignments, in tokens.
+    load: usize,
+    /// The number of its assignments, for each owner that has any.
+    owner_counts: BTreeMap<[u8; 32], usize>,
 }
 
 impl GroupSession {
     fn new(scheduler: SchedulerHandle, remote: Option<(GroupDescription, SchedulerPort)>) -> Self {
-        let (cached_ids, waiting_writes, prefixes) = Default::default();
-        Self { is_ready: remote.is_none(), scheduler, remote, cached_ids, needs_sync: false, waiting_writes, prefixes }
+        let (cached_ids, needs_sync, waiting_writes, prefixes, load, owner_counts) = Default::default();
+        Self {
+            is_ready: remote.is_none(),
+            scheduler,
+            remote,
+            cached_ids,
+            needs_sync,
+            waiting_writes,
+            prefixes,
+            load,
+            owner_counts,
+        }
     }
 
     fn is_draining(&self) -> bool {
@@ -84,6 +98,23 @@ impl GroupSessions {
     pub fn remove_waiting_generation(&self, session_id: GroupSessionId, id: GenerationId) {
         if let Some((_, port)) = self.sessions.get(&session_id).and_then(|session| session.remote.as_ref()) {
             port.waiting_set.remove_generation(id);
+        }
+    }
+
+    pub fn set_remaining_prefill(&mut self, assignment: &mut Assignment, token_count: usize) {
+        let previous_count = std::mem::replace(&mut assignment.remaining_prefill_count, token_count);
+        self.sessions
+            .entry(assignment.session_id)
+            .and_modify(|session| session.load = session.load - previous_count + token_count);
+    }
+
+    /// `assignment` is that of the generation `id`, whose request belongs to `owner`.
+    pub fn remove_assignment(&mut self, id: GenerationId, assignment: &Assignment, owner: Owner) {
+        self.remove_waiting_generation(assignment.session_id, id);
+        let Some(session) = self.sessions.get_mut(&assignment.session_id) else { return };
+        session.load -= RUNNING_REQUEST_COST + assignment.remaining_prefill_count;
+        if let Some(count @ 2..) = session.owner_counts.remove(&owner.0) {
+            session.owner_counts.insert(owner.0, count - 1);
         }
     }
 
@@ -288,11 +319,8 @@ impl Leader {
             let entry = &self.entries[&ids[0]];
             let (length, block_hashes) =
                 (entry.body.request.prompt.len() + entry.tokens.len(), hash_prompt_blocks(&entry.body.request));
-            candidates.sort_by_cached_key(|&(&id, session)| {
-                let assignments = self.generations.values().filter(|assignment| assignment.session_id == id);
-                let load: usize =
-                    assignments.map(|assignment| RUNNING_REQUEST_COST + assignment.remaining_prefill_count).sum();
-                let cost = load + length - session.prefixes.count_cached_tokens(&block_hashes);
+            candidates.sort_by_cached_key(|(_, session)| {
+                let cost = session.load + length - session.prefixes.count_cached_tokens(&block_hashes);
                 (session.scheduler.get_limits().check_kv_capacity(length).is_err(), session.is_draining(), cost)
             });
             let allows_draining = candidates[0].1.is_draining();
@@ -324,10 +352,12 @@ impl Leader {
         if policy.max_running_count.is_none() && policy.max_waiting_count.is_none() {
             return Vec::new();
         }
-        let has_same_owner = |assignment: &&Assignment| {
-            !ids.contains(&assignment.request_id) && self.entries[&assignment.request_id].body.request.owner == *owner
+        let own_assignments = ids.iter().filter_map(|id| self.generations.get(&self.entries[id].generation_id?));
+        let has_other_requests = |&(&session_id, session): &(&GroupSessionId, &GroupSession)| {
+            let own_count = own_assignments.clone().filter(|assignment| assignment.session_id == session_id).count();
+            session.owner_counts.get(&owner.0).is_some_and(|&count| count > own_count)
         };
-        self.generations.values().filter(has_same_owner).map(|assignment| assignment.session_id).collect()
+        self.groups.sessions.iter().filter(has_other_requests).map(|(&session_id, _)| session_id).collect()
     }
 
     /// Returns the group that has cached most of the prompt of `id`.
@@ -348,6 +378,8 @@ impl Leader {
             session.prefixes.insert_request(request_id, block_hashes, session.scheduler.get_limits().kv_token_capacity);
             port.waiting_set.insert_generation(&entry.create_generation(id));
         }
+        session.load += RUNNING_REQUEST_COST + remaining_prefill_count;
+        *session.owner_counts.entry(entry.body.request.owner.0).or_default() += 1;
         self.generations.insert(id, Assignment { request_id, session_id, remaining_prefill_count });
         let (body, generated) = (Arc::clone(&entry.body), entry.list_token_ids());
         let needs_permit = entry.isolation == Isolation::AwaitingStart;

@@ -468,6 +468,36 @@ fn limits_of_a_key_hold_across_groups() {
     assert_eq!(list_busy_groups(&cluster).len(), GROUP_COUNT);
 }
 
+/// Returns the CPU time in which the leader and the workers move the queue of one owner out of a draining group.
+fn measure_drain_ns(request_count: u32) -> u64 {
+    let mut cluster = Cluster::start_serving();
+    let policy = SchedulingPolicy { max_waiting_count: Some(request_count), ..SchedulingPolicy::default() };
+    let request = Arc::new(NewRequest { policy, ..create_request(1, 2) });
+    for first_index in (0..request_count).step_by(250) {
+        let mut choices = (first_index..first_index + 250)
+            .map(|index| (RequestId(u128::from(index).to_le_bytes()), Arc::clone(&request)));
+        let (id, first_request) = choices.next().unwrap();
+        cluster.store.start_call(0, id, OWNER, Operation::Submit(first_request, choices.collect()), None).unwrap();
+        cluster.store.deliver_all();
+    }
+    while cluster.deliver_command(0).is_some() {}
+    assert_eq!(std::mem::take(&mut cluster.admitted_ids).len(), request_count as usize);
+    let session_id = cluster.groups[0].connections[0].id;
+    let cpu_ns = caldera_system::measure_cpu_ns(|| {
+        cluster.update_leader(|leader| leader.handle_group_report(session_id, GroupReport::Draining(true)).unwrap());
+        (0..2).for_each(|index| while cluster.deliver_command(index).is_some() {});
+    });
+    assert_eq!(cluster.admitted_ids.len(), request_count as usize);
+    cpu_ns
+}
+
+#[test]
+fn work_of_a_drain_is_not_quadratic_in_the_queue_length() {
+    let [short_ns, long_ns] = [250, 8000].map(measure_drain_ns);
+    // Linear work has the ratio 32, and quadratic work 1,024.
+    assert!(long_ns < 200 * short_ns, "{short_ns} ns and {long_ns} ns");
+}
+
 #[test]
 fn events_of_an_earlier_session_are_dropped_although_its_assignment_id_recurs() {
     let mut cluster = Cluster::start_serving();
