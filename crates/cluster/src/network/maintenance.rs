@@ -80,6 +80,11 @@ impl Membership {
         self.lock_state().formation.has_recent_planned_end(get_monotonic_ns())
     }
 
+    /// Unlike `has_recent_planned_end`, it is false while the cause is unknown.
+    pub fn is_last_end_planned(&self) -> bool {
+        self.lock_state().formation.get_own_announcement().last_end.as_ref().is_some_and(|end| end.cause.is_planned())
+    }
+
     /// The drain lasts until this process exits, or until a call without `is_draining`.
     pub(super) fn set_node_draining(&self, is_draining: bool) -> NodeDrainState {
         let mut state = self.lock_state();

@@ -67,6 +67,8 @@ pub(super) struct Entry {
     pub generation_id: Option<GenerationId>,
     pub stop_detector: Option<StopDetector>,
     pub isolation: Isolation,
+    /// The failed trials that `state` omits. See `Leader::withhold_failed_trials`.
+    pub withheld_trial_count: u8,
     /// While the request lacks KV memory: when it becomes interrupted. See `shortage`.
     pub shortage_deadline: Option<Duration>,
     /// What the streams of an interrupted request end with, if it lacks KV memory.
@@ -107,6 +109,7 @@ impl Entry {
             generation_id: None,
             stop_detector: None,
             isolation: Isolation::None,
+            withheld_trial_count: 0,
             shortage_deadline: None,
             shortage_refusal: None,
             run_stage: RunStage::Confirmed,

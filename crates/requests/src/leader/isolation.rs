@@ -5,7 +5,8 @@
 //! for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
 //! count. If no epoch outlasts the control period, a suspect runs beside the others in every fifth one.
-//! With several groups, the end of a group's session counts as the end of an epoch. See journal/crashing-requests.md.
+//! With several groups, the end of a group's session counts as the end of an epoch, and so does an unplanned end of the
+//! store's epoch. See journal/crashing-requests.md, and journal/bug-store-epochs-fail-innocent-request.md.
 
 use std::time::Duration;
 
@@ -28,6 +29,9 @@ const MAX_WINDOW_EXPONENT: u8 = 12;
 /// The first control period, in trial windows.
 const CONTROL_WINDOW_COUNT: u32 = 4;
 
+/// One crash can end a session and several epochs of a separate store. This long after the last, a fault is a new one.
+const SETTLING_PERIOD: Duration = Duration::from_secs(2);
+
 impl CrashHistory {
     fn get_trial_window(&self) -> Duration {
         MIN_TRIAL_WINDOW * (1 << self.window_exponent)
@@ -47,6 +51,14 @@ impl Entry {
         }
     }
 
+    /// Undoes `Leader::withhold_failed_trials`. Returns the phase to save, unless nothing was withheld.
+    fn restore_failed_trials(&mut self) -> Option<Phase> {
+        let count = std::mem::take(&mut self.withheld_trial_count);
+        let Phase::Running(history) = &mut self.state.phase else { return None };
+        history.failed_trial_count += count;
+        (count > 0).then_some(Phase::Running(*history))
+    }
+
     pub(super) fn is_quarantined(&self) -> bool {
         !matches!(self.isolation, Isolation::None | Isolation::AwaitingStart | Isolation::Starting)
     }
@@ -63,8 +75,18 @@ impl Entry {
 impl Leader {
     /// Returns the phase of each merged running request, given that the previous epoch has ended.
     pub(super) fn assess_running_requests(&mut self) -> Vec<(RequestId, Phase)> {
-        // The crash of one group can end several epochs of a separate store, as its nodes leave and return.
+        // With a separate store, `withhold_failed_trials` has already saved the effect of a fault outside a trial.
         self.assess_requests(&Vec::from_iter(self.entries.keys().copied()), self.has_group_session(LOCAL_SESSION_ID))
+    }
+
+    /// A planned end of a separate store's epoch neither fails a trial nor resets the count. `end_epoch` saves the result.
+    pub fn disregard_epoch_end(&mut self) {
+        for entry in self.entries.values_mut() {
+            entry.restore_failed_trials();
+            if let Phase::Running(history) = &mut entry.state.phase {
+                history.is_on_trial = false;
+            }
+        }
     }
 
     /// Counts the end of a group's session against `assigned_ids`, which it was computing, and starts a control period.
@@ -79,7 +101,11 @@ impl Leader {
         self.trial_id.take_if(|id| assigned_ids.contains(id));
         let is_held = |entry: &&Entry| entry.isolation == Isolation::AwaitingTrial && entry.held_phase.is_none();
         assigned_ids.extend(self.entries.values().filter(is_held).map(|entry| entry.id));
-        assigned_ids.iter().for_each(|&id| self.get_entry(id).isolation = Isolation::None);
+        for &id in &assigned_ids {
+            let entry = self.get_entry(id);
+            entry.restore_failed_trials();
+            entry.isolation = Isolation::None;
+        }
         let (running_phases, final_phases): (Vec<_>, Vec<_>) = (self.assess_requests(&assigned_ids, true).into_iter())
             .partition(|(_, phase)| matches!(phase, Phase::Running(_)));
         if !running_phases.is_empty() {
@@ -196,15 +222,51 @@ impl Leader {
     fn select_quarantined_request(&mut self) {
         let (Some(serving_since), None) = (self.serving_since, self.trial_id) else { return };
         let Some(stable_since) = self.groups.get_stable_since() else { return };
+        let (stable_since, has_separate_store) =
+            (serving_since.max(stable_since), !self.has_group_session(LOCAL_SESSION_ID));
+        let is_due = |history: &CrashHistory| {
+            let needs_settling = has_separate_store && history.failed_trial_count > 0;
+            // The window covers the timer and the write of `withhold_failed_trials`.
+            self.now
+                >= stable_since
+                    + (SETTLING_PERIOD + MIN_TRIAL_WINDOW) * needs_settling.into()
+                    + history.get_control_period()
+        };
         let next = (self.entries.values())
             .filter(|entry| entry.isolation == Isolation::AwaitingTrial)
-            .filter_map(|entry| Some((entry, entry.get_crash_history()?)))
-            .filter(|(_, history)| self.now >= serving_since.max(stable_since) + history.get_control_period())
+            .filter_map(|entry| {
+                let mut history = entry.get_crash_history()?;
+                history.failed_trial_count += entry.withheld_trial_count;
+                Some((entry, history))
+            })
+            .filter(|(_, history)| is_due(history))
             .min_by_key(|(entry, history)| (history.failed_trial_count, entry.body.order));
         if let Some((&Entry { id, .. }, history)) = next {
             self.trial_id = Some(id);
+            // The failure of this trial must not reset the counts of the other suspects.
+            let restored =
+                self.entries.values_mut().filter_map(|entry| Some((entry.id, entry.restore_failed_trials()?)));
+            let mut phases = Vec::from_iter(restored.filter(|&(other_id, _)| other_id != id));
+            phases.push((id, Phase::Running(history)));
             // A node that froze in the control period may not be detected yet. It never confirms this write.
-            self.write_phase(id, Phase::Running(history));
+            self.write_phases(phases);
+        } else if has_separate_store && self.now >= stable_since + SETTLING_PERIOD {
+            self.withhold_failed_trials();
+        }
+    }
+
+    /// Saves a count of 0 for each held suspect, and keeps its own in memory. So a fault that ends this epoch in the
+    /// control period resets the count, although the next leader cannot tell it from a late effect of the last trial.
+    fn withhold_failed_trials(&mut self) {
+        let mut phases = Vec::new();
+        for entry in self.entries.values_mut().filter(|entry| entry.isolation == Isolation::AwaitingTrial) {
+            if let Some(history) = entry.get_crash_history().filter(|history| history.failed_trial_count > 0) {
+                entry.withheld_trial_count = history.failed_trial_count;
+                phases.push((entry.id, Phase::Running(CrashHistory { failed_trial_count: 0, ..history })));
+            }
+        }
+        if !phases.is_empty() {
+            self.write_phases(phases);
         }
     }
 
@@ -247,7 +309,8 @@ impl Leader {
     }
 
     pub(super) fn end_quarantine(&mut self, id: RequestId) {
-        self.get_entry(id).isolation = Isolation::None;
+        let entry = self.get_entry(id);
+        (entry.isolation, entry.withheld_trial_count) = (Isolation::None, 0);
         self.end_trial(id);
     }
 

@@ -18,6 +18,7 @@ use crate::epoch::LeaderScheduler;
 use crate::group_session::{
     ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker, SESSION_VERSION,
 };
+use crate::leader::Leader;
 use crate::record::encode_value;
 
 /// How often a link checks that another session of its group has not replaced its own.
@@ -29,8 +30,24 @@ pub(super) fn send_session_message(sender: &UnboundedSender<Vec<u8>>, message: &
 }
 
 async fn receive_session_message<T: DeserializeOwned>(link: &mut RelayLink) -> Result<T, RelayEnd> {
-    let bytes = link.receiver.recv().await.ok_or(RelayEnd::Closed)?;
-    match postcard::take_from_bytes(&bytes).map_err(|_| RelayEnd::Protocol)? {
+    decode_session_message(&link.receiver.recv().await.ok_or(RelayEnd::Closed)?)
+}
+
+/// Returns all reports that have arrived, with consecutive events joined. The leader scans its requests once for each
+/// result, so with a long queue it would otherwise fall ever further behind the group's steps.
+async fn receive_reports(link: &mut RelayLink) -> Result<Vec<GroupReport>, RelayEnd> {
+    let mut reports = vec![receive_session_message(link).await?];
+    while let Ok(bytes) = link.receiver.try_recv() {
+        match (reports.last_mut(), decode_session_message(&bytes)?) {
+            (Some(GroupReport::Events(events)), GroupReport::Events(later_events)) => events.extend(later_events),
+            (_, report) => reports.push(report),
+        }
+    }
+    Ok(reports)
+}
+
+fn decode_session_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, RelayEnd> {
+    match postcard::take_from_bytes(bytes).map_err(|_| RelayEnd::Protocol)? {
         (SESSION_VERSION, body) => postcard::from_bytes_exact(body).map_err(|_| RelayEnd::Protocol),
         (version, _) => Err(RelayEnd::SessionVersion(version)),
     }
@@ -51,6 +68,11 @@ impl RequestService {
         self.shared.router.get_cluster_members()
     }
 
+    /// Reports that the epoch of a separate store has ended without a fault. Call it before `run_epoch` returns.
+    pub fn report_planned_end(&self) {
+        self.shared.update_node(|node| node.get_leader_mut().map(Leader::disregard_epoch_end));
+    }
+
     /// Runs the store's end of `link`. It waits until this node leads, and returns at the end of that epoch at the latest.
     pub async fn serve_group(&self, mut link: RelayLink) -> RelayEnd {
         let (shared, mut counters) = (&*self.shared, self.shared.led_epoch_counter.subscribe());
@@ -63,9 +85,9 @@ impl RequestService {
         send_session_message(&link.sender, &GroupCommand::Open { epoch_counter });
         let mut is_open = false;
         loop {
-            let report = tokio::select! {
+            let reports = tokio::select! {
                 _ = counters.changed() => Err(RelayEnd::EpochChanged),
-                report = receive_session_message(&mut link) => report,
+                reports = receive_reports(&mut link) => reports,
                 () = sleep(REPLACEMENT_CHECK_INTERVAL), if is_open => {
                     match shared.lock_node().node.get_leader().is_some_and(|leader| leader.has_group_session(session_id)) {
                         true => continue,
@@ -86,10 +108,12 @@ impl RequestService {
                         .map_err(|_| RelayEnd::Protocol)
                 }),
             };
-            if let Err(end) = report.and_then(handle_report) {
+            if let Err(end) = reports.and_then(|reports| reports.into_iter().try_for_each(handle_report)) {
                 return end;
             }
             is_open = true;
+            // The link's keep-alives share this task.
+            tokio::task::yield_now().await;
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use caldera_engine::{SchedulingPolicy, create_scheduler};
 use rand::prelude::*;
@@ -548,4 +549,43 @@ fn deletion_waits_until_each_group_has_purged_or_lost_its_session() {
     let session_id = cluster.groups[2].connections[0].id;
     cluster.update_leader(|leader| leader.close_group_session(session_id));
     assert!(cluster.store.wait_for_reply(call).is_ok());
+}
+
+/// Ends the store's epoch whenever the only request runs, until it has run 20 times. With `control_fault`, which says
+/// whether that end is planned, another epoch ends after each run, once the request has been held for 3 s.
+fn end_store_epochs_during_runs(is_end_planned: bool, control_fault: Option<bool>) -> RequestStatus {
+    let mut cluster = Cluster::start_serving();
+    cluster.store.start_submission(1, NewRequest { prompt: vec![1; 10_000], ..create_request(1, 5) }).unwrap();
+    (0..10).for_each(|_| cluster.run_step());
+    let end_store_epoch = |cluster: &mut Cluster, is_planned: bool| {
+        if is_planned {
+            cluster.update_leader(Leader::disregard_epoch_end);
+        }
+        cluster.start_store_epoch();
+        (0..GROUP_COUNT).for_each(|index| cluster.connect_group(index));
+        cluster.store.deliver_all();
+    };
+    let (mut run_count, mut control_fault_at) = (0, None);
+    while run_count < 20 && cluster.update_leader(|leader| leader.get_running_count()) != Some(0) {
+        cluster.run_step();
+        if cluster.groups.iter().any(|group| group.engine.generations.iter().any(|&(_, step_count)| step_count > 0)) {
+            end_store_epoch(&mut cluster, is_end_planned);
+            (run_count, control_fault_at) = (run_count + 1, Some(cluster.store.now + Duration::from_secs(3)));
+        } else if control_fault_at.take_if(|time| cluster.store.now >= *time).is_some() {
+            control_fault.inspect(|&is_planned| end_store_epoch(&mut cluster, is_planned));
+        }
+    }
+    cluster.store.get_snapshot(create_id(1)).unwrap().status
+}
+
+#[test]
+fn planned_end_of_the_store_epoch_neither_fails_a_trial_nor_resets_the_count() {
+    assert_eq!(end_store_epochs_during_runs(true, None), RequestStatus::Running);
+    let failure = RequestStatus::Failed(RequestError::CrashedGroup { trial_count: 4 });
+    assert_eq!(end_store_epochs_during_runs(false, Some(true)), failure);
+}
+
+#[test]
+fn fault_of_the_store_in_a_control_period_resets_the_count() {
+    assert_eq!(end_store_epochs_during_runs(false, Some(false)), RequestStatus::Running);
 }
