@@ -165,7 +165,7 @@ pub struct StoreStatus {
     pub is_draining: bool,
     /// A store node whose disk is too full for new requests.
     pub full_node: Option<String>,
-    /// What keeps the store from serving, according to one of its nodes.
+    /// Why the store refuses the reporting node, or what keeps it from serving.
     #[serde(default)]
     pub problem: Option<String>,
 }

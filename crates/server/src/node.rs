@@ -169,11 +169,10 @@ fn create_services(node: &Node, view: &NodeView) -> Services {
 }
 
 async fn follow_keys(client: Arc<StoreClient>, ring: Arc<KeyRing>) {
-    let merge_keys = move |json: &[u8]| {
-        ring.merge_peer_keys(json);
-        ring.set_stale(false);
+    let replace_keys = move |json: &[u8]| {
+        ring.set_stale(!ring.replace_keys(json));
     };
-    match client.follow_api_keys(Arc::new(merge_keys)).await {}
+    match client.follow_api_keys(Arc::new(replace_keys)).await {}
 }
 
 async fn replicate_keys(mut membership: Arc<Membership>, ring: Arc<KeyRing>) {

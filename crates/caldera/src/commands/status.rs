@@ -116,6 +116,9 @@ fn print_groups(status: &ClusterStatus, store: &StoreStatus) {
     if store.leader.is_some() && !store.absent_nodes.is_empty() {
         println!("warning: the store serves without {}", store.absent_nodes.join(", "));
     }
+    if let Some(difference) = status.describe_retention_difference() {
+        println!("warning: {difference}");
+    }
     if store.is_draining {
         println!("warning: the cluster refuses new requests until `caldera drain --cancel`");
     }

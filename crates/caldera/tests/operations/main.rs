@@ -24,3 +24,4 @@ mod site;
 mod slices;
 mod start;
 mod store_nodes;
+mod storeless_nodes;

@@ -60,7 +60,7 @@ impl GroupSite {
     }
 
     /// Returns the path of the saved request. It retries, since an epoch may be ending.
-    fn save_request(&self, index: usize) -> String {
+    pub fn save_request(&self, index: usize) -> String {
         let mut id = None;
         wait_until(TIMEOUT, "a request is acknowledged", || {
             let response = self.site.send_completion(index, &json!({"prompt": [5, 6, 7], "max_tokens": 2}));
@@ -74,7 +74,7 @@ impl GroupSite {
         assert_eq!(self.site.http.delete(self.site.get_url(index, path)).send().unwrap().status(), 200);
     }
 
-    fn get_status_code(&self, index: usize, path: &str) -> u16 {
+    pub fn get_status_code(&self, index: usize, path: &str) -> u16 {
         self.site.send_get(index, path).unwrap().status().as_u16()
     }
 

@@ -17,10 +17,11 @@ use super::reconfiguration::{answer_configuration_requests, answer_fenced_node};
 use super::relay::{answer_group, answer_relay};
 use super::saved_requests::{answer_action, answer_usage};
 use super::slice_peers::answer_slice_request;
+use super::status_view::describe_identity_mismatch;
 use super::store_client::answer_key_queries;
 use super::store_copy::answer_store_copy;
 use super::tls::{HANDSHAKE_TIMEOUT, get_peer_id, unwrap_server_tls};
-use super::wire::{Hello, Purpose, Welcome, write_message};
+use super::wire::{Hello, NodeReport, Purpose, Welcome, write_message};
 use crate::config::NodeConfig;
 use crate::formation::{ChannelId, ChannelKind};
 use crate::own_thread::run_on_own_thread;
@@ -131,6 +132,9 @@ async fn handle_connection(
     ensure!(hello.purpose != Purpose::StoreRelay || membership.is_serving(), "this node does not serve");
     let may_miss_api_keys = || !membership.received_api_keys.borrow().has_agreed || membership.may_miss_api_keys();
     ensure!(hello.purpose != Purpose::QueryApiKeys || !may_miss_api_keys(), "this node may miss API keys");
+    if let Some(mismatch) = find_client_mismatch(&membership, &hello)? {
+        return write_message(&mut stream, &Welcome::Err(mismatch)).await;
+    }
     let welcome: Welcome = validate_hello(&membership, address, peer_rank, &hello).map(|()| membership.incarnation);
     write_message(&mut stream, &welcome).await?;
     if let Err(reason) = welcome {
@@ -183,6 +187,19 @@ async fn handle_connection(
         }
     }
     Ok(())
+}
+
+/// With several groups, a node outside the store's epoch accepts calls and computes, so it needs the members' identity.
+fn find_client_mismatch(membership: &Membership, hello: &Hello) -> Result<Option<String>> {
+    if !membership.config.is_store()
+        || !matches!(hello.purpose, Purpose::StoreRelay | Purpose::Relay | Purpose::GroupSession)
+    {
+        return Ok(None);
+    }
+    let own = membership.get_own_report(&mut membership.lock_state()).clone();
+    ensure!(!own.identity.is_empty() && own.identity.len() == hello.identity.len(), "a model is not hashed yet");
+    let peer = NodeReport { identity: hello.identity.clone(), ..NodeReport::default() };
+    Ok(describe_identity_mismatch((&hello.name, &peer), (&membership.credentials.name, &own)))
 }
 
 /// Returns the reason to refuse a connection that arrived at the listen address `address`.

@@ -1,4 +1,5 @@
-//! The keys that a running node accepts: the union of its key file and of its peers' lists.
+//! The keys that a running node accepts: the union of its key file and of its peers' lists. A node without a store
+//! has exactly the list of the store.
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -156,7 +157,7 @@ impl KeyRing {
     pub fn reload_file(&self) {
         let known_version = &mut *self.file_version.lock().unwrap_or_else(PoisonError::into_inner);
         let version = get_file_version(&self.file);
-        if *known_version == (version, true) {
+        if *known_version == (version, true) || !self.is_on_store_node() {
             return;
         }
         let result = self.file.read().map(|list| {
@@ -187,6 +188,13 @@ impl KeyRing {
             Ok(peer_keys) => self.add_keys(&peer_keys),
             Err(_) => tracing::warn!("ignoring a malformed API key list from a peer"),
         }
+    }
+
+    /// Puts only the store's list into effect, since no revocation could name a key that it lacks, as after a restore.
+    /// Returns false if `json` is malformed.
+    pub fn replace_keys(&self, json: &[u8]) -> bool {
+        let result = serde_json::from_slice(json).map(|keys| self.keys.send_replace(Arc::new(keys)));
+        result.inspect_err(|_| tracing::warn!("the store sent a malformed API key list")).is_ok()
     }
 
     /// Adds `keys` to the file. Blocks on the disk.

@@ -4,8 +4,8 @@ mod keys;
 mod status;
 
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use caldera_requests::{ClusterMembers, GroupDescription, LeaderScheduler, RelayEnd, RelayLink, RequestService};
@@ -21,12 +21,14 @@ pub(super) use self::keys::answer_key_queries;
 pub use self::status::add_other_groups;
 use super::membership::Membership;
 use super::relay::run_session;
-use super::tls::{ClientStream, DialRoute};
+use super::tls::{ClientStream, ConnectError, DialRoute};
 use super::wire::Purpose;
 use crate::config::ClusterConfig;
 use crate::store_nodes::StoreNodes;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// A refused node retries several times within this time.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The reasons for which the store refuses new requests.
@@ -50,12 +52,14 @@ pub struct StoreClient {
     pub store_membership: Option<Arc<Membership>>,
     pub requests: OnceLock<RequestService>,
     key_rounds: KeyRounds,
+    /// Why a store node last refused this node, and when.
+    refusal: Mutex<Option<(String, Instant)>>,
 }
 
 impl StoreClient {
     pub fn new(cluster: Arc<ClusterConfig>, group: Arc<Membership>, store_membership: Option<Arc<Membership>>) -> Self {
-        let (store_config, (requests, key_rounds)) = (cluster.select_store(), Default::default());
-        Self { cluster, store_config, group, store_membership, requests, key_rounds }
+        let (store_config, (requests, key_rounds, refusal)) = (cluster.select_store(), Default::default());
+        Self { cluster, store_config, group, store_membership, requests, key_rounds, refusal }
     }
 
     /// Returns whether this node's calls reach the store's leader.
@@ -73,8 +77,21 @@ impl StoreClient {
     }
 
     async fn connect_to_store(&self, index: usize, purpose: Purpose) -> Result<ClientStream> {
-        let (credentials, route) = (&self.group.credentials, DialRoute::for_control(&self.store_config.nodes[index]));
-        Ok(credentials.connect(route, &credentials.create_operator_hello(purpose)).await?.0)
+        let route = DialRoute::for_control(&self.store_config.nodes[index]);
+        let result = self.group.credentials.connect(route, &self.group.create_hello(purpose)).await;
+        if let Err(ConnectError::Refused(reason)) = &result {
+            let reason = format!("the store refuses {}: {reason}", self.group.credentials.name);
+            if self.get_recent_refusal().is_none() {
+                tracing::error!("{reason}");
+            }
+            *self.refusal.lock().unwrap_or_else(PoisonError::into_inner) = Some((reason, Instant::now()));
+        }
+        Ok(result?.0)
+    }
+
+    fn get_recent_refusal(&self) -> Option<String> {
+        let refusal = self.refusal.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        refusal.filter(|(_, time)| time.elapsed() < REFUSAL_LIFETIME).map(|(reason, _)| reason)
     }
 
     /// Returns the first connection that succeeds, so that a store node that is cut off costs no timeout.

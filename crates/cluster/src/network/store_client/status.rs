@@ -43,7 +43,7 @@ impl StoreClient {
                 unreached_nodes: self.list_absent_nodes(),
                 is_draining,
                 full_node,
-                problem: None,
+                problem: self.get_recent_refusal().filter(|_| !self.is_connected()),
             }),
             ..self.group.get_status()
         }
@@ -77,7 +77,8 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
     let mut status =
         views.iter().flatten().find(|view| view.reporting_node == own.reporting_node).cloned().unwrap_or(own);
     if let Some(store) = status.store.as_mut().filter(|store| store.leader.is_none()) {
-        store.problem = client.select_store().get_any_status().await.ok().and_then(|view| view.problem);
+        let store_problem = client.select_store().get_any_status().await.ok().and_then(|view| view.problem);
+        store.problem = store.problem.take().or(store_problem);
     }
     status.nodes =
         config.nodes.iter().enumerate().map(|(rank, node)| NodeStatus::for_missing_node(node, rank)).collect();
@@ -89,7 +90,8 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
             continue;
         };
         (group.epoch, group.leader_rank) = (view.epoch, view.leader_rank);
-        (group.problem, group.scheduler) = (view.problem.or(view.warning), view.scheduler);
+        let refusal = view.store.and_then(|store| store.problem);
+        (group.problem, group.scheduler) = (view.problem.or(refusal).or(view.warning), view.scheduler);
         status.links.extend(view.links);
         status.covered_ranks.extend(view.covered_ranks);
         for node in view.nodes {

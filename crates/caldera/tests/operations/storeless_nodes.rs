@@ -1,0 +1,43 @@
+//! With several groups, a node outside the store's epoch passes the checks of a member.
+
+use serde_json::json;
+
+use crate::site::{TIMEOUT, create_key, get_status_code, wait_until};
+use crate::store_nodes::GroupSite;
+
+#[test]
+fn node_with_other_sampling_defaults_is_refused_with_or_without_a_store() {
+    let mut cluster = GroupSite::install(4, 1, &[0, 1, 2]);
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    cluster.wait_for_whole_store(0);
+    cluster.stop_nodes(&[2, 3]);
+    for index in [2, 3] {
+        let sampling = serde_json::from_value(json!({"temperature": 0.25})).unwrap();
+        cluster.site.edit_config(index, |config| config.settings.sampling = Some(sampling));
+    }
+    cluster.start_nodes(&[2, 3]);
+    wait_until(TIMEOUT, "the status names both differences", || {
+        let text = String::from_utf8(cluster.site.run_on_machine(0, "status").stdout).unwrap();
+        [2, 3].iter().all(|index| text.contains(&format!("the store refuses ws{index}: the default sampling differs")))
+    });
+    cluster.save_request(0);
+    for index in [2, 3] {
+        assert_eq!(cluster.site.send_completion(index, &json!({"prompt": [5], "max_tokens": 1})).status(), 503);
+    }
+}
+
+#[test]
+fn node_without_a_store_drops_a_key_that_the_restored_store_lacks() {
+    let mut cluster = GroupSite::install(2, 1, &[0]);
+    cluster.start_nodes(&[0, 1]);
+    cluster.site.wait_until_serving();
+    let (old_key, path) = (create_key(&cluster.site, 0, "bob"), cluster.site.get_path("data/ws0/api-keys.json"));
+    let backup = std::fs::read(&path).unwrap();
+    let new_key = create_key(&cluster.site, 0, "alice");
+    assert_eq!(get_status_code(&cluster.site, 1, "/v1/requests", &new_key), 200);
+    cluster.stop_nodes(&[0]);
+    std::fs::write(&path, backup).unwrap();
+    cluster.start_nodes(&[0]);
+    wait_until(TIMEOUT, "the store serves", || get_status_code(&cluster.site, 1, "/v1/requests", &old_key) == 200);
+    assert_eq!(get_status_code(&cluster.site, 1, "/v1/requests", &new_key), 401);
+}
