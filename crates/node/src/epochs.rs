@@ -244,6 +244,14 @@ impl EpochRunner {
         let nodes = session.list_store_nodes();
         let EpochSession { id, counter, may_lack_writes, has_pending_change, receiver, ended, .. } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
+        let end_token = ended.clone();
+        let report_planned_end = async {
+            end_token.cancelled().await;
+            if self.config.whole_cluster.is_some() && self.membership.is_last_end_planned() {
+                self.requests.report_planned_end();
+            }
+            std::future::pending().await
+        };
         let epoch = RequestEpoch {
             counter,
             rank: nodes
@@ -277,6 +285,8 @@ impl EpochRunner {
             std::future::pending().await
         };
         tokio::select! {
+            biased;
+            never = report_planned_end => never,
             end = run_service => end,
             never = report_joined => never,
         }
