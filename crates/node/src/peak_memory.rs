@@ -20,8 +20,9 @@ const SERVING_BYTE_COUNT_PER_TOKEN: usize = 1024;
 /// For each hidden channel of a row that is allocated during the load, and of a row of capacity afterwards.
 const LOADING_BYTE_COUNT_PER_ACTIVATION: usize = 29;
 const SERVING_BYTE_COUNT_PER_ACTIVATION: usize = 30;
-/// The output head, the outgoing and the incoming messages, and the frames.
-const LOGITS_COPY_COUNT: usize = 4;
+/// The output head, the frames, and two outgoing and two incoming messages. One rank may sample all rows of a step, and
+/// the message for each rank keeps its capacity.
+const LOGITS_COPY_COUNT: usize = 6;
 /// What the comparison of a draft model's tokenizer adds to both peaks.
 const DRAFT_CHECK_BYTE_COUNT_PER_TOKEN: usize = 768;
 
