@@ -51,13 +51,22 @@ pub struct SequenceDrafts {
     context: Option<DraftContext>,
     /// The tokens since the sequence started or last copied text.
     new_token_count: usize,
+    /// A row of its prompt that was sampled only for the MTP layer had a non-finite value.
+    pub has_failed_prompt_state: bool,
     pub history: RateHistory,
 }
 
 impl SequenceDrafts {
     pub fn new(temperature: f32) -> Self {
         let (lookup, model) = (PromptLookup::default(), ModelChain::new(temperature));
-        Self { lookup, model, context: None, new_token_count: 0, history: RateHistory::default() }
+        Self {
+            lookup,
+            model,
+            context: None,
+            new_token_count: 0,
+            has_failed_prompt_state: false,
+            history: RateHistory::default(),
+        }
     }
 
     pub fn observe_token(&mut self, token_ids: &[u32]) {
@@ -278,7 +287,10 @@ impl DraftPlanner {
             let Sequence { generation, token_ids, drafts, .. } = &mut workload.sequences[entry.sequence_index];
             let free_row_count = sampled_row_limit.saturating_sub(batch.load.sampled_row_count);
             let prompt_row_count = MAX_PROMPT_STATE_COUNT.min(entry.row_count - 1).min(free_row_count);
-            if prompt_row_count == 0 || drafts.context.is_some() || !generation.list_pending_forced_tokens().is_empty()
+            if prompt_row_count == 0
+                || drafts.context.is_some()
+                || drafts.has_failed_prompt_state
+                || !generation.list_pending_forced_tokens().is_empty()
             {
                 continue;
             }

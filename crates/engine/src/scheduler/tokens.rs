@@ -23,9 +23,16 @@ pub fn apply_outcome(
     let failure = GenerationEvent::Failed { id, cause: Refusal::NonFiniteValue };
     // Sampled rows of the prompt only supply hidden states to an MTP layer.
     let prompt_row_count = outcome.tokens.len().saturating_sub(1 + entry.drafts.len());
-    if outcome.has_failed || outcome.tokens[..prompt_row_count].iter().any(Option::is_none) {
+    if outcome.has_failed {
         workload.events.push(failure);
         return true;
+    }
+    if outcome.tokens[..prompt_row_count].iter().any(Option::is_none) {
+        // The value may be in the last MLP or the output head, which the request does not need for these rows. The next
+        // step computes them again without sampling, and fails the request if the value is in an earlier stage.
+        sequence.drafts.has_failed_prompt_state = true;
+        draft_planner.record_proposal(id, &mut sequence.drafts, None);
+        return false;
     }
     let previous_length = sequence.token_ids.len();
     let is_speculative =

@@ -128,3 +128,23 @@ fn short_and_long_prompts_give_an_mtp_layer_their_last_states() {
         assert_eq!((row_count, segment.sampling.len()), (expected_row_count, expected_row_count + 1));
     }
 }
+
+#[test]
+fn rows_that_are_sampled_only_for_the_mtp_layer_do_not_change_whether_a_request_fails() {
+    for token_id in [FAILING_OUTPUT_TOKEN_ID, FAILING_TOKEN_ID] {
+        for position in [0, 10, 22, 23] {
+            let mut simulation = Simulation::new(10, SchedulerOptions::default());
+            simulation.scheduler.draft_planner = DraftPlanner::new(vec![1; RANK_COUNT], true);
+            let mut prompt = create_prompt(0, 24);
+            prompt[position] = token_id;
+            simulation.submit_request(0, 0, &prompt, 1);
+            simulation.run_until_idle();
+            let expected = match token_id == FAILING_TOKEN_ID || position == 23 {
+                true => (&Vec::new(), &Some(Refusal::NonFiniteValue)),
+                false => (&compute_expected_tokens(&prompt, 1), &None),
+            };
+            let record = &simulation.records[&0];
+            assert_eq!((&record.token_ids, &record.failure), expected, "token {token_id} at position {position}");
+        }
+    }
+}

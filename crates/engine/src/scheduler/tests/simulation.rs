@@ -26,6 +26,8 @@ use crate::state::StateLayout;
 
 pub const RANK_COUNT: usize = 4;
 pub const FAILING_TOKEN_ID: u32 = 999;
+/// Its row has a non-finite value only if it is sampled.
+pub const FAILING_OUTPUT_TOKEN_ID: u32 = 998;
 /// All tokens of a request with this seed are tentative, in runs of 20.
 pub const TENTATIVE_SEED: u64 = u64::MAX;
 pub const SECOND_NS: u64 = 1_000_000_000;
@@ -475,7 +477,8 @@ impl Simulation {
     }
 
     fn compute_outcome(&self, segment: &PlannedSegment, participants: NodeSet, is_complete: bool) -> SegmentOutcome {
-        let has_failed = is_complete && segment.token_ids.contains(&FAILING_TOKEN_ID);
+        let unsampled_token_ids = &segment.token_ids[..segment.token_ids.len() - segment.sampling.len()];
+        let has_failed = is_complete && unsampled_token_ids.contains(&FAILING_TOKEN_ID);
         if segment.sampling.is_empty() {
             return SegmentOutcome { has_failed, ..SegmentOutcome::default() };
         }
@@ -491,7 +494,7 @@ impl Simulation {
             let (token_id, is_tentative) =
                 (compute_next_token(&context[..=end]), row.parameters.seed == TENTATIVE_SEED);
             let is_unresolved = is_tentative && !row.token_index.is_multiple_of(20);
-            Some(SampledToken {
+            (![FAILING_TOKEN_ID, FAILING_OUTPUT_TOKEN_ID].contains(&context[end])).then(|| SampledToken {
                 token_id,
                 logprobs: None,
                 tentative: is_tentative.then_some((token_id, None)),
