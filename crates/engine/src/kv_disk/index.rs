@@ -21,6 +21,10 @@ const MAX_PAGE_COUNT: usize = 1 << 19;
 /// What a page's entries count towards the capacity.
 const PAGE_OVERHEAD_BYTE_COUNT: u64 = 512;
 
+/// An eviction moves the page's requests to an ancestor, which rewrites their slots. It takes one further page for each
+/// this many requests, so that its work is proportional to the evicted pages.
+const MOVED_REQUESTS_PER_PAGE: usize = 64;
+
 /// Saved by position. A change needs a new `FORMAT_CONTEXT`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Entry {
@@ -258,16 +262,33 @@ impl DiskIndex {
         }
     }
 
-    /// Returns the parent, which the page's requests then retain.
+    /// Returns the parent. No request may end in the page.
     fn remove_leaf(&mut self, locator: PageLocator) -> Option<PageLocator> {
-        let Page { slot, parent, last_use_ns, ref files, .. } = self.pages[&locator];
+        let Page { slot, parent, ref files, .. } = self.pages[&locator];
         files.clone().into_iter().for_each(|(_, slot)| self.remove_entry(slot));
-        for request_tag in Vec::from_iter(self.list_requests(locator)) {
-            self.remove_entry(self.retentions[&(request_tag, locator)]);
-            parent.into_iter().for_each(|parent| self.retain_page(request_tag, parent, last_use_ns));
-        }
         self.remove_entry(slot);
         parent
+    }
+
+    /// Removes a leaf, and if it has many requests, ancestors that would be evicted next. The requests of the removed
+    /// pages then retain the nearest remaining ancestor.
+    fn evict_leaf(&mut self, leaf_locator: PageLocator) {
+        let last_use_ns = self.pages[&leaf_locator].last_use_ns;
+        let (mut locator, mut request_tags) = (leaf_locator, BTreeSet::new());
+        for page_count in 1.. {
+            for request_tag in Vec::from_iter(self.list_requests(locator)) {
+                self.remove_entry(self.retentions[&(request_tag, locator)]);
+                request_tags.insert(request_tag);
+            }
+            let Some(parent) = self.remove_leaf(locator) else { return };
+            locator = parent;
+            let page = &self.pages[&parent];
+            let is_next_victim = page.child_count == 0 && page.last_use_ns <= last_use_ns;
+            if !is_next_victim || request_tags.len() <= MOVED_REQUESTS_PER_PAGE * page_count {
+                break;
+            }
+        }
+        request_tags.into_iter().for_each(|request_tag| self.retain_page(request_tag, locator, last_use_ns));
     }
 
     /// Does nothing if the file has been replaced or removed.
@@ -288,7 +309,39 @@ impl DiskIndex {
             let Some(Entry::Page { locator, .. }) = self.get_entry(slot) else {
                 unreachable!("slot {slot} holds a page")
             };
-            self.remove_leaf(locator);
+            self.evict_leaf(locator);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evicting_a_shared_document_rewrites_a_bounded_number_of_slots_for_each_page() {
+        let (page_count, request_count, mut index) = (500_u64, 2000_u128, DiskIndex::default());
+        let get_locator = |page_index: u64| {
+            PageLocator::from_hash(blake3::hash(&page_index.to_le_bytes()).as_bytes().first_chunk().unwrap())
+        };
+        for page_index in 0..page_count {
+            let (locator, parent) = (get_locator(page_index), page_index.checked_sub(1).map(get_locator));
+            index.add_entry(Entry::Page { locator, parent, owner: [0; 32], request_tag: [0; 16] });
+        }
+        (0..request_count).for_each(|id| index.retain_page(id.to_le_bytes(), get_locator(page_count - 1), 1));
+        // A later request ends in page 99, so the pages up to it are not the next victims.
+        index.retain_page([u8::MAX; 16], get_locator(99), 2);
+        let mut slot_count = 0;
+        for remaining_count in (100..page_count).rev() {
+            index.dirty_slots.clear();
+            index.evict_pages(remaining_count * PAGE_OVERHEAD_BYTE_COUNT, None);
+            slot_count += index.dirty_slots.len();
+        }
+        assert!(slot_count <= 100 * 400, "the eviction of 400 pages rewrote {slot_count} slots");
+        index.release_request([u8::MAX; 16]);
+        (1..request_count).for_each(|id| index.release_request(id.to_le_bytes()));
+        assert_eq!(index.pages.len(), 100);
+        index.release_request([0; 16]);
+        assert_eq!(index.get_byte_count(), 0);
     }
 }
