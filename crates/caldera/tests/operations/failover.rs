@@ -524,3 +524,34 @@ fn key_reads_the_status_of_starting_nodes_only_while_all_confirm_their_list() {
         site.http.get(site.get_url(0, "/health")).bearer_auth(&key).send().unwrap().text().unwrap().contains("ws2")
     });
 }
+
+#[test]
+fn paused_leader_stays_a_member_while_its_replica_lacks_kv_pages() {
+    let mut site = Site::start(3, "mesh", "standby_copies = true\nmax_missing_nodes = 1\nkv_disk = \"64MiB\"");
+    let get_scheduler = |site: &Site| site.get_status(2).scheduler.unwrap_or_default();
+    site.open_stream(2, 4000, 1).read_tokens(1).unwrap();
+    // The document then loads from the disks, and only its repair needs the slow links.
+    for index in 0..3 {
+        site.stop_node(index, Signal::TERM);
+        site.edit_config(index, |config| config.settings.link_gbps = Some(0.002));
+    }
+    (0..3).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    wait_until_covered(&site);
+    let mut stream = site.open_stream(2, 4000, 4000);
+    stream.read_tokens(2).unwrap();
+    site.stop_node(1, Signal::KILL);
+    site.start_node(1);
+    site.wait_until_serving();
+    wait_until_covered(&site);
+    wait_until(TIMEOUT, "the stream runs during the repair", || {
+        let scheduler = get_scheduler(&site);
+        scheduler.incomplete_page_count > 0 && !scheduler.sessions.is_empty()
+    });
+    let status = site.get_status(2);
+    let leader = status.leader_rank.unwrap();
+    site.send_signal(leader, Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_millis(400));
+    site.send_signal(leader, Signal::CONT);
+    assert_eq!(site.get_status(2).ended_epoch_count, status.ended_epoch_count);
+}

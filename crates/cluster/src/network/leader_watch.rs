@@ -47,9 +47,20 @@ impl LeaderHistory {
 
 impl State {
     fn has_running_requests(&self, leader: NodeId) -> bool {
-        let scheduler = self.reports[leader].as_ref().and_then(|report| report.statistics.as_ref()?.scheduler.as_ref());
+        // A report of an earlier epoch does not show which pages the members lack now.
+        let report =
+            self.reports[leader].as_ref().filter(|report| report.epoch_id.is_some_and(|id| self.is_in_epoch(id)));
+        let scheduler = report.and_then(|report| report.statistics.as_ref()?.scheduler.as_ref());
         self.formation.is_serving(get_monotonic_ns())
             && scheduler.is_some_and(|scheduler| !scheduler.sessions.is_empty())
+    }
+
+    /// Returns whether `node` may have the only copy of a KV page, which an epoch without it would discard.
+    pub(super) fn may_have_only_kv_copy(&self, node: NodeId) -> bool {
+        let members = self.formation.get_members();
+        let mut schedulers =
+            members.iter().filter_map(|member| self.reports[member].as_ref()?.statistics.as_ref()?.scheduler.as_ref());
+        schedulers.any(|scheduler| scheduler.incomplete_page_count > 0 && scheduler.excluded_node != Some(node))
     }
 
     /// Returns the silence that is a pause of the leader.
@@ -93,7 +104,7 @@ impl Membership {
                 if !self.lock_state().get_handover_delay().is_zero() {
                     self.wait_for_silence(witnesses, State::get_handover_delay).await;
                 }
-                check_group().ok()
+                check_group().ok().filter(|()| !self.lock_state().may_have_only_kv_copy(leader))
             };
             let answer_duration = tokio::select! {
                 biased;
