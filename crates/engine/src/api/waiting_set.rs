@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use super::generation::{Account, Generation, Refusal};
+use super::generation::{Account, Generation, Refusal, ServiceClass};
 use crate::protocol::GenerationId;
 
 #[derive(Default)]
@@ -34,11 +34,13 @@ impl WaitingSet {
         queue_limit: usize,
     ) -> Result<(), Refusal> {
         let counts = self.lock_counts();
-        let own_count = counts.counts_by_account.get(&generation.get_account()).copied().unwrap_or(0);
+        let get_count = |class| counts.counts_by_account.get(&(generation.owner, class)).copied().unwrap_or(0);
+        let own_count = get_count(generation.policy.class);
         if let Some(queue_limit) = generation.policy.max_waiting_count.map(|limit| limit as usize) {
             // With no request ahead of it, choice 0 is not counted as waiting.
             let starting_count = usize::from(counts.accounts.is_empty() && choice_count > 1);
-            if own_count + choice_count - starting_count > queue_limit {
+            let owner_count: usize = ServiceClass::ALL.map(get_count).iter().sum();
+            if owner_count + choice_count - starting_count > queue_limit {
                 return Err(Refusal::QueueFull { queue_limit });
             }
         }
@@ -74,7 +76,7 @@ impl WaitingSet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{SchedulingPolicy, ServiceClass};
+    use crate::api::SchedulingPolicy;
 
     /// Returns how many of 200 requests are accepted.
     fn fill_queue(waiting_set: &WaitingSet, owner: u8, policy: SchedulingPolicy) -> usize {
@@ -94,6 +96,16 @@ mod tests {
         assert_eq!(find_max_count(), Some(5));
         waiting_set.insert_generation(&generation);
         assert_eq!(find_max_count(), Some(3));
+    }
+
+    #[test]
+    fn a_key_limit_counts_the_requests_of_both_classes() {
+        let (waiting_set, interactive) = (WaitingSet::default(), SchedulingPolicy::default());
+        let interactive = SchedulingPolicy { max_waiting_count: Some(3), ..interactive };
+        let batch = SchedulingPolicy { class: ServiceClass::Batch, ..interactive };
+        assert_eq!([interactive, batch].map(|policy| fill_queue(&waiting_set, 0, policy)), [3, 0]);
+        waiting_set.remove_generation(0);
+        assert_eq!(fill_queue(&waiting_set, 0, batch), 1);
     }
 
     #[test]
