@@ -266,11 +266,7 @@ impl Membership {
                 return Err(Temporary(format!("{} hands over first", get_name(peer))));
             }
         }
-        // Without this node, a page that another member lacks might have to be computed again.
-        let mut schedulers =
-            members.iter().filter_map(|node| state.reports[node].as_ref()?.statistics.as_ref()?.scheduler.as_ref());
-        if schedulers.any(|scheduler| scheduler.incomplete_page_count > 0 && scheduler.excluded_node != Some(self.rank))
-        {
+        if state.may_have_only_kv_copy(self.rank) {
             return Err(Temporary("a member still lacks KV pages".into()));
         }
         Ok(())
