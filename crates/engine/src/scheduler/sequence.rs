@@ -24,10 +24,14 @@ pub struct Sequence {
     pub has_slot: bool,
     /// It only fills the cache, and has no client. Its last token is a placeholder that is never computed.
     pub is_prefill_only: bool,
-    /// Its position in the queue: its arrival, or the latest start of its account. Orders only increase.
+    /// Its position in the queue: its arrival, or when its account last got a slot. Orders only increase.
     pub queue_order: u64,
-    /// `Some` from the first time that it lacked memory, with the order at that time.
+    /// `Some` from the time that it was blocked until it starts, with the order at that time. See `BlockedQueue`.
     pub blocked_order: Option<u64>,
+    /// The starts that have filled its owner's `max_running_count` while it was its account's oldest waiting sequence.
+    pub overtake_count: usize,
+    /// The value of `preemption_total` at its first preemption.
+    pub first_preemption_index: Option<u64>,
     /// `Some` for a long prompt: the prefill service that its account had received when it arrived.
     pub initial_service: Option<f64>,
     /// It stays a long prompt until only `final_row_count` tokens are left.
@@ -58,6 +62,8 @@ pub struct Sequence {
 #[derive(Clone, Copy)]
 pub struct Start {
     pub order: u64,
+    /// Its `blocked_order` if it was blocked, and otherwise `order`.
+    pub priority_order: u64,
     pub time_ns: u64,
 }
 
@@ -73,6 +79,8 @@ impl Sequence {
             is_prefill_only: false,
             queue_order,
             blocked_order: None,
+            overtake_count: 0,
+            first_preemption_index: None,
             initial_service: None,
             has_had_chunk: false,
             final_row_count: 1,
@@ -151,6 +159,7 @@ impl Sequence {
     /// Returns whether this is its first start.
     pub fn record_start(&mut self, start: Start, matched_count: usize) -> bool {
         (self.start, self.blocked_order, self.computed_count) = (Some(start), None, matched_count);
+        self.overtake_count = 0;
         if !self.has_started {
             self.cached_token_count = matched_count.min(self.generation.prompt.len());
         }

@@ -12,7 +12,7 @@ use crate::protocol::{GenerationId, MAX_STEP_ROW_COUNT};
 
 /// Steps that only load pages may lengthen a gap to this time, plus one step.
 const MAX_LOAD_PAUSE_NS: u64 = 120_000_000;
-/// An owner with several long interactive prompts, such as the tool results of its agents, counts as this many owners.
+/// An owner with several long prompts, such as the tool results of its agents, counts as this many owners.
 const QUEUED_PROMPTS_WEIGHT: f64 = 1.5;
 
 /// Returns the most rows that a step may sample. One rank may send their logits and token sets in one message.
@@ -88,14 +88,18 @@ impl Workload {
     }
 
     pub fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
+        // The batch class has a smaller weight only beside interactive streams.
+        let has_interactive_slot = self.sequences.iter().any(|sequence| sequence.has_slot && !sequence.is_batch());
         let mut long_prompt_counts = BTreeMap::new();
         for sequence in self.sequences.iter().filter(|sequence| sequence.needs_prefill_time()) {
             *long_prompt_counts.entry(sequence.generation.get_account()).or_insert(0) +=
-                usize::from(sequence.is_long_prompt() && !sequence.is_batch());
+                usize::from(sequence.is_long_prompt() && !(sequence.is_batch() && has_interactive_slot));
         }
-        let weights = long_prompt_counts
-            .into_iter()
-            .map(|((_, class), count)| if count > 1 { QUEUED_PROMPTS_WEIGHT } else { class.get_weight() });
+        let weights = long_prompt_counts.into_iter().map(|((_, class), count)| match count {
+            2.. => QUEUED_PROMPTS_WEIGHT,
+            _ if has_interactive_slot => class.get_weight(),
+            _ => 1.0,
+        });
         self.options.get_prefill_time_ns(decode, weights.sum())
     }
 

@@ -19,15 +19,6 @@ pub fn count_needed_pages(workload: &Workload, index: usize) -> usize {
     token_count.div_ceil(PAGE_TOKEN_COUNT).min(workload.blocks.get_page_count())
 }
 
-/// Returns whether the blocked sequence still fits as soon as all that ran before it was blocked have ended.
-pub fn can_bypass(workload: &Workload, index: usize, blocked_index: usize) -> bool {
-    let blocked_order = workload.sequences[blocked_index].blocked_order;
-    let bypassers = workload.sequences.iter().filter(|sequence| sequence.get_start_order() > blocked_order);
-    let page_count: usize = bypassers.map(|other| workload.blocks.get_reserved_page_count(other.generation.id)).sum();
-    page_count + count_needed_pages(workload, index) + count_needed_pages(workload, blocked_index)
-        <= workload.blocks.get_page_count()
-}
-
 /// Preempts sequences above their share until the waiting one at `index` fits. Returns whether it does.
 pub fn free_memory_for(workload: &mut Workload, index: usize, now_ns: u64) -> bool {
     let (id, page_count) = (workload.sequences[index].generation.id, count_needed_pages(workload, index));
@@ -53,12 +44,17 @@ pub fn free_memory_for(workload: &mut Workload, index: usize, now_ns: u64) -> bo
     true
 }
 
+/// The running sequence whose first preemption is the earliest is no victim. Only finitely many sequences were preempted
+/// before any given one, so each eventually keeps its memory until it ends.
 fn find_memory_victim(
     workload: &Workload,
     allocation: &Allocation,
     may_preempt: impl Fn(&Sequence) -> bool,
 ) -> Option<usize> {
-    let victims = workload.sequences.iter().enumerate().filter(|(_, other)| other.is_running() && may_preempt(other));
+    let running = workload.sequences.iter().enumerate().filter(|(_, other)| other.is_running());
+    let preempted = running.clone().filter_map(|(index, other)| Some((other.first_preemption_index?, index)));
+    let protected_index = preempted.min().map(|(_, index)| index);
+    let victims = running.filter(|&(index, other)| Some(index) != protected_index && may_preempt(other));
     let get_key = |victim: &Sequence| {
         (victim.is_batch(), !victim.has_slot, allocation.get_owner_usage(victim).page_count, victim.get_start_order())
     };
@@ -67,6 +63,7 @@ fn find_memory_victim(
 
 fn preempt_sequence(workload: &mut Workload, index: usize) {
     release_memory(workload, index);
+    workload.sequences[index].first_preemption_index.get_or_insert(workload.statistics.preemption_total);
     workload.statistics.preemption_total += 1;
 }
 
@@ -96,7 +93,7 @@ pub fn extend_reservations(workload: &mut Workload) {
             workload.blocks.reserve_pages(id, missing_count.min(unreserved_count));
         } else if !preempt_spare_prefill(workload) {
             let victim_index = find_memory_victim(workload, &Allocation::new(workload), |_| true);
-            preempt_sequence(workload, victim_index.expect("a sequence is running"));
+            preempt_sequence(workload, victim_index.expect("a sequence that runs alone has all pages"));
         }
     }
 }

@@ -4,13 +4,15 @@
 //! A spare prefill is one that no request waits for yet, such as that of a conversation's next turn. One runs at a time,
 //! as a batch prompt, and only while no request has a long prompt or lacks memory.
 
+mod blocked_queue;
 mod memory;
 mod slots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use self::blocked_queue::{BlockedQueue, record_overtaking};
 pub use self::memory::extend_reservations;
-use self::memory::{can_bypass, count_needed_pages, free_memory_for, preempt_spare_prefill};
+use self::memory::{count_needed_pages, free_memory_for, preempt_spare_prefill};
 pub use self::slots::Allocation;
 use self::slots::{Slot, find_slot, pause_batch_sequence};
 use super::prefill_queue::PrefillQueue;
@@ -76,7 +78,7 @@ impl Admission {
         self.start_spare_prefill(workload, now_ns);
     }
 
-    /// Returns whether a sequence has started or got a slot.
+    /// Returns whether another call may admit a further sequence.
     fn admit_next_sequence(
         &mut self,
         workload: &mut Workload,
@@ -84,54 +86,72 @@ impl Admission {
         costs: &CostModel,
         now_ns: u64,
     ) -> bool {
-        let allocation = Allocation::new(workload);
-        let mut blocked_index = None;
-        for index in list_candidates(workload, queue, &allocation) {
-            let is_long_prompt = workload.sequences[index].is_long_prompt();
+        let (allocation, mut blocked_queue) = (Allocation::new(workload), BlockedQueue::new(workload));
+        let (mut has_blocked_sequence, preemption_total) = (false, workload.statistics.preemption_total);
+        for index in list_candidates(workload, queue, &allocation, &blocked_queue) {
+            let sequence = &workload.sequences[index];
+            let (is_long_prompt, is_blocked) = (sequence.is_long_prompt(), sequence.blocked_order.is_some());
             let slot = if is_long_prompt { None } else { find_slot(workload, costs, index, &allocation) };
-            if !is_long_prompt && slot.is_none() {
+            // A blocked sequence starts without a slot, since its memory and its slot may never be free at the same time.
+            if !is_long_prompt && !is_blocked && slot.is_none()
+                || blocked_queue.is_at_owner_limit(&allocation, sequence)
+            {
                 continue;
             }
-            if !workload.sequences[index].is_running() {
-                if blocked_index.is_some_and(|blocked_index| !can_bypass(workload, index, blocked_index)) {
-                    continue;
-                }
-                if !free_memory_for(workload, index, now_ns) {
-                    let order = self.allocate_order();
-                    workload.sequences[index].blocked_order.get_or_insert(order);
-                    blocked_index.get_or_insert(index);
+            if !sequence.is_running() {
+                if !blocked_queue.has_spare_pages(workload, index) || !free_memory_for(workload, index, now_ns) {
+                    if !is_blocked {
+                        self.block_sequence(&mut workload.sequences[index]);
+                        (blocked_queue, has_blocked_sequence) = (BlockedQueue::new(workload), true);
+                    }
                     continue;
                 }
                 self.start_sequence(workload, index, now_ns);
+                let sequence = &workload.sequences[index];
+                let (owner, running_count) =
+                    (sequence.generation.owner, Allocation::new(workload).get_running_count(sequence));
+                for index in record_overtaking(&mut workload.sequences, owner, running_count) {
+                    self.block_sequence(&mut workload.sequences[index]);
+                }
             }
-            if let Some(Slot::TakenFrom(victim_index)) = slot {
-                workload.sequences[victim_index].has_slot = false;
+            if let Some(slot) = slot {
+                self.assign_slot(workload, index, slot);
             }
-            workload.sequences[index].has_slot = slot.is_some();
             return true;
         }
-        false
+        // A preemption may have freed a slot. A blocked prompt passes its turn on, which needs a further call or step.
+        workload.statistics.preemption_total > preemption_total
+            || has_blocked_sequence && !workload.sequences.iter().any(Sequence::is_running)
+    }
+
+    fn block_sequence(&mut self, sequence: &mut Sequence) {
+        sequence.blocked_order.get_or_insert_with(|| self.allocate_order());
+    }
+
+    fn assign_slot(&mut self, workload: &mut Workload, index: usize, slot: Slot) {
+        if let Slot::TakenFrom(victim_index) = slot {
+            workload.sequences[victim_index].has_slot = false;
+        }
+        workload.sequences[index].has_slot = true;
+        // Accounts with equally many slots take turns.
+        let (account, order) = (workload.sequences[index].generation.get_account(), self.allocate_order());
+        for other in workload.sequences.iter_mut().filter(|other| other.generation.get_account() == account) {
+            other.queue_order = order;
+        }
     }
 
     fn start_sequence(&mut self, workload: &mut Workload, index: usize, now_ns: u64) {
         let (page_count, order) = (count_needed_pages(workload, index), self.allocate_order());
         let sequence = &mut workload.sequences[index];
-        let (id, account) = (sequence.generation.id, sequence.generation.get_account());
+        let (id, priority_order) = (sequence.generation.id, sequence.blocked_order.unwrap_or(order));
         workload.blocks.reserve_pages(id, page_count);
         let matched_count = workload.blocks.match_prefix(id, &sequence.token_ids);
         workload.statistics.cached_token_total += if sequence.is_prefill_only { 0 } else { matched_count as u64 };
-        if sequence.record_start(Start { order, time_ns: now_ns }, matched_count) {
+        if sequence.record_start(Start { order, priority_order, time_ns: now_ns }, matched_count) {
             self.waiting_set.remove_generation(id);
         }
         if sequence.needs_permit {
             workload.events.push(GenerationEvent::PermitRequest { id });
-        }
-        // Accounts with equally many slots take turns.
-        for other in workload.sequences.iter_mut().filter(|other| !other.is_running() && other.blocked_order.is_none())
-        {
-            if other.generation.get_account() == account {
-                other.queue_order = order;
-            }
         }
     }
 
@@ -152,31 +172,35 @@ impl Admission {
     }
 }
 
-/// Returns the next long prompts, and of each account the next sequence that wants a slot, in the order of service.
-fn list_candidates(workload: &Workload, queue: &PrefillQueue, allocation: &Allocation) -> Vec<usize> {
-    let mut indexes_by_account = BTreeMap::new();
+/// Returns the next long prompts and the next sequences that need a slot, in the order of service. Of the latter, each
+/// account has its oldest running one, its oldest waiting one and its blocked ones.
+fn list_candidates(
+    workload: &Workload,
+    queue: &PrefillQueue,
+    allocation: &Allocation,
+    blocked_queue: &BlockedQueue,
+) -> Vec<usize> {
+    let (mut indexes, mut listed_kinds) = (Vec::new(), BTreeSet::new());
     for (index, sequence) in workload.sequences.iter().enumerate() {
-        if sequence.needs_slot() && !allocation.is_at_owner_limit(sequence) {
-            let first_index = indexes_by_account.entry(sequence.generation.get_account()).or_insert(index);
-            if sequence.is_running() && !workload.sequences[*first_index].is_running() {
-                *first_index = index;
-            }
+        if sequence.needs_slot() && !blocked_queue.is_at_owner_limit(allocation, sequence) {
+            let is_oldest = listed_kinds.insert((sequence.generation.get_account(), sequence.is_running()));
+            indexes.extend((is_oldest || sequence.blocked_order.is_some()).then_some(index));
         }
     }
     // A long prompt needs no slot, and takes memory only when its turn has come. An account that already waits for a
     // slot would only fill the memory with further prompts.
     let may_run = |sequence: &Sequence| {
-        let may_start =
-            !allocation.is_at_owner_limit(sequence) && allocation.get_owner_usage(sequence).paused_count == 0;
+        let may_start = !blocked_queue.is_at_owner_limit(allocation, sequence)
+            && (sequence.blocked_order.is_some() || allocation.get_owner_usage(sequence).paused_count == 0);
         !sequence.is_prefill_only && (sequence.is_running() || may_start)
     };
-    let mut indexes: Vec<_> = indexes_by_account.into_values().collect();
     // A prompt that is blocked by memory passes its turn to the other accounts, which may be below their share.
     let mut blocked_accounts = BTreeSet::new();
     let (mut prompts, mut row_count) = (queue.list_prompts(&workload.sequences, may_run).into_iter(), 0);
     for index in prompts.by_ref() {
         let sequence = &workload.sequences[index];
-        if !sequence.is_running() && blocked_accounts.contains(&sequence.generation.get_account()) {
+        let has_turn = sequence.is_running() || sequence.blocked_order.is_some();
+        if !has_turn && blocked_accounts.contains(&sequence.generation.get_account()) {
             continue;
         }
         indexes.extend((!sequence.is_running()).then_some(index));

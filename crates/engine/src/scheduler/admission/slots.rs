@@ -53,17 +53,16 @@ impl Allocation {
         self.accounts.get(&sequence.generation.get_account()).copied().unwrap_or_default()
     }
 
-    /// Returns whether the owner's limit keeps a waiting sequence from starting.
-    pub fn is_at_owner_limit(&self, sequence: &Sequence) -> bool {
+    /// Returns the running sequences of the owner of `sequence`, in both classes.
+    pub fn get_running_count(&self, sequence: &Sequence) -> usize {
         let owner_usage = ServiceClass::ALL.map(|class| self.accounts.get(&(sequence.generation.owner, class)));
-        let running_count: usize = owner_usage.iter().flatten().map(|owner_usage| owner_usage.running_count).sum();
-        let limit = sequence.generation.policy.max_running_count;
-        !sequence.is_running() && limit.is_some_and(|limit| running_count >= limit as usize)
+        owner_usage.iter().flatten().map(|owner_usage| owner_usage.running_count).sum()
     }
 
     /// Lower keys are served first. One batch sequence competes like an interactive one, which is the class's minimum.
+    /// The first field is equal for all batch sequences without a slot, so that their accounts take turns.
     pub fn get_queue_key(&self, sequence: &Sequence) -> (bool, usize, u64) {
-        let is_deferred = sequence.is_batch() && self.running_batch_count > usize::from(sequence.is_running());
+        let is_deferred = sequence.is_batch() && self.running_batch_count > usize::from(sequence.has_slot);
         (is_deferred, self.get_owner_usage(sequence).slot_count, sequence.queue_order)
     }
 }

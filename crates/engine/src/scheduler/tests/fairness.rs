@@ -303,3 +303,17 @@ fn tentative_rows_of_batch_requests_do_not_displace_interactive_rows() {
     assert!((0..8).all(|id| !simulation.records[&id].token_ids.is_empty()));
     assert_all_finish(&mut simulation);
 }
+
+#[test]
+fn long_batch_prompts_use_an_idle_group_like_interactive_ones() {
+    let [interactive_ns, batch_ns] = [SchedulingPolicy::default(), BATCH].map(|policy| {
+        let mut simulation = create_slow_simulation(4000);
+        for id in 0..16 {
+            simulation
+                .submit_generation(Generation { policy, ..create_generation(id, 0, &create_prompt(id, 1200), 300) });
+        }
+        assert_all_finish(&mut simulation);
+        simulation.now_ns
+    });
+    assert_eq!(batch_ns, interactive_ns);
+}

@@ -13,4 +13,5 @@ mod peak;
 mod repair;
 mod shared_chunks;
 mod simulation;
+mod starvation;
 mod timing;

@@ -1,0 +1,83 @@
+//! Keeps later sequences from starving one that waits for KV memory or for its owner's `max_running_count`.
+//!
+//! A sequence is blocked when its turn has come and it cannot get memory, or when `MAX_OVERTAKE_COUNT` starts have filled
+//! its owner's limit. From then on, a sequence starts only if it leaves memory and a share of that limit to those that were
+//! blocked before it. Both resources have this one order, so the first blocked sequence waits only for running ones.
+
+use std::collections::{BTreeSet, HashMap};
+
+use super::memory::count_needed_pages;
+use super::slots::Allocation;
+use crate::protocol::OwnerId;
+use crate::scheduler::sequence::Sequence;
+use crate::scheduler::workload::Workload;
+
+/// Up to this count, an owner's sequence that has a free slot goes before one that would wait for its slot.
+const MAX_OVERTAKE_COUNT: usize = 8;
+
+/// What the blocked sequences leave to later ones.
+pub struct BlockedQueue {
+    /// For each, its `blocked_order` and the pages that later sequences may still reserve.
+    spare_page_counts: Vec<(u64, usize)>,
+    /// The `blocked_order` and the `max_running_count` of each owner's first.
+    running_limits: HashMap<OwnerId, (u64, usize)>,
+}
+
+fn get_running_limit(sequence: &Sequence) -> usize {
+    sequence.generation.policy.max_running_count.map_or(usize::MAX, |limit| limit as usize)
+}
+
+fn is_blocked_before(blocked_order: u64, sequence: &Sequence) -> bool {
+    sequence.blocked_order.is_none_or(|own_order| blocked_order < own_order)
+}
+
+impl BlockedQueue {
+    pub fn new(workload: &Workload) -> Self {
+        let Workload { sequences, blocks, .. } = workload;
+        let get_reservation =
+            |other: &Sequence| Some((other.start?.priority_order, blocks.get_reserved_page_count(other.generation.id)));
+        let reservations: Vec<_> = sequences.iter().filter_map(get_reservation).collect();
+        let mut queue = Self { spare_page_counts: Vec::new(), running_limits: HashMap::new() };
+        for (index, sequence) in sequences.iter().enumerate() {
+            let Some(order) = sequence.blocked_order else { continue };
+            let later_page_counts = reservations.iter().filter(|(other, _)| *other > order).map(|(_, count)| count);
+            let page_count = count_needed_pages(workload, index) + later_page_counts.sum::<usize>();
+            queue.spare_page_counts.push((order, blocks.get_page_count().saturating_sub(page_count)));
+            let entry = (order, get_running_limit(sequence));
+            let first_entry = queue.running_limits.entry(sequence.generation.owner).or_insert(entry);
+            *first_entry = entry.min(*first_entry);
+        }
+        queue
+    }
+
+    /// Returns whether, with the waiting sequence at `index`, each earlier blocked one still fits as soon as those that
+    /// preceded it have ended.
+    pub fn has_spare_pages(&self, workload: &Workload, index: usize) -> bool {
+        let (sequence, page_count) = (&workload.sequences[index], count_needed_pages(workload, index));
+        let mut earlier = self.spare_page_counts.iter().filter(|(order, _)| is_blocked_before(*order, sequence));
+        earlier.all(|&(_, spare_count)| page_count <= spare_count)
+    }
+
+    /// Returns whether `max_running_count`, its own or that of an earlier blocked sequence, keeps `sequence` from starting.
+    pub fn is_at_owner_limit(&self, allocation: &Allocation, sequence: &Sequence) -> bool {
+        let running_count = allocation.get_running_count(sequence);
+        let is_reserved =
+            |&(order, limit): &(u64, usize)| is_blocked_before(order, sequence) && running_count + 1 >= limit;
+        !sequence.is_running()
+            && (running_count >= get_running_limit(sequence)
+                || self.running_limits.get(&sequence.generation.owner).is_some_and(is_reserved))
+    }
+}
+
+/// Records a start after which `owner` has `running_count` sequences. Returns the indexes of those that it blocks.
+pub fn record_overtaking(sequences: &mut [Sequence], owner: OwnerId, running_count: usize) -> Vec<usize> {
+    let (mut accounts, mut indexes) = (BTreeSet::new(), Vec::new());
+    for (index, sequence) in sequences.iter_mut().enumerate() {
+        let is_waiting = sequence.generation.owner == owner && !sequence.is_running() && !sequence.is_prefill_only;
+        if is_waiting && accounts.insert(sequence.generation.get_account()) {
+            sequence.overtake_count += usize::from(running_count >= get_running_limit(sequence));
+            indexes.extend((sequence.overtake_count >= MAX_OVERTAKE_COUNT).then_some(index));
+        }
+    }
+    indexes
+}
