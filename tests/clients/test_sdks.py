@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -145,16 +147,19 @@ def no_restart_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group
 def gateway(
     shared_group: Group, no_restart_group: Group, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[openai.OpenAI]:
-    """A client of a LiteLLM proxy with the models `caldera` and `fragile`."""
+    """A client of a LiteLLM proxy with the configuration of docs/api.md, and the models `caldera` and `no-restart`.
+
+    The model `translated` is `caldera` without `supported_endpoints`.
+    """
+    [config] = re.findall(r"```yaml\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
+    settings, separator, model = config.partition("model_list:\n")
     models = [
-        {
-            "model_name": name,
-            "litellm_params": {"model": "openai/caldera", "api_base": f"{group.get_url()}/v1", "api_key": "none"},
-        }
+        model.replace("name: caldera", f"name: {name}").replace("http://127.0.0.1:8080", group.get_url())
         for name, group in (("caldera", shared_group), ("no-restart", no_restart_group))
     ]
+    models.append(re.sub(r" *model_info.*\n", "", models[0]).replace("name: caldera", "name: translated"))
     config_path = tmp_path_factory.mktemp("litellm") / "config.yaml"
-    config_path.write_text(json.dumps({"model_list": models, "litellm_settings": {"enable_preview_features": True}}))
+    config_path.write_text("".join([settings, separator, *models]))
     port, master_key = reserve_port(), f"sk-{os.urandom(16).hex()}"
     command = [
         str(Path(sys.executable).with_name("litellm")),
@@ -179,10 +184,66 @@ def test_litellm_forwards_the_labels_of_every_api(group: Group, gateway: openai.
     }
     deleted_counts = {}
     for path, body in bodies.items():
-        gateway.post(path, body=body | labels | {"model": "caldera"}, cast_to=object)
+        model = "translated" if path == "/v1/messages" else "caldera"
+        gateway.post(path, body=body | labels | {"model": model}, cast_to=object)
         deletion: Any = group.create_client().delete("/requests?metadata[matter]=P-1042", cast_to=object)
         deleted_counts[path] = len(deletion["data"])
     assert deleted_counts == dict.fromkeys(bodies, 1)
+
+
+def test_litellm_forwards_the_documents_of_the_messages_api(group: Group, gateway: openai.OpenAI) -> None:
+    document = {"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": LONG_REPLY_PROMPT}}
+    messages = [{"role": "user", "content": [document, {"type": "text", "text": "Summarize it."}]}]
+    body = {"model": "caldera", "messages": messages, "max_tokens": 1}
+    message: Any = gateway.post("/v1/messages", body=body, cast_to=object)
+    expected: Any = group.create_client().post("/messages/count_tokens", body=body, cast_to=object)
+    usage = message["usage"]
+    assert usage["input_tokens"] + usage.get("cache_read_input_tokens", 0) == expected["input_tokens"]
+
+
+@pytest.mark.parametrize("path", ["/chat/completions", "/responses", "/v1/messages"])
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_litellm_repeats_no_cancelled_or_deleted_call(
+    group: Group, gateway: openai.OpenAI, path: str, is_streamed: bool, is_deleted: bool
+) -> None:
+    # LiteLLM repeats a stream only before its first token. The unique start prevents a cache hit.
+    matter = os.urandom(8).hex()
+    messages = [{"role": "user", "content": matter + LONG_REPLY_PROMPT * 400}]
+    members: dict[str, Any] = {
+        "/chat/completions": {"messages": messages},
+        "/responses": {"input": messages},
+        "/v1/messages": {"messages": messages, "max_tokens": 2000},
+    }
+    body = {"model": "caldera", "stream": is_streamed, "metadata": {"user_id": matter}} | members[path]
+    client = group.create_client()
+
+    def list_statuses() -> dict[str, str]:
+        listing: Any = client.get(f"/requests?metadata[user_id]={matter}", cast_to=object)
+        return {request["id"]: request["status"] for request in listing["data"]}
+
+    def send_call() -> str:
+        try:
+            return gateway.with_options(max_retries=2).post(path, body=body, cast_to=str)
+        except openai.APIStatusError as error:
+            return error.response.text
+
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(send_call)
+        wait_until(list_statuses, "the request is saved")
+        [request_id] = list_statuses()
+        if is_deleted:
+            client.delete(f"/requests/{request_id}", cast_to=object)
+        else:
+            client.post(f"/requests/{request_id}/cancel", cast_to=object)
+        wait_until(lambda: call.done() or set(list_statuses()) - {request_id}, "the call ends or is repeated")
+        statuses = list_statuses()
+        while not call.done():
+            client.delete(f"/requests?metadata[user_id]={matter}", cast_to=object)
+    assert statuses == ({} if is_deleted else {request_id: "cancelled"})
+    assert f"(request {request_id}, last delivered index" in call.result()
+    # A cooldown of the deployment would give status 429.
+    gateway.chat.completions.create(model="caldera", messages=LONG_REPLY_MESSAGES, max_tokens=1)
 
 
 def test_litellm_streams_across_a_crash(group: Group, expected_text: str, gateway: openai.OpenAI) -> None:
