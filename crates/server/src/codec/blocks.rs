@@ -223,6 +223,7 @@ impl<F: BlockProtocol> Codec for BlockCodec<F> {
 
     fn encode_error(&mut self, error: ApiError) -> SseEvent {
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
-        self.encode_unsaved_event(F::render_error(&error.prevent_resubmission()))
+        let error = if self.request.presentation.prevents_resubmission { error.prevent_resubmission() } else { error };
+        self.encode_unsaved_event(F::render_error(&error))
     }
 }

@@ -234,6 +234,10 @@ impl Codec for CompletionCodec {
 
     fn encode_error(&mut self, error: ApiError) -> SseEvent {
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
-        SseEvent::from_data(&json!({"error": error.prevent_resubmission().with_type_in_message().to_json()}))
+        let error = match self.request.presentation.prevents_resubmission {
+            true => error.prevent_resubmission().with_type_in_message(),
+            false => error,
+        };
+        SseEvent::from_data(&json!({"error": error.to_json()}))
     }
 }

@@ -44,6 +44,9 @@ pub struct Presentation {
     /// As in `CompletionRequest`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub omits_reasoning: bool,
+    /// Error events have the form of `ApiError::prevent_resubmission`. Requests from before 0.8.0 replay without it.
+    #[serde(default)]
+    pub prevents_resubmission: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tool_aliases: ToolAliases,
 }

@@ -226,6 +226,7 @@ pub fn prepare_call(
         retained_messages: None,
         max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
         omits_reasoning: parsed.omits_reasoning,
+        prevents_resubmission: true,
         response_settings,
         tool_aliases,
     };
