@@ -13,8 +13,8 @@ file made the next bad sector stop the group for 60 s.
   readable, the store thread repeats the salvage. If that changes the store, the epoch ends, and the next merge spreads it.
 - Nothing erases the file until a read that began after 60 s has failed. Deletions get 503 until then.
 - Afterwards each deletion erases the files of all members before it lists its matches, because a hidden record may match.
-  So does each tombstone that a store writes, which covers expiry and deletions that the node missed. Within the 60 s,
-  such a tombstone saves `is_erasure_due`.
+  So does the tombstone of a deletion that the node missed, which saves `is_erasure_due` within the 60 s. An expiry
+  [overwrites only its own frames](bug-expiry-erases-retained-request.md).
 - A group serves within the 60 s only beside two current stores. A node with a kept file counts after its merge.
 
 A file that 0.6.0 marked with `skips_salvage` is never imported, since deletions have bypassed it. If a file is erased

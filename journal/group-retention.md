@@ -81,21 +81,12 @@ Formation of two SQLite stores with 1.5 million small requests, one run each in 
 
 The last column is a new cost of an outage in which the nodes keep running: about 27 µs for each request that expired in it.
 
-### Limits
+### Limit
 
-- **An expiry that a group began before the raise.** Only A syncs it, BC raises and serves the request, and A's return
-  erases it. The request was due by AB's retention, or both had erased it locally before any raise was saved. A's disk is
-  the same whether or not B synced it too and a client got 404. Ordering the two would take a version for each expiry and
-  a write before each 404, which was not tried.
-- **A run on restored disks.** If they run a request again and expire it by their retention, that run outranks the newer
-  disk's copy. Letting a local expiry lose to earlier runs is not associative: a confirmed expiry of run 1, a copy of run 1
-  and a local expiry of run 2 give content in one order and a tombstone in another.
-
-An independent check confirmed both limits, which `docs/guarantees.md` states.
-
-- The first is no defect. The request was due by the only retention in force when its expiry began, and a copy that won
-  would revive it after a 404.
-- The second has no fix within this join. It needs a whole group on restored disks, none of which has saved the raise.
+If restored disks run a request again and expire it by their retention, that run outranks a newer disk's copy that has had no
+run since the backup. Letting a local expiry lose to earlier runs is not associative: a confirmed expiry of run 1, a copy of run 1
+and a local expiry of run 2 give content in one order and a tombstone in another. It needs a whole group on restored disks, none of
+which has saved the raise. An expiry that a group began before a raise is [withdrawn](bug-expiry-erases-retained-request.md).
 
 The join combines `is_deleted` by OR across all runs, so a restored local expiry revives no deletion.
 
@@ -106,5 +97,4 @@ The join combines `is_deleted` by OR across all runs, so a restored local expiry
 
 The group uses the longest setting of its nodes, and for an absent node the last one that it knew. A node in
 no group erases its own copies by the settings that it last saved. The next group restores those that it retains and a
-member still has, and expires the others. So a raised retention covers every request that its first group has, unless
-an earlier group had begun to expire it. A raise brings back no request that a group has expired.
+member still has, and expires the others. So a raised retention covers every request that its first group serves. A raise brings back no request that a group has expired.

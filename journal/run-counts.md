@@ -24,6 +24,8 @@ A tombstone is the whole state with a flag and a header, without the body and th
 | (`run_count`, `is_expired`) | Lexicographic maximum |
 | `is_locally_expired` | AND among the copies with the greatest `run_count`. See [group-retention.md](group-retention.md) |
 | `is_provisional`, version, phase, release limit, age | From the copy with the greatest (`run_count`, not provisional, version, tie-breaker) |
+| `pending_expiry` | Maximum among those copies. It implies `is_locally_expired` |
+| `run_ids` | Union |
 | Deletion, cancellation, confirmed completion, background | OR |
 | `released_count` | Maximum |
 
@@ -48,6 +50,7 @@ without it. `AB` is a group. `crates/requests/src/tests/counterexamples.rs` runs
 | 11 | A store expires locally only outside epochs, after it has served in format 5 | A stale interruption of format 4 erases a later run |
 | 12 | With `may_lack_writes`, an expiry tombstone gives 503 | Restored BC answers 404 for A's later run |
 | 13 | The first read of an epoch rewrites the state | Unconfirmed states revise final ones |
+| 14 | A run has an ID, and outranks an expiry that has another ID for its count. This rule is [later than the model](bug-expiry-erases-retained-request.md) | Restored BC resumes and expires a request that runs on A |
 
 ## Options that failed
 
@@ -108,8 +111,6 @@ day's usage and the owner of each of its tombstones. A deletion by owner scans a
 
 ## Limits without a fix
 
-- **Both histories run a request.** Restored and newer disks can reach equal counts, and no join can order them. An
-  expiry in either then erases the other's run.
 - **Deletion by label after a restore.** It cannot reach an expired request that revives. A tombstone would have to keep
   the label or its hash, which confirms a guess.
 - **A retry after a failover on stale disks.** A new idempotency key and one that only the absent node knows look equal,
@@ -127,8 +128,8 @@ A group whose disks were all restored from a backup serves the backup's state. W
 deletion and cancellation of either history holds, a completion wins over a cancellation or failure, a resume wins over
 an expiry, and usage counts each request once. These limits remain:
 
-- If both histories have resumed or continued a request since the backup, an expiry in either can erase it.
-  A request that the restored group has run expires by that group's retention.
+- An expiry erases no run of the other history, unless its own has had over 16 runs since the backup. A request that only the
+  restored group has run expires by that group's retention.
 - A request that the restored group has run returns even if it had expired on the newer disk. A deletion by ID or owner
   prevents that. A deletion by label does not, since an expired request has no labels.
 

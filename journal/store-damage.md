@@ -71,7 +71,7 @@ The rest is probably the frames' longer keys, the usage account in each row, and
 If the only copy of a request's latest state is destroyed, the request returns to its last readable state, so a cancelled
 one can run again. If the only store's clock is destroyed, expiry is late by the time since its latest request ended.
 
-The next group erases the quarantined file if the store has each of its records. Otherwise the next deletion or expiry
+The next group erases the quarantined file if the store has each of its records. Otherwise the next deletion
 erases it, even one that matches nothing or that the node learns as it catches up, or else the end of `request_retention_s`.
 To keep such a file for recovery, copy it before the node rejoins.
 

@@ -116,7 +116,8 @@ fn restart_killed_group(version: &str, keeps_token_log: bool, options: &[&str]) 
         let node_directory = directory.path().join("data").join(node_name);
         fs::create_dir_all(&node_directory).unwrap();
         let entries = fs::read_dir(&recording).unwrap().map(Result::unwrap);
-        for entry in entries.filter(|entry| keeps_token_log || entry.file_name() != "requests.tokens") {
+        let is_token_log = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("requests.tokens");
+        for entry in entries.filter(|entry| keeps_token_log || !is_token_log(entry)) {
             fs::copy(entry.path(), node_directory.join(entry.file_name())).unwrap();
         }
     }
@@ -143,7 +144,16 @@ fn requests_of_version_0_5_0_replay_and_continue_with_the_same_events() {
 
 #[test]
 fn requests_of_version_0_6_0_replay_and_continue_with_the_same_events_and_usage() {
-    let (mut group, calls) = restart_killed_group("0.6.0", true, &[]);
+    assert_killed_group_keeps_usage("0.6.0", include_str!("fixtures/0.6.0/replies/usage.json"));
+}
+
+#[test]
+fn requests_of_version_0_7_0_replay_and_continue_with_the_same_events_and_usage() {
+    assert_killed_group_keeps_usage("0.7.0", include_str!("fixtures/0.7.0/replies/usage.json"));
+}
+
+fn assert_killed_group_keeps_usage(version: &str, usage_json: &str) {
+    let (mut group, calls) = restart_killed_group(version, true, &[]);
     calls.iter().for_each(|call| assert_call_replays(&group, call));
     let get_counts = |usage: Value| {
         let select_fields = |total: &Value| {
@@ -151,7 +161,7 @@ fn requests_of_version_0_6_0_replay_and_continue_with_the_same_events_and_usage(
         };
         Vec::from_iter(usage["data"].as_array().unwrap().iter().map(select_fields))
     };
-    let expected_counts = get_counts(include_str!("fixtures/0.6.0/replies/usage.json").parse().unwrap());
+    let expected_counts = get_counts(usage_json.parse().unwrap());
     // The totals then come from the saved usage marker and tombstones.
     group.restart(2, &[]);
     assert_eq!(
@@ -163,7 +173,7 @@ fn requests_of_version_0_6_0_replay_and_continue_with_the_same_events_and_usage(
 
 #[test]
 fn token_logs_of_old_versions_supply_the_tokens_that_their_stores_lack() {
-    ["0.5.0", "0.6.0"].into_iter().for_each(assert_token_log_supplies_tokens);
+    ["0.5.0", "0.6.0", "0.7.0"].into_iter().for_each(assert_token_log_supplies_tokens);
 }
 
 /// With another KV type, no token can be generated again, so a stream has only those of the files.

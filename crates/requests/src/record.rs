@@ -10,8 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{NewRequest, RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{EpochId, Marker};
+use crate::retention::PendingExpiry;
 use crate::store::encode_tie_breaker;
 use crate::tombstone::RequestHeader;
+
+/// Bounds `State::run_ids`, since a row must fit in `MAX_ROW_BYTE_COUNT`.
+pub(crate) const MAX_RUN_ID_COUNT: usize = 16;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("postcard encodes every record and message type")
@@ -105,11 +109,18 @@ pub(crate) struct State {
     pub superseded_completion: Option<FinishReason>,
     /// The runs whose first write every member has synced. Store format 4 and earlier imply 1. See `get_run_count`.
     pub run_count: u32,
+    /// (run count, ID) of the latest runs after the first, in ascending order. A join takes the union. Two IDs for one
+    /// count come from restored disks and newer ones. Store format 5 and earlier saved none.
+    pub run_ids: Vec<(u32, u32)>,
+    /// The ID that the first write of a run has chosen, or 0. It stays until `count_run`, also if another leader takes over.
+    pub next_run_id: u32,
     /// The content was erased after the run `run_count`. A later run replaces this tombstone.
     pub is_expired: bool,
     /// The content was erased by a retention that may be outdated. A copy of the same run restores it, until a group sets
     /// `is_expired` instead. See `crate::retention`.
     pub is_locally_expired: bool,
+    /// With `is_locally_expired`: the first write of a group's expiry, which no copy restores. A join takes the maximum.
+    pub pending_expiry: Option<PendingExpiry>,
     /// The output that this write had at a local expiry. A copy with fewer tokens is too old to restore the request.
     pub erased_token_count: u32,
     /// Every member has synced the completion. A join keeps it.
@@ -139,8 +150,11 @@ impl State {
             released_count: None,
             superseded_completion: None,
             run_count: 1,
+            run_ids: Vec::new(),
+            next_run_id: 0,
             is_expired: false,
             is_locally_expired: false,
+            pending_expiry: None,
             erased_token_count: 0,
             is_completion_confirmed: false,
             is_background: false,
@@ -168,11 +182,16 @@ impl State {
         self.has_expiry() && !self.is_deleted
     }
 
+    /// Store format 4 and earlier had one tombstone for deletions and expiries, which counts as a deletion.
+    pub fn is_deletion(&self) -> bool {
+        self.is_tombstone() && !self.is_revivable()
+    }
+
     pub fn has_expiry(&self) -> bool {
         self.is_expired || self.is_locally_expired
     }
 
-    /// Returns whether this is a tombstone that a copy of the same run would replace.
+    /// Returns whether this is a tombstone that a copy of the same run would replace, once it has no `pending_expiry`.
     pub fn is_restorable(&self) -> bool {
         self.is_locally_expired && !self.is_deleted
     }
@@ -184,6 +203,44 @@ impl State {
     /// Also clears `is_provisional`.
     pub fn set_run_count(&mut self, run_count: u32) {
         (self.run_count, self.is_provisional) = (run_count, false);
+    }
+
+    /// For the first write of a run. Restored disks and newer ones share no epoch, so their runs get different IDs.
+    pub fn choose_run_id(&mut self, epoch_id: EpochId) {
+        if self.next_run_id == 0 && self.get_run_count() > 0 {
+            self.next_run_id = (epoch_id as u32).max(1);
+        }
+    }
+
+    /// For the second write of a run.
+    pub fn count_run(&mut self) {
+        self.set_run_count(self.get_run_count() + 1);
+        let id = std::mem::take(&mut self.next_run_id);
+        self.add_run_ids((id != 0).then_some((self.run_count, id)).as_slice());
+    }
+
+    fn add_run_ids(&mut self, run_ids: &[(u32, u32)]) {
+        self.run_ids.extend(run_ids);
+        self.run_ids.sort_unstable();
+        self.run_ids.dedup();
+        self.run_ids.drain(..self.run_ids.len().saturating_sub(MAX_RUN_ID_COUNT));
+    }
+
+    /// Returns whether this expiry would erase a run of `other` that its own history lacks, as after a restore.
+    fn is_foreign_expiry(&self, other: &Self) -> bool {
+        let is_unknown = |run: &(u32, u32)| {
+            let may_be_dropped = self.run_ids.len() == MAX_RUN_ID_COUNT && *run < self.run_ids[0];
+            !may_be_dropped && !self.run_ids.contains(run) && self.run_ids.iter().any(|own_run| own_run.0 == run.0)
+        };
+        self.has_expiry() && !other.is_erased() && other.run_ids.iter().any(is_unknown)
+    }
+
+    /// Makes this a later run than each foreign expiry among `others`. It must precede a join with them.
+    fn outrank_foreign_expiries<'a>(mut self, others: impl IntoIterator<Item = &'a Self>) -> Self {
+        let run_counts =
+            others.into_iter().filter(|other| other.is_foreign_expiry(&self)).map(|other| other.run_count + 1);
+        self.run_count = run_counts.fold(self.run_count, u32::max);
+        self
     }
 
     /// Returns whether stale disks wrote this state. On current ones, `release_limit` is never below `released_count`.
@@ -241,14 +298,18 @@ impl State {
         let order = get_key(self).cmp(&get_key(other));
         let order = order.then_with(|| encode_tie_breaker(self).cmp(&encode_tie_breaker(other)));
         let order = order.then(other.erased_token_count.cmp(&self.erased_token_count));
+        let order = order.then(self.next_run_id.cmp(&other.next_run_id));
         let (mut joined, other) = if order.is_lt() { (other.clone(), self) } else { (self.clone(), other) };
         if matches!(joined.phase, Phase::Deleted | Phase::Marker(_)) {
             return joined;
         }
         if other.get_run_count() == joined.get_run_count() {
             joined.is_expired |= other.is_expired;
-            joined.is_locally_expired &= other.is_locally_expired;
+            joined.pending_expiry = joined.pending_expiry.max(other.pending_expiry).filter(|_| !joined.is_expired);
+            joined.is_locally_expired =
+                joined.is_locally_expired && other.is_locally_expired || joined.pending_expiry.is_some();
         }
+        joined.add_run_ids(&other.run_ids);
         joined.is_deleted |= other.is_deleted;
         joined.is_cancelling = joined.is_cancelled() || other.is_cancelled();
         joined.is_completion_confirmed |= other.is_completion_confirmed;
@@ -280,14 +341,20 @@ impl Summary {
 
     /// Joins the states first, since a pairwise join drops the tokens at a tombstone that a later copy may replace.
     pub fn join_all<'a>(copies: impl Iterator<Item = &'a Self> + Clone) -> Option<Self> {
-        let joined = copies.clone().cloned().reduce(|joined, copy| joined.join_with(&copy))?;
-        Some(joined.join_with(copies.max_by_key(|copy| copy.token_count)?))
+        let states = copies.clone().map(|copy| &copy.state);
+        let raised_states = states.clone().map(|state| state.clone().outrank_foreign_expiries(states.clone()));
+        let state =
+            raised_states.reduce(|joined, state| joined.join_with(&state))?.outrank_foreign_expiries(states.clone());
+        let longest_copy = copies.max_by_key(|copy| copy.token_count)?;
+        Some(Self {
+            id: longest_copy.id,
+            token_count: if state.is_erased() { 0 } else { longest_copy.token_count },
+            state,
+        })
     }
 
-    pub fn join_with(mut self, other: &Self) -> Self {
-        self.state = self.state.join_with(&other.state);
-        self.token_count = if self.state.is_erased() { 0 } else { self.token_count.max(other.token_count) };
-        self
+    pub fn join_with(self, other: &Self) -> Self {
+        Self::join_all([&self, other].into_iter()).expect("there are two copies")
     }
 }
 

@@ -7,9 +7,12 @@
 //! copied requests by an earlier, shorter retention.
 //!
 //! A node outside a group, or a group that may lack writes, can have missed a raise. Its **local expiry** erases only its
-//! own content: the tombstone keeps its age, and loses to a copy of the same run. Only a group that lacks no write confirms
-//! an expiry. Before its merge, it confirms those that are due by the longest retention that any member knows. After the
-//! merge it confirms those that no member could restore, so that a request that it does not serve never returns.
+//! own content: the tombstone keeps its age, and loses to a copy of the same run.
+//!
+//! Only a group that lacks no write confirms an expiry, in two writes. The first is a `PendingExpiry`, and the second sets
+//! `is_expired` once every member has the first. A merge completes a pending expiry, since an absent node may have its second
+//! write. But if a later epoch has served without it, no node has, and the merge withdraws it. A merge also expires the local
+//! expiries that are due by the longest retention that any member knows, and afterwards those that no member could restore.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +29,34 @@ const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Returns the time between two checks for expired requests.
 pub(crate) fn compute_expiry_interval(retention: Duration) -> Duration {
     (retention / 4).clamp(MIN_EXPIRY_INTERVAL, MAX_EXPIRY_INTERVAL)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PendingExpiry {
+    /// Of the latest epoch that has proposed it.
+    pub epoch_counter: u64,
+    /// `State::erased_token_count`, which a join may take from a copy with content.
+    pub token_count: u32,
+}
+
+impl State {
+    /// Turns a local expiry into the first write of the group's expiry.
+    pub fn propose_expiry(&mut self, epoch_counter: u64) {
+        let token_count = self.erased_token_count.max(self.pending_expiry.map_or(0, |pending| pending.token_count));
+        self.pending_expiry = self.pending_expiry.max(Some(PendingExpiry { epoch_counter, token_count }));
+    }
+
+    /// The inverse of `propose_expiry`. No join has this effect.
+    pub fn withdraw_expiry(&mut self) {
+        self.erased_token_count =
+            self.erased_token_count.max(self.pending_expiry.take().map_or(0, |pending| pending.token_count));
+    }
+
+    /// Every member must have synced `pending_expiry`.
+    pub fn confirm_expiry(&mut self) {
+        (self.is_expired, self.is_locally_expired, self.pending_expiry, self.erased_token_count) =
+            (true, false, None, 0);
+    }
 }
 
 /// The leading 64 bits are 0, so that a catch-up, which copies in the order of IDs, starts with these markers.
@@ -46,6 +77,11 @@ impl NodeRetentions {
     /// Returns 0 if no node has a marker.
     pub fn get_longest_ms(&self) -> u64 {
         self.0.values().filter_map(|&(_, retention_ms)| retention_ms).max().unwrap_or(0)
+    }
+
+    /// Returns the counter of the latest epoch that has written markers, which follows its merge and precedes its serving.
+    pub fn get_served_epoch_counter(&self) -> u64 {
+        self.0.values().map(|(version, _)| version.epoch_counter).max().unwrap_or(0)
     }
 
     /// Applies the settings of an epoch's members, and returns the markers to write. An unchanged setting gets a new

@@ -291,7 +291,7 @@ impl Leader {
             Operation::Interrupt | Operation::SaveResumingKey(_) => {
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }))
             }
-            Operation::Expire(_) => self.erase_request(id, self.epoch.get_expiry_kind()),
+            Operation::Expire(_) => self.expire_request(id),
             Operation::Delete => self.erase_request(id, Erasure::Deletion),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);

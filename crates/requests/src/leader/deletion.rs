@@ -24,6 +24,16 @@ impl Leader {
         self.start_write(vec![update], Vec::new());
     }
 
+    /// `start_second_write` confirms the expiry, unless the group may lack writes. See `crate::retention`.
+    pub(super) fn expire_request(&mut self, id: RequestId) {
+        let mut update = self.apply_erasure(id, Erasure::LocalExpiry);
+        if !self.epoch.may_lack_writes {
+            update.state.propose_expiry(self.epoch.counter);
+            self.get_entry(id).state = update.state.clone();
+        }
+        self.start_write(vec![update], Vec::new());
+    }
+
     /// Returns the update with the tombstone.
     pub(super) fn apply_erasure(&mut self, id: RequestId, erasure: Erasure) -> Update {
         let entry = self.get_entry(id);

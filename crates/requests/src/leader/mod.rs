@@ -483,13 +483,16 @@ impl Leader {
 
     /// Returns the update with the new phase and all unsaved tokens, and stops a request that no longer runs.
     fn apply_phase(&mut self, id: RequestId, phase: Phase) -> Update {
-        let (counter, kv_token_capacity) = (self.epoch.counter, self.groups.get_kv_token_capacity());
+        let (epoch, kv_token_capacity) = (self.epoch, self.groups.get_kv_token_capacity());
         let entry = self.get_entry(id);
         let was_stopped = !entry.state.is_running();
         entry.state.phase = phase;
         entry.state.is_cancelling = entry.state.is_cancelled();
         entry.state.release_limit = entry.compute_release_limit(kv_token_capacity);
-        entry.state.increment_version(counter);
+        entry.state.increment_version(epoch.counter);
+        if entry.state.is_running() && (was_stopped || entry.run_stage == RunStage::FirstWrite) {
+            entry.state.choose_run_id(epoch.id);
+        }
         let update = Update { keeps_age: was_stopped, ..entry.take_unsaved_update() };
         if !entry.state.is_running() {
             self.stop_generation(id);

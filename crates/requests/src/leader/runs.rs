@@ -43,7 +43,7 @@ impl Entry {
         }
         if self.run_stage == RunStage::FirstWrite {
             self.run_stage = RunStage::SecondWrite;
-            self.state.set_run_count(self.state.get_run_count() + 1);
+            self.state.count_run();
             return true;
         }
         if self.unconfirmed_write_count > 1 {
@@ -117,7 +117,7 @@ impl Leader {
         let mut expired_runs = std::mem::take(&mut self.formation.expired_runs);
         for Update { state, .. } in &mut expired_runs {
             state.phase = Phase::Failed(RequestError::Deleted);
-            state.set_run_count(state.get_run_count() + 1);
+            state.count_run();
             state.increment_version(epoch.counter);
         }
         self.formation.markers =
@@ -130,7 +130,11 @@ impl Leader {
     pub(super) fn start_second_write(&mut self, ids: &[RequestId]) -> bool {
         let (mut updates, markers) = (Vec::new(), std::mem::take(&mut self.formation.markers));
         for &id in ids {
-            if self.get_entry(id).prepare_second_write() {
+            let entry = self.get_entry(id);
+            if entry.state.pending_expiry.is_some() {
+                entry.state.confirm_expiry();
+                updates.push(Update::from_state(id, entry.state.clone()));
+            } else if entry.prepare_second_write() {
                 updates.push(self.apply_phase(id, self.entries[&id].state.phase.clone()));
             }
         }

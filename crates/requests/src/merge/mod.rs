@@ -17,7 +17,7 @@ use crate::api::RequestId;
 use crate::marker::Marker;
 use crate::message::{LEADER_RANK, ProtocolError};
 use crate::record::{Phase, Summary, Update};
-use crate::store::{BUCKET_COUNT, ReadRange, StoreCommand, StoreReply};
+use crate::store::{BUCKET_COUNT, ExpiryStep, ReadRange, StoreCommand, StoreReply};
 use crate::tombstone::Erasure;
 
 const ROUND_BUCKET_COUNT: usize = 32;
@@ -45,10 +45,7 @@ impl Repair {
 #[cfg_attr(test, derive(serde::Serialize))]
 enum Step {
     Digests,
-    /// `retention_ms` is `Some` before the repairs, and `None` after them.
-    ConfirmExpiries {
-        retention_ms: Option<u64>,
-    },
+    ConfirmExpiries(ExpiryStep),
     /// The first `List` after `Digests`, which may lead to an image copy.
     Sample {
         differing_bucket_count: usize,
@@ -73,7 +70,7 @@ pub(crate) struct Merge {
     counter: u64,
     expiry_kind: Erasure,
     /// The first `Digests` may lead to `Step::ConfirmExpiries`.
-    may_confirm_due_expiries: bool,
+    may_review_expiries: bool,
     /// A store has reported one in its latest `Digests`, and no confirmation has followed.
     has_unconfirmed_expiry: bool,
     /// While it is `Some`, it gets every reply.
@@ -101,7 +98,7 @@ impl Merge {
             rank_count,
             counter,
             expiry_kind,
-            may_confirm_due_expiries: expiry_kind == Erasure::Expiry,
+            may_review_expiries: true,
             has_unconfirmed_expiry: false,
             image_round: None,
             image_round_count: 0,
@@ -140,13 +137,13 @@ impl Merge {
         let mut replies = std::mem::take(&mut self.replies);
         match self.step {
             Step::Digests => {
-                let retention_ms = self.inspect_expiries(&replies)?;
-                if std::mem::take(&mut self.may_confirm_due_expiries) && self.has_unconfirmed_expiry {
-                    return Ok(self.start_confirmation(Some(retention_ms)));
+                let review_step = self.inspect_expiries(&replies)?;
+                if std::mem::take(&mut self.may_review_expiries) && self.has_unconfirmed_expiry {
+                    return Ok(self.start_confirmation(review_step));
                 }
                 self.compare_digests(replies)?;
             }
-            Step::ConfirmExpiries { retention_ms } => return self.continue_confirmation(retention_ms, replies),
+            Step::ConfirmExpiries(step) => return self.continue_confirmation(step, replies),
             Step::Sample { .. } | Step::List => self.compare_summaries(replies)?,
             Step::InstallImages => return Ok(self.request_digests()),
             Step::Read => return self.write_repairs(replies),
@@ -179,7 +176,7 @@ impl Merge {
         }
         if self.buckets.is_empty() {
             if std::mem::take(&mut self.has_unconfirmed_expiry) {
-                return self.start_confirmation(None);
+                return self.start_confirmation(self.create_erasure_step());
             }
             // A group lacks at most one node, so one of two running nodes was in the latest. A single one may have missed it.
             let ranks = std::mem::take(&mut self.damaged_ranks).into_iter().filter(|_| self.current_count < 2);

@@ -11,7 +11,6 @@ use crate::listing::RequestFilter;
 use crate::marker::EpochId;
 use crate::record::{Summary, Update};
 use crate::retention::NodeRetentions;
-use crate::tombstone::Erasure;
 use crate::usage::{Usage, UsageFilter};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,11 +68,9 @@ pub(crate) enum StoreCommand {
     PrepareLocalExpiry {
         retention_ms: u64,
     },
-    /// Applies `erasure` to one batch of the rows with `Row::has_unconfirmed_expiry`, except those that `retention_ms`
-    /// retains. Returns `NextId`.
+    /// Applies `step` to one batch of the rows with `Row::has_unconfirmed_expiry`. Returns `NextId`.
     ConfirmExpiries {
-        retention_ms: Option<u64>,
-        erasure: Erasure,
+        step: ExpiryStep,
         first_id: RequestId,
     },
     /// Returns `Tombstones` for the expired requests that `filter` selects in some buckets from `first_bucket` on.
@@ -91,6 +88,23 @@ pub(crate) enum StoreCommand {
     Image(ImageCommand),
     #[cfg(test)]
     Panic,
+}
+
+/// See `crate::retention`. Every member completes a step before the next one starts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum ExpiryStep {
+    /// Before the repairs. Proposes the expiries that are pending since `served_epoch_counter` or later, and those that are
+    /// due by `retention_ms`. Withdraws the other pending ones.
+    Review {
+        epoch_counter: u64,
+        served_epoch_counter: u64,
+        retention_ms: Option<u64>,
+    },
+    /// After the repairs. Erases the copies that lack a part of their output. With `epoch_counter`, it proposes every expiry.
+    Erase {
+        epoch_counter: Option<u64>,
+    },
+    Confirm,
 }
 
 /// Copies a whole database file to another node. The worker executes these, since they replace the store.
@@ -140,6 +154,8 @@ pub(crate) enum StoreReply {
         retention_ms: u64,
         /// The longest retention in the store's markers.
         saved_retention_ms: u64,
+        /// See `NodeRetentions::get_served_epoch_counter`.
+        served_epoch_counter: u64,
         has_unconfirmed_expiry: bool,
     },
     /// If `is_erased` is false, `RequireReadableFiles` would fail, and the command had no effect.

@@ -2,7 +2,7 @@
 
 use super::lookup::LookupKey;
 use super::row::ExpiryTimes;
-use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, Row, Store, StoreReply, StoreResult};
+use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, ExpiryStep, Row, Store, StoreReply, StoreResult};
 use crate::api::RequestId;
 use crate::listing::RequestFilter;
 use crate::record::{State, Summary, Update};
@@ -52,31 +52,43 @@ impl<D: Database> Store<D> {
     }
 
     /// Executes `StoreCommand::ConfirmExpiries`, and returns the `first_id` of the next batch.
-    pub(super) fn confirm_expiries(
-        &mut self,
-        retention_ms: Option<u64>,
-        erasure: Erasure,
-        first_id: RequestId,
-    ) -> StoreResult<Option<RequestId>> {
+    pub(super) fn confirm_expiries(&mut self, step: ExpiryStep, first_id: RequestId) -> StoreResult<Option<RequestId>> {
         let mut ids = self.index.unconfirmed_expiry_ids.range(first_id..).copied();
         let (batch_ids, next_id) = (Vec::from_iter(ids.by_ref().take(CONFIRMATION_BATCH_SIZE)), ids.next());
         for id in batch_ids {
             let row = self.read_row(id)?.expect("a bucket that matches its digest has each indexed expiry");
-            if retention_ms.is_some_and(|retention_ms| row.is_retained(self.metadata.clock_ms, retention_ms)) {
-                continue;
+            match step {
+                ExpiryStep::Review { epoch_counter, served_epoch_counter, retention_ms } => {
+                    let pending_counter = row.summary.state.pending_expiry.map(|pending| pending.epoch_counter);
+                    let is_due =
+                        retention_ms.is_some_and(|retention_ms| !row.is_retained(self.metadata.clock_ms, retention_ms));
+                    if is_due || pending_counter >= Some(served_epoch_counter) {
+                        self.erase_locally(row.summary, Some(epoch_counter))?;
+                    } else if pending_counter.is_some() {
+                        let mut new_row = row.clone();
+                        new_row.summary.state.withdraw_expiry();
+                        self.save_row(Some(&row), &new_row)?;
+                    }
+                }
+                ExpiryStep::Erase { epoch_counter } => self.erase_locally(row.summary, epoch_counter)?,
+                ExpiryStep::Confirm => {
+                    let mut state = row.summary.state;
+                    state.confirm_expiry();
+                    self.apply_update(&Update::from_state(id, state))?;
+                }
             }
-            let update = if !row.summary.state.is_erased() {
-                self.create_tombstone(row.summary, erasure)?
-            } else if erasure == Erasure::Expiry {
-                let state =
-                    State { is_expired: true, is_locally_expired: false, erased_token_count: 0, ..row.summary.state };
-                Update::from_state(id, state)
-            } else {
-                continue;
-            };
-            self.apply_update(&update)?;
         }
         Ok(next_id)
+    }
+
+    /// Makes the record a local expiry, and proposes that if there is an `epoch_counter`.
+    fn erase_locally(&mut self, summary: Summary, epoch_counter: Option<u64>) -> StoreResult<()> {
+        let mut update = match summary.state.is_erased() {
+            true => Update::from_state(summary.id, summary.state),
+            false => self.create_tombstone(summary, Erasure::LocalExpiry)?,
+        };
+        epoch_counter.into_iter().for_each(|counter| update.state.propose_expiry(counter));
+        self.apply_update(&update)
     }
 
     pub(super) fn prepare_tombstone_deletion(

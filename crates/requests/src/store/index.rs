@@ -25,8 +25,8 @@ pub(super) struct RowIndex {
     pub(super) unfinished_ids: BTreeSet<RequestId>,
     /// See `Row::has_unconfirmed_expiry`.
     pub(super) unconfirmed_expiry_ids: BTreeSet<RequestId>,
-    /// The XOR of `hash_id` of all tombstones.
-    pub(super) tombstone_checksum: u64,
+    /// The XOR of `hash_id` of all rows with `State::is_deletion`.
+    pub(super) deletion_checksum: u64,
     pub(super) markers: MarkerIndex,
     pub(super) usage_totals: UsageTotals,
     /// By bucket.
@@ -34,9 +34,9 @@ pub(super) struct RowIndex {
 }
 
 impl RowIndex {
-    fn toggle_tombstone(&mut self, row: &Row) {
-        if row.summary.state.is_tombstone() {
-            self.tombstone_checksum ^= hash_id(row.summary.id);
+    fn toggle_deletion(&mut self, row: &Row) {
+        if row.summary.state.is_deletion() {
+            self.deletion_checksum ^= hash_id(row.summary.id);
         }
     }
 
@@ -44,7 +44,7 @@ impl RowIndex {
         let (id, bucket) = (row.summary.id, get_bucket(row.summary.id));
         self.digests[bucket] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
-        self.toggle_tombstone(row);
+        self.toggle_deletion(row);
         row.get_usage().into_iter().for_each(|usage| self.usage_totals.update_total(usage, u64::wrapping_add));
         if row.summary.state.is_running() {
             self.running_ids.insert(id);
@@ -67,7 +67,7 @@ impl RowIndex {
     pub(super) fn remove_row(&mut self, row: &Row) {
         self.digests[get_bucket(row.summary.id)] ^= hash_summary(&row.summary);
         self.lookup_digests.toggle_row(row);
-        self.toggle_tombstone(row);
+        self.toggle_deletion(row);
         self.running_ids.remove(&row.summary.id);
         self.unfinished_ids.remove(&row.summary.id);
         self.unconfirmed_expiry_ids.remove(&row.summary.id);

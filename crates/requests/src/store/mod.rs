@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::command::{ImageCommand, ReadRange, StoreCommand, StoreReply};
+pub(crate) use self::command::{ExpiryStep, ImageCommand, ReadRange, StoreCommand, StoreReply};
 use self::index::RowIndex;
 use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_state_keys};
 use self::markers::MarkerIndex;
@@ -173,7 +173,7 @@ impl<D: Database> Store<D> {
             running_ids: BTreeSet::new(),
             unfinished_ids: BTreeSet::new(),
             unconfirmed_expiry_ids: BTreeSet::new(),
-            tombstone_checksum: 0,
+            deletion_checksum: 0,
             markers: MarkerIndex::default(),
             usage_totals: UsageTotals::default(),
             earliest_times: BTreeMap::new(),
@@ -260,6 +260,7 @@ impl<D: Database> Store<D> {
                 return Ok(StoreReply::Digests {
                     retention_ms: 0,
                     saved_retention_ms: self.index.markers.retentions.get_longest_ms(),
+                    served_epoch_counter: self.index.markers.retentions.get_served_epoch_counter(),
                     has_unconfirmed_expiry: !self.index.unconfirmed_expiry_ids.is_empty(),
                     digests: self.index.digests.clone(),
                     file_byte_count,
@@ -297,8 +298,8 @@ impl<D: Database> Store<D> {
             StoreCommand::PrepareLocalExpiry { retention_ms } => {
                 return self.prepare_local_expiry(*retention_ms).map(StoreReply::Records);
             }
-            &StoreCommand::ConfirmExpiries { retention_ms, erasure, first_id } => {
-                return self.confirm_expiries(retention_ms, erasure, first_id).map(StoreReply::NextId);
+            &StoreCommand::ConfirmExpiries { step, first_id } => {
+                return self.confirm_expiries(step, first_id).map(StoreReply::NextId);
             }
             StoreCommand::PrepareTombstoneDeletion { filter, first_bucket } => {
                 return self.prepare_tombstone_deletion(filter, *first_bucket);
@@ -374,7 +375,15 @@ impl<D: Database> Store<D> {
         let previous = if update.body.is_some() { self.database.read_row(id)? } else { self.read_row(id)? };
         let previous_summary = previous.as_ref().map(|row| &row.summary);
         let stored_count = previous_summary.map_or(0, |summary| summary.token_count);
-        let summary = update.apply_to_summary(previous_summary);
+        let summary = match update.state.pending_expiry.filter(|_| update.state.is_restorable()) {
+            // See `ExpiryStep::Review`.
+            Some(pending) if pending.epoch_counter < self.index.markers.retentions.get_served_epoch_counter() => {
+                let mut update = update.clone();
+                update.state.withdraw_expiry();
+                update.apply_to_summary(previous_summary)
+            }
+            _ => update.apply_to_summary(previous_summary),
+        };
         if previous_summary == Some(&summary) {
             return Ok(());
         }

@@ -1,13 +1,15 @@
 //! Decides when a quarantined file is erased. Its damaged part may hold the only copy of a record, or deleted text.
 //!
-//! A merge erases the file if the store has each of its records. Otherwise the next deletion or expiry does, or the end of
-//! the retention. No rule depends on whether another node's store is current, since a restored disk can look so.
+//! A merge erases the file if the store has each of its records. Otherwise the next deletion does, or the end of the
+//! retention, and an expiry overwrites only its own request there. No rule depends on whether another node's store is current,
+//! since a restored disk can look so.
 //!
 //! A read error may be transient. Unreadable blocks are retried for as long as the file exists, and nothing erases it
 //! before they have been unreadable for `READ_TIMEOUT`. See journal/damaged-files.md.
 
 mod retry;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -21,9 +23,11 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::retry::RETRY_INTERVAL;
 use self::retry::{RetryResult, start_retries};
 use super::files::{BLOCK_BYTE_COUNT, StoreFiles, get_partial_state_path, is_corrupt_database, open_private_file};
-use super::salvage::{SalvageReport, SourceFile, erase_deleted_frames, is_any_block_readable, salvage_records};
+use super::salvage::{SalvageReport, SourceFile, erase_frames, is_any_block_readable, salvage_records};
 use super::sqlite::{SqliteDatabase, read_format_versions};
-use super::{Store, StoreError, StoreResult};
+use super::{Database, Store, StoreError, StoreResult};
+use crate::api::RequestId;
+use crate::record::Update;
 
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -47,7 +51,7 @@ struct PartialState {
     skips_salvage: bool,
     /// The store has completed a merge since the file was quarantined.
     is_merged: bool,
-    /// The store has taken a deletion or an expiry, so the file is erased as soon as `READ_TIMEOUT` allows.
+    /// The store has taken a deletion, or the retention has ended, so the file is erased as soon as `READ_TIMEOUT` allows.
     is_erasure_due: bool,
 }
 
@@ -101,6 +105,8 @@ struct QuarantinedFile {
     has_timed_out: bool,
     /// A block has become readable since the last salvage.
     needs_salvage: bool,
+    /// The keys of `SalvageReport::part_locations` for which the store may have a tombstone.
+    unchecked_ids: BTreeSet<RequestId>,
 }
 
 impl QuarantinedFile {
@@ -114,6 +120,7 @@ impl QuarantinedFile {
             retry_results: None,
             has_timed_out: false,
             needs_salvage: false,
+            unchecked_ids: BTreeSet::new(),
         };
         file.salvage_records(store, record_progress)?;
         // A read error may have begun at the end of the salvage.
@@ -151,6 +158,7 @@ impl QuarantinedFile {
                  its -wal file if another node has its own store"
             );
         })?;
+        self.schedule_full_check();
         let blocks = Vec::from_iter(self.report.unreadable_blocks.iter().copied());
         let needs_backoff = self.needs_salvage && self.has_timed_out;
         let delay = if needs_backoff { SALVAGE_BACKOFF_FACTOR * started_at.elapsed() } else { Duration::ZERO };
@@ -163,6 +171,37 @@ impl QuarantinedFile {
         };
         self.retry_results = needs_retries.then(|| start_retries(retry_reads, delay)).transpose()?;
         self.needs_salvage = false;
+        Ok(())
+    }
+
+    fn schedule_full_check(&mut self) {
+        self.unchecked_ids = self.report.part_locations.keys().copied().collect();
+    }
+
+    /// Overwrites the text of the requests that `store` has as tombstones. Other frames stay, since a later salvage may need
+    /// them to complete a record. So does an expired request's text for `READ_TIMEOUT`, since a block may hide a later run.
+    fn erase_tombstone_text(
+        &mut self,
+        store: &mut Store<SqliteDatabase>,
+        record_progress: &dyn Fn(),
+    ) -> StoreResult<()> {
+        let (mut erased_ids, mut delayed_ids) = (Vec::new(), BTreeSet::new());
+        for &id in &self.unchecked_ids {
+            match store.database.read_row(id)?.map(|row| row.summary.state) {
+                Some(state) if state.is_revivable() && self.is_within_read_timeout() => delayed_ids.extend([id]),
+                Some(state) if state.is_tombstone() => erased_ids.push(id),
+                _ => {}
+            }
+        }
+        if !erased_ids.is_empty() {
+            erase_frames(
+                &self.path,
+                erased_ids.iter().flat_map(|id| &self.report.part_locations[id]),
+                record_progress,
+            )?;
+        }
+        erased_ids.iter().for_each(|id| drop(self.report.part_locations.remove(id)));
+        self.unchecked_ids = delayed_ids;
         Ok(())
     }
 
@@ -271,20 +310,38 @@ impl Quarantine {
         }
         self.erase_due_files(record_progress)?;
         for file in &mut self.files {
-            // The merge may have brought a deletion that was confirmed while this node was absent.
-            if file.state.is_erasure_due {
-                erase_deleted_frames(&file.path, store, record_progress)?;
-            }
             file.save_state()?;
             tracing::error!(
                 file = %file.path.display(),
-                "keeping a request store that cannot be read in full, until the next deletion or expiry"
+                "keeping a request store that cannot be read in full, until the next deletion or the end of the retention"
             );
         }
         Ok(self.store_files.remove_loss_marker()?)
     }
 
-    /// Call it before a deletion or an expiry. Erases every file, at once or at the end of its `READ_TIMEOUT`.
+    /// Makes the next `erase_tombstone_text` examine the tombstones among `updates`.
+    pub fn add_tombstones(&mut self, updates: &[Update]) {
+        for QuarantinedFile { report, unchecked_ids, .. } in &mut self.files {
+            let ids = updates.iter().filter(|update| update.state.is_tombstone()).map(|update| update.id);
+            unchecked_ids.extend(ids.filter(|id| report.part_locations.contains_key(id)));
+        }
+    }
+
+    /// Makes the next `erase_tombstone_text` examine every request.
+    pub fn schedule_full_check(&mut self) {
+        self.files.iter_mut().for_each(QuarantinedFile::schedule_full_check);
+    }
+
+    /// Call it after each commit of `store`.
+    pub fn erase_tombstone_text(
+        &mut self,
+        store: &mut Store<SqliteDatabase>,
+        record_progress: &dyn Fn(),
+    ) -> StoreResult<()> {
+        self.files.iter_mut().try_for_each(|file| file.erase_tombstone_text(store, record_progress))
+    }
+
+    /// Call it before a deletion. Erases every file, at once or at the end of its `READ_TIMEOUT`.
     pub fn request_erasure(&mut self, record_progress: &dyn Fn()) -> StoreResult<()> {
         self.erase_expired_files(Duration::ZERO, record_progress)
     }

@@ -48,8 +48,10 @@ pub struct SalvageReport {
     /// The file has no record besides those that were copied and `lost_ids`.
     pub has_found_all_ids: bool,
     pub unreadable_blocks: BTreeSet<BlockLocation>,
-    /// The file has text of a request that the store has as a tombstone.
+    /// The file has text of a request that the store has as deleted.
     pub has_erased_text: bool,
+    /// (index in the result of `open_files`, range) of each frame with client text. Formats 1 and 2 have no frames.
+    pub part_locations: BTreeMap<RequestId, Vec<(usize, Range<u64>)>>,
 }
 
 impl SalvageReport {
@@ -262,6 +264,14 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             {
                 salvage.advance_clock_to_row(&row);
             }
+            if kind.is_part() {
+                salvage
+                    .report
+                    .part_locations
+                    .entry(frame.get_id())
+                    .or_default()
+                    .push((file_index, location.range.clone()));
+            }
             corrected_count += usize::from(location.payload_offset.is_none());
             let payload = match location.payload_offset {
                 _ if kind == FrameKind::Metadata => return metadata_payloads.push(payload.to_vec()),
@@ -327,7 +337,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         }
         salvage.add_record(id, rows, content)?;
         salvage.report.has_erased_text |=
-            has_text && salvage.store.database.read_row(id)?.is_some_and(|row| row.summary.state.is_tombstone());
+            has_text && salvage.store.database.read_row(id)?.is_some_and(|row| row.summary.state.is_deletion());
     }
     // A power loss tears the first write of a submission, whose parts and provisional row may each be missing.
     let is_commit_without = |ids: &[RequestId]| saved_checksums.contains(&id_checksum.wrapping_sub(sum_id_hashes(ids)));
@@ -373,38 +383,16 @@ pub fn is_any_block_readable(path: &Path, blocks: &[BlockLocation]) -> bool {
     })
 }
 
-/// Overwrites the text of the records that `store` has as deleted, in a file that cannot be erased yet. Other frames stay,
-/// since a later salvage may need them to complete a record. It has no effect on formats 1 and 2.
-pub fn erase_deleted_frames(
+/// Takes values of `SalvageReport::part_locations`, and syncs the files.
+pub fn erase_frames<'a>(
     path: &Path,
-    store: &mut Store<SqliteDatabase>,
+    locations: impl Iterator<Item = &'a (usize, Range<u64>)>,
     record_progress: &dyn Fn(),
-) -> StoreResult<()> {
+) -> io::Result<()> {
     let files = open_files(path)?;
-    if !has_frames(&files, &mut SalvageReport::default(), record_progress)? {
-        return Ok(());
+    for (file, range) in locations.filter_map(|(file_index, range)| Some((files.get(*file_index)?, range))) {
+        file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start)?;
+        record_progress();
     }
-    for file in files {
-        let (mut frames, mut deleted_ids) = (Vec::new(), BTreeSet::new());
-        scan_frames(DamagedFileReader::new(&file, file.metadata()?.len()), record_progress, |frame, location| {
-            // Rows hold no client text, and let a later salvage account for their records.
-            if frame.kind.is_part() {
-                frames.push((frame.get_id(), location.range));
-            }
-        })?;
-        for (id, range) in frames {
-            if deleted_ids.contains(&id)
-                || store
-                    .database
-                    .read_row(id)?
-                    .is_some_and(|row| row.summary.state.is_erased() && !row.summary.state.is_revivable())
-            {
-                deleted_ids.insert(id);
-                file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start)?;
-                record_progress();
-            }
-        }
-        file.sync_data()?;
-    }
-    Ok(())
+    files.iter().try_for_each(|file| file.sync_data())
 }

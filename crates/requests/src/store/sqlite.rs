@@ -44,7 +44,7 @@ use crate::api::{RequestId, Token};
 use crate::record::Body;
 
 /// Covers the schema, the frames, and the meaning of the names in `stored`.
-pub const STORE_FORMAT_VERSION: u32 = 5;
+pub const STORE_FORMAT_VERSION: u32 = 6;
 
 /// The first format with `SCHEMA`.
 const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;

@@ -1,4 +1,4 @@
-//! Upgrades a store of format 3 or 4 in place. Each step is idempotent, so the next start completes an interrupted upgrade.
+//! Upgrades a store of formats 3 to 5 in place. Each step is idempotent, so the next start completes an interrupted upgrade.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -53,7 +53,7 @@ impl Store<SqliteDatabase> {
         Ok(request.metadata.call_idempotency.is_some().then(|| Body { request: Arc::new(request), ..*body }))
     }
 
-    /// Each field that format 5 adds has a default, so no row of format 4 is rewritten.
+    /// Each field that formats 5 and 6 add has a default, so no row of format 4 or 5 is rewritten.
     pub(super) fn upgrade_format(&mut self, saved_version: u32) -> StoreResult<()> {
         if saved_version == 3 {
             self.upgrade_format_3()?;

@@ -246,7 +246,9 @@ impl StoreWorker {
                     reply = StoreReply::QuarantinedFiles { is_erased: self.quarantine.is_empty() };
                 }
                 StoreCommand::Write(updates) if updates.iter().any(|update| update.state.is_tombstone()) => {
-                    self.quarantine.request_erasure(record_progress)?;
+                    if updates.iter().any(|update| update.state.is_deletion()) {
+                        self.quarantine.request_erasure(record_progress)?;
+                    }
                     reply = store.execute_command(command)?;
                 }
                 StoreCommand::FinishMerge => {
@@ -288,10 +290,18 @@ impl StoreWorker {
             self.counters.reusable_byte_count.store(store.database.get_reusable_byte_count()?, Ordering::Relaxed);
         }
         for command in commands {
-            if let StoreCommand::Write(updates) = command {
-                self.token_log.erase_saved_runs(store.select_saved_updates(updates)?)?;
+            match command {
+                StoreCommand::Write(updates) => {
+                    self.token_log.erase_saved_runs(store.select_saved_updates(updates)?)?;
+                    self.quarantine.add_tombstones(updates);
+                }
+                StoreCommand::Image(ImageCommand::Install) | StoreCommand::FinishMerge => {
+                    self.quarantine.schedule_full_check()
+                }
+                _ => {}
             }
         }
+        self.quarantine.erase_tombstone_text(&mut store, record_progress)?;
         if !self.may_have_hidden_records() {
             self.token_log.erase_kept_runs()?;
         }
@@ -393,7 +403,7 @@ impl StoreWorker {
             }
         };
         self.commit_store(&mut store)?;
-        if image.index.tombstone_checksum != store.index.tombstone_checksum {
+        if image.index.deletion_checksum != store.index.deletion_checksum {
             self.quarantine.request_erasure(&|| self.counters.record_progress())?;
         }
         self.expected_digests.push(image.compute_digest());

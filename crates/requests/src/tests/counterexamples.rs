@@ -260,3 +260,17 @@ fn restored_disks_answer_503_for_an_expired_request_whose_later_run_the_absent_n
     assert_eq!(system.read_request(&[B, C]), Err(RequestError::Unavailable));
     system.assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
 }
+
+/// Rule 14. The last disk to return has the run of the restored ones, which the later expiry covers.
+#[test]
+fn expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk() {
+    let backup = create_interrupted_request();
+    let mut system = backup.sync_run_count(&[A, B], COMPLETE).restore_disks(&backup, A);
+    for _ in 0..4 {
+        system = system.run_epoch(&[B, C], INTERRUPT);
+        let mut expired_system = system.run_epoch(&[B, C], Action::Expire).run_epoch(&[B, C, A], Action::Read);
+        assert_eq!(expired_system.read_request(&[A, B]), Ok((RequestStatus::Running, 0)));
+        let mut system = system.run_epoch(&[A, B], COMPLETE).run_epoch(&[A, B], Action::Expire);
+        assert_eq!(system.read_request(&[A, B, C]), Err(RequestError::NotFound));
+    }
+}

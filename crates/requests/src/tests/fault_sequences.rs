@@ -10,6 +10,7 @@ use super::history::{Action, System, get_request_id, get_summary, list_raised_ma
 use crate::marker::Marker;
 use crate::options::RequestOptions;
 use crate::record::{Phase, State, Version, encode_value};
+use crate::store::memory::Disk;
 
 const MAX_TOKEN_COUNT: u32 = 2;
 const PAIRS: [[usize; 2]; 3] = [[0, 1], [1, 2], [2, 0]];
@@ -20,10 +21,21 @@ const CLIENT_ACTIONS: &[Action] =
 const RETENTION_ACTIONS: &[Action] = &[Action::RaiseRetention, Action::LowerRetention];
 
 /// Equal for two systems that differ only in the order of their nodes, their crash histories, the gaps between their
-/// versions, and the markers that cannot reject the request.
+/// versions, the values of their run IDs, and the markers that cannot reject the request.
 fn compute_fingerprint(system: &System) -> blake3::Hash {
     let states = ALL_NODES.iter().filter_map(|&node| system.get_state(node));
     let versions: BTreeSet<_> = states.clone().map(|state| state.version).collect();
+    let run_ids = states.clone().flat_map(|state| state.run_ids.iter().map(|run| run.1).chain([state.next_run_id]));
+    let run_ids: BTreeSet<_> = run_ids.chain([0]).collect();
+    let get_run_index = |id: u32| run_ids.range(..id).count() as u32;
+    let get_served_counter = |disk: &Disk| {
+        let states = disk.rows.values().map(|row| &row.summary.state);
+        let markers = states.filter(|state| matches!(state.phase, Phase::Marker(Marker::Retention { .. })));
+        markers.map(|state| state.version.epoch_counter).max()
+    };
+    let pending_counters: BTreeSet<_> =
+        states.clone().filter_map(|state| Some(state.pending_expiry?.epoch_counter)).collect();
+    let count_earlier_expiries = |counter: u64| pending_counters.range(..counter).count() as u64;
     let body = system.disks.iter().find_map(|disk| disk.bodies.get(&get_request_id()));
     let epoch_id =
         body.filter(|_| states.clone().any(|state| state.is_provisional)).map_or(u64::MAX, |body| body.epoch_id);
@@ -36,7 +48,18 @@ fn compute_fingerprint(system: &System) -> blake3::Hash {
                 Phase::Running(_) => Phase::Running(Default::default()),
                 phase => phase.clone(),
             };
-            (State { version, phase, cached_token_count: None, ..summary.state.clone() }, summary.token_count)
+            let mut state = State { version, phase, cached_token_count: None, ..summary.state.clone() };
+            state
+                .run_ids
+                .iter_mut()
+                .map(|run| &mut run.1)
+                .chain([&mut state.next_run_id])
+                .for_each(|id| *id = get_run_index(*id));
+            state
+                .pending_expiry
+                .iter_mut()
+                .for_each(|pending| pending.epoch_counter = count_earlier_expiries(pending.epoch_counter));
+            (state, summary.token_count)
         });
         let age_ms = disk.rows.get(&get_request_id()).and_then(|row| Some(disk.metadata.clock_ms - row.ended_at_ms?));
         let is_due = age_ms >= Some(RequestOptions::default().get_retention_ms() as i64);
@@ -46,7 +69,12 @@ fn compute_fingerprint(system: &System) -> blake3::Hash {
         let later_count = versions.iter().filter(|version| version.epoch_counter > disk.metadata.epoch_counter).count();
         let raised_markers = list_raised_markers(disk);
         let has_own_marker = raised_markers.contains(&format!("node-{node}").as_str());
-        let retention = (system.are_raised[node], raised_markers.len(), has_own_marker);
+        let retention = (
+            system.are_raised[node],
+            raised_markers.len(),
+            has_own_marker,
+            get_served_counter(disk).map(count_earlier_expiries),
+        );
         encode_value(&(record, is_due, has_later_marker, retention, system.are_restored[node].then_some(later_count)))
     });
     nodes.sort();

@@ -80,8 +80,6 @@ pub struct History {
     has_stopped: bool,
     /// The retention has elapsed since such a stop.
     is_retention_over: bool,
-    /// A group without a raised retention, or without a copy of the request, has begun to form since then.
-    may_have_group_expiry: bool,
     /// A group with a raised retention has served the request, and no lowering or run on restored disks has followed.
     is_retained: bool,
     is_erasure_visible: bool,
@@ -95,7 +93,7 @@ pub struct History {
     /// A final state has reported this, since no group could generate its tokens again. A merge may then add delivered ones.
     may_have_lost_tokens: bool,
     pub has_restore: bool,
-    /// An acknowledged run follows the backup, and the restored disks have started none.
+    /// An acknowledged run follows the backup.
     has_run_after_backup: bool,
 }
 
@@ -298,7 +296,7 @@ impl System {
         let history = &mut self.history;
         history.is_acknowledged = true;
         if status.is_generating() {
-            (history.has_stopped, history.is_retention_over, history.may_have_group_expiry) = (false, false, false);
+            (history.has_stopped, history.is_retention_over) = (false, false);
         } else if !matches!(status, RequestStatus::Interrupted { .. }) {
             history.final_output.get_or_insert((status, token_count));
         }
@@ -354,14 +352,7 @@ impl Epoch<'_> {
         self.members.iter().any(|&node| self.system.are_raised[node])
     }
 
-    fn record_possible_expiry(&mut self) {
-        let has_content = self.members.iter().any(|&node| !self.system.disks[node].bodies.is_empty());
-        let can_retain = has_content && self.has_raised_member();
-        self.system.history.may_have_group_expiry |= self.system.history.permits_expiry() && !can_retain;
-    }
-
     fn run_action(&mut self) {
-        self.record_possible_expiry();
         self.group.start_epoch();
         self.deliver_all();
         let request = create_counted_request(self.system.max_token_count);
@@ -375,7 +366,6 @@ impl Epoch<'_> {
         };
         if self.action == Action::Expire {
             self.system.record_elapsed_retention(self.members[0]);
-            self.record_possible_expiry();
             self.group.advance_clock(RequestOptions::default().retention);
             self.deliver_all();
         }
@@ -450,12 +440,10 @@ impl Epoch<'_> {
                     let is_serving = self.group.machines[0].clients.is_serving();
                     let is_stopped = get_summary(disk).is_some_and(|summary| !summary.state.is_running());
                     self.system.history.has_stopped |= is_new_state && is_serving && is_stopped;
-                    // Two histories that both count a run can reach equal counts, which no join can order.
+                    // Those disks have missed the raise, and expire their own run by their retention.
                     let get_run_count = |disk| get_summary(disk).map(|summary| summary.state.get_run_count());
-                    let is_concurrent_run =
-                        self.group.may_lack_writes && get_run_count(disk) > get_run_count(previous_disk);
-                    self.system.history.has_run_after_backup &= !is_concurrent_run;
-                    self.system.history.is_retained &= !is_concurrent_run;
+                    self.system.history.is_retained &=
+                        !(self.group.may_lack_writes && get_run_count(disk) > get_run_count(previous_disk));
                     self.system.are_restored[node] &= self.group.may_lack_writes;
                     has_changed = true;
                 }
@@ -502,9 +490,7 @@ impl Epoch<'_> {
             system.check_promise(is_proven, "restored disks answer 404 for a request that the absent node may have");
         } else if !system.history.has_restore {
             system.record_answer();
-            let has_synced_group_expiry = system.history.may_have_group_expiry
-                && system.disks.iter().filter_map(get_summary).any(|summary| summary.state.is_expired);
-            system.history.is_retained |= has_raised_member && system.last_answer.is_ok() && !has_synced_group_expiry;
+            system.history.is_retained |= has_raised_member && system.last_answer.is_ok();
         }
     }
 }

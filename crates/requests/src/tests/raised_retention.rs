@@ -97,31 +97,35 @@ fn copy_without_the_whole_output_restores_no_request() {
     system.assert_answer(&[B, C], EXPIRED);
 }
 
-/// A limit in journal/group-retention.md.
 #[test]
-fn run_on_restored_disks_expires_by_the_retention_of_those_disks() {
+fn expiry_of_a_run_on_restored_disks_erases_no_run_of_the_newer_disk() {
     let backup = create_running_request();
     let system = backup.run_epoch(&[A, B], Action::RaiseRetention).restore_disks(&backup, A);
-    system.run_epoch(&[B, C], COMPLETE).run_epoch(&[B, C], Action::Expire).assert_answer(&[A, B], EXPIRED);
+    let system = system.run_epoch(&[B, C], COMPLETE).run_epoch(&[B, C], Action::Expire);
+    system.assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
 }
 
-/// A limit in journal/group-retention.md.
+/// Each state of an epoch is a power loss, and the others then raise the retention.
 #[test]
-fn expiry_that_a_group_began_before_the_raise_takes_effect() {
-    let system = create_completed_request().sync_on_first_member(&[A, B], Action::Expire, |state| state.is_expired);
-    let mut system = system.run_epoch(&[B, C], Action::RaiseRetention);
-    assert_eq!(system.read_request(&[B, C]), RETAINED);
-    system.assert_answer(&[A, B], EXPIRED);
-}
-
-/// The same limit, for a group in which no member has a copy.
-#[test]
-fn confirmation_that_a_group_began_before_the_raise_takes_effect() {
-    let system = create_completed_request().expire_locally(A).expire_locally(B);
-    let system = system.sync_on_first_member(&[A, B], Action::RaiseRetention, |state| state.is_expired);
-    let mut system = system.run_epoch(&[B, C], Action::RaiseRetention);
-    assert_eq!(system.read_request(&[B, C]), RETAINED);
-    system.assert_answer(&[A, B], EXPIRED);
+fn return_of_a_node_with_a_partial_expiry_changes_no_answer_after_a_raise() {
+    let system = create_completed_request();
+    let histories = [
+        system.list_epoch_states(&[A, B], Action::Expire),
+        system.list_epoch_states(&[A, B, C], Action::Expire),
+        system.clone().expire_locally(A).list_epoch_states(&[A, B], Action::Read),
+        system.expire_locally(A).expire_locally(B).list_epoch_states(&[A, B], Action::RaiseRetention),
+    ];
+    for states in histories {
+        let mut retained_count = 0;
+        for state in states {
+            let mut system = state.run_epoch(&[B, C], Action::RaiseRetention);
+            let answer = system.read_request(&[B, C]);
+            retained_count += usize::from(answer == RETAINED && system.disks[A].bodies.is_empty());
+            system.clone().copy_records(B, A, false).copy_records(B, A, true).assert_answer(&[A, C], answer.clone());
+            system.assert_answer(&[A, B], answer);
+        }
+        assert!(retained_count > 0, "no group has served a request that only the absent node has erased");
+    }
 }
 
 #[test]

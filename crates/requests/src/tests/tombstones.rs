@@ -228,6 +228,8 @@ fn join_of_states_is_commutative_and_associative() {
             is_cancelling: has_flag(3),
             is_completion_confirmed: has_flag(4),
             is_background: has_flag(5),
+            run_ids: Vec::from_iter(has_flag(12).then(|| (2, get_value(13)))),
+            next_run_id: get_value(14),
             resuming_key: has_flag(10).then(|| crate::ResumingKey { name: "portal".into(), generation: get_value(11) }),
             is_provisional: has_flag(6) && get_value(0) == 1,
             ..State::new(
@@ -241,7 +243,9 @@ fn join_of_states_is_commutative_and_associative() {
             2 | 3 => create_tombstone(&Update { state, ..record.clone() }, Erasure::Expiry).state,
             4 | 5 => {
                 let state = create_tombstone(&Update { state, ..record.clone() }, Erasure::LocalExpiry).state;
-                State { erased_token_count: get_value(12), is_deleted: has_flag(13), ..state }
+                let mut state = State { erased_token_count: get_value(12), is_deleted: has_flag(13), ..state };
+                has_flag(15).then(|| state.propose_expiry(get_value(11).into()));
+                state
             }
             _ => state,
         }

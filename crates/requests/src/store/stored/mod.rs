@@ -28,6 +28,7 @@ use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{Condition, EpochId, Marker};
 use crate::record::{CrashHistory, Phase, State, Summary, Version};
+use crate::retention::PendingExpiry;
 use crate::tombstone::RequestHeader;
 use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
 
@@ -61,6 +62,7 @@ mod body;
 
 define_optional!(optional_finish_reason, FinishReason, "StoredFinishReason");
 define_optional!(optional_resuming_key, ResumingKey, "StoredResumingKey");
+define_optional!(optional_pending_expiry, PendingExpiry, "StoredPendingExpiry");
 define_optional!(optional_account, UsageAccount, "StoredUsageAccount");
 define_optional!(optional_logprobs, TokenLogprobs, "StoredLogprobs");
 
@@ -232,10 +234,16 @@ struct StoredState {
     superseded_completion: Option<FinishReason>,
     #[serde(rename = "u", default = "get_default_run_count", skip_serializing_if = "is_default_run_count")]
     run_count: u32,
+    #[serde(rename = "i", default, skip_serializing_if = "is_default")]
+    run_ids: Vec<(u32, u32)>,
+    #[serde(rename = "j", default, skip_serializing_if = "is_default")]
+    next_run_id: u32,
     #[serde(rename = "x", default, skip_serializing_if = "is_default")]
     is_expired: bool,
     #[serde(rename = "l", default, skip_serializing_if = "is_default")]
     is_locally_expired: bool,
+    #[serde(rename = "y", with = "optional_pending_expiry", default, skip_serializing_if = "is_default")]
+    pending_expiry: Option<PendingExpiry>,
     #[serde(rename = "e", default, skip_serializing_if = "is_default")]
     erased_token_count: u32,
     #[serde(rename = "f", default, skip_serializing_if = "is_default")]
@@ -248,6 +256,15 @@ struct StoredState {
     is_deleted: bool,
     #[serde(rename = "h", with = "super::packed::header", default, skip_serializing_if = "is_default")]
     header: Option<Arc<RequestHeader>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "PendingExpiry", deny_unknown_fields)]
+struct StoredPendingExpiry {
+    #[serde(rename = "e")]
+    epoch_counter: u64,
+    #[serde(rename = "t")]
+    token_count: u32,
 }
 
 #[derive(Serialize, Deserialize)]

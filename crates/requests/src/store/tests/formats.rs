@@ -11,10 +11,10 @@ fn newer_format_is_refused_and_kept() {
     let directory = tempdir().unwrap();
     drop(open_worker(directory.path()));
     let files = get_files(directory.path());
-    let statements = format!("PRAGMA user_version = 6; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 6);
+    let statements = format!("PRAGMA user_version = 7; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 7);
     rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
     let result = StoreWorker::open(files.clone(), Arc::default());
-    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 6, supported: 5 })));
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 7, supported: 6 })));
     assert!(files.list_quarantined_databases().unwrap().is_empty());
 }
 
@@ -62,7 +62,7 @@ fn assert_store_opens_whole(bytes: &[u8]) {
     }
     assert!(files.list_quarantined_databases().unwrap().is_empty());
     let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
-    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(5));
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(6));
 }
 
 #[test]
@@ -407,4 +407,32 @@ fn completion_of_the_upgrade_leaves_no_retry_hash_in_any_file() {
     drop(worker);
     assert!(crate::OfflineStore::open(directory.path(), Duration::MAX).unwrap().is_upgrade_complete());
     assert!(get_files(directory.path()).list_quarantined_databases().unwrap().is_empty());
+}
+
+#[test]
+fn row_with_the_longest_names_and_the_most_run_ids_is_salvaged() {
+    let (directory, name) = (tempdir().unwrap(), "k".repeat(64));
+    let mut request = create_request(1, 9);
+    request.idempotency = Some(Idempotency::new(request.owner, b"key", b""));
+    request.metadata.key_name = name.clone();
+    request.metadata.labels.insert(crate::api::FIRST_CHOICE_LABEL.into(), create_id(2).to_string());
+    let mut record = create_record(create_id(1), request, Phase::Running(CrashHistory::default()), 0);
+    record.state = State {
+        run_count: 100_000,
+        run_ids: Vec::from_iter((99_000..).take(crate::record::MAX_RUN_ID_COUNT).map(|count| (count, u32::MAX))),
+        next_run_id: u32::MAX,
+        resuming_key: Some(crate::ResumingKey { name, generation: u32::MAX }),
+        retry_epoch_counter: u64::MAX,
+        is_cancelling: true,
+        is_background: true,
+        superseded_completion: Some(FinishReason::Length),
+        ..record.state
+    };
+    let mut tombstone = create_tombstone(&record, Erasure::LocalExpiry);
+    tombstone.state.propose_expiry(u64::MAX);
+    for update in [record, tombstone] {
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![update.clone()]));
+        get_files(directory.path()).quarantine_database(true).unwrap();
+        assert_eq!(read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap().state, update.state);
+    }
 }

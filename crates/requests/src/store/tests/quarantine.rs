@@ -381,3 +381,37 @@ fn bits_that_flip_in_any_read_of_a_salvage_are_not_saved() {
         assert!(is_same_record(&record, &expected), "mask {flip_mask} after {successful_read_count} reads");
     }
 }
+
+#[test]
+fn expiry_erases_only_its_own_request_in_a_file_with_the_only_copy_of_another() {
+    for erasure in [Erasure::Expiry, Erasure::LocalExpiry] {
+        let directory = tempdir().unwrap();
+        let fault = hide_one_record(directory.path());
+        let mut worker = open_merged_worker(directory.path());
+        pass_read_timeout(&mut worker);
+        execute_command(
+            &mut worker,
+            StoreCommand::Write(vec![create_tombstone(&create_canary_record(2, 250), erasure)]),
+        );
+        assert!(!find_canaries(directory.path()).contains(&2));
+        drop(worker);
+        let mut worker = open_merged_worker(directory.path());
+        drop(fault);
+        wait_for_recovery(&mut worker);
+        let record = read_one_record(&mut worker, HIDDEN_INDEX).unwrap().unwrap();
+        assert!(is_same_record(&record, &create_canary_record(HIDDEN_INDEX, 250)));
+    }
+}
+
+#[test]
+fn expiry_within_the_read_timeout_erases_its_text_at_the_timeout() {
+    let directory = tempdir().unwrap();
+    let _fault = hide_one_record(directory.path());
+    let mut worker = open_worker(directory.path());
+    salvage::run_merge(&mut worker, vec![create_tombstone(&create_canary_record(2, 250), Erasure::Expiry)]);
+    assert!(find_canaries(directory.path()).contains(&2), "the unreadable block may have a later run");
+    pass_read_timeout(&mut worker);
+    execute_command(&mut worker, StoreCommand::MaintainQuarantine);
+    let indexes = find_canaries(directory.path());
+    assert!(!indexes.contains(&2) && indexes.contains(&HIDDEN_INDEX), "{indexes:?}");
+}
