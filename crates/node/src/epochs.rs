@@ -14,7 +14,9 @@ use caldera_collective::{
     CollectiveError, Communicator, CommunicatorOptions, Link, LinkEmulation, LinkError, LinkKeys, Topology,
 };
 use caldera_engine::EpochError;
-use caldera_requests::{LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress, StoreState};
+use caldera_requests::{
+    ClusterNodes, LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress, StoreState,
+};
 use futures_util::FutureExt;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -252,6 +254,12 @@ impl EpochRunner {
             }
             std::future::pending().await
         };
+        let list_names = |config: &ClusterConfig| config.nodes.iter().map(|node| node.name.clone()).collect();
+        let cluster_nodes = ClusterNodes {
+            names: list_names(self.config.whole_cluster.as_deref().unwrap_or(&self.config)),
+            store_node_names: list_names(&self.config),
+            witness_count: self.config.create_group_rules().store_quorum.get_witness_count(),
+        };
         let epoch = RequestEpoch {
             counter,
             rank: nodes
@@ -259,6 +267,7 @@ impl EpochRunner {
                 .position(|&node| node == self.membership.get_rank())
                 .expect("a node is a member of its epoch"),
             node_names: nodes.iter().map(|&node| self.config.nodes[node].name.clone()).collect(),
+            cluster_nodes,
             is_full: nodes.len() == self.config.nodes.len(),
             may_lack_writes,
             send: Box::new(move |peer_rank, message| send_membership.send_message(id, nodes[peer_rank], message)),

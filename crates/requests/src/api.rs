@@ -431,11 +431,13 @@ pub trait RequestBackend: Send + Sync {
     async fn save_resuming_key(&self, owner: Owner, id: RequestId, key: ResumingKey) -> Result<(), RequestError>;
 
     /// Keeps restored disks from reviving the expired requests that match `filter`. Those have no labels.
-    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError>;
+    /// Returns the nodes that this and earlier deletions have not reached.
+    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<Vec<String>, RequestError>;
 
     /// Has the group cache `token_ids` in spare time, in the scope of the request and until that is deleted.
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError>;
 
-    /// Returns when no file on any member holds the request's content. `apply_action` also covers its later choices.
-    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError>;
+    /// Returns when no file on any member holds the request's content, with the names of the other nodes. Those erase their
+    /// copies before they serve again. `apply_action` also covers the later choices.
+    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<Vec<String>, RequestError>;
 }

@@ -84,6 +84,7 @@ struct ClientCall {
     unread_page: Option<ListingPage>,
     unread_usage: Option<Vec<Usage>>,
     unread_order: Option<Version>,
+    unread_absent_names: Option<Vec<String>>,
     stream: Option<Stream>,
     subscription: Subscription,
     /// The latest `TokenWindow::end_index` that the leader was given.
@@ -221,6 +222,7 @@ impl Clients {
             unread_page: None,
             unread_usage: None,
             unread_order: None,
+            unread_absent_names: None,
             window_end_index: self.window_token_count,
             subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
             stream,
@@ -256,6 +258,11 @@ impl Clients {
     /// Returns the result of a `FindOrder` call that has its reply.
     pub fn take_order(&mut self, call_id: CallId) -> Option<Version> {
         self.clients.get_mut(&call_id)?.unread_order.take()
+    }
+
+    /// Returns the result of a deletion that has its reply.
+    pub fn take_absent_names(&mut self, call_id: CallId) -> Option<Vec<String>> {
+        self.clients.get_mut(&call_id)?.unread_absent_names.take()
     }
 
     /// Returns the result of a `List` call that has its reply.
@@ -370,6 +377,9 @@ impl Clients {
             }
             Message::Listing { call_id, page } => self.handle_result(call_id, |client| client.unread_page = Some(page)),
             Message::Order { call_id, order } => self.handle_result(call_id, |client| client.unread_order = order),
+            Message::AbsentNodes { call_id, names } => {
+                self.handle_result(call_id, |client| client.unread_absent_names = Some(names))
+            }
             Message::Events(events) => {
                 events.into_iter().for_each(|(call_id, event)| self.handle_event(call_id, event))
             }

@@ -9,6 +9,23 @@ use tokio_util::sync::CancellationToken;
 /// How long calls wait for the next epoch after a planned end. A fault meanwhile still gives a refusal within 2 s.
 pub const MAX_HOLD_DURATION: Duration = Duration::from_millis(1500);
 
+/// The nodes of the cluster file, whether or not they are members of an epoch.
+#[derive(Clone)]
+pub struct ClusterNodes {
+    pub names: Vec<String>,
+    /// Those of `names` that hold a store.
+    pub store_node_names: Vec<String>,
+    /// Any set of this many stores includes a member of each epoch.
+    pub witness_count: usize,
+}
+
+impl ClusterNodes {
+    /// Returns a single group, of which an epoch may lack one node.
+    pub fn from_names(names: Vec<String>) -> Self {
+        Self { store_node_names: names.clone(), names, witness_count: 2 }
+    }
+}
+
 /// Messages reach 64 MiB. Only the parts of a store image pass between two ranks other than 0.
 pub struct RequestEpoch {
     /// Equal on all nodes, and greater than every node's `RequestService::get_last_epoch_counter`.
@@ -17,6 +34,7 @@ pub struct RequestEpoch {
     pub rank: usize,
     /// Of the members, by rank.
     pub node_names: Vec<String>,
+    pub cluster_nodes: ClusterNodes,
     /// Every node of the cluster file is a member.
     pub is_full: bool,
     /// An absent node may hold confirmed writes that no member has, so an unknown ID gets `Unavailable`.

@@ -29,8 +29,8 @@ pub use catch_up::CopySource;
 pub use epoch::*;
 pub use group_session::{ClusterMembers, GroupDescription};
 pub use listing::{
-    GenerationLimit, RequestAction, RequestFilter, RequestListing, apply_action, apply_action_to_all_matches,
-    hash_label_value,
+    ActionResult, GenerationLimit, RequestAction, RequestFilter, RequestListing, apply_action,
+    apply_action_to_all_matches, execute_action, hash_label_value,
 };
 pub use options::RequestOptions;
 pub use service::{RelayEnd, RelayLink, RequestService};

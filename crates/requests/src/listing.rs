@@ -113,7 +113,7 @@ pub struct RequestFilter {
     pub labels: BTreeMap<String, String>,
     /// Only queued and generating requests. The leader lists these without reading its store.
     pub is_running_only: bool,
-    /// `apply_action` sets this. Every member first erases its damaged files, which may hold further matches.
+    /// `execute_action` sets this. Every member first erases its damaged files, which may hold further matches.
     pub is_for_deletion: bool,
 }
 
@@ -195,13 +195,28 @@ impl RequestAction {
     }
 }
 
-/// Applies `action` to the requests that match `filter`, and returns them as they were before, the newest first.
-/// After an error, some of them may have been changed.
+pub struct ActionResult {
+    /// The matching requests as they were before, the newest first.
+    pub listings: Vec<RequestListing>,
+    /// The nodes that a deletion has not reached. Empty for other actions.
+    pub absent_node_names: Vec<String>,
+}
+
+/// Returns the listings of `execute_action`.
 pub async fn apply_action(
     backend: &dyn RequestBackend,
     action: RequestAction,
     filter: RequestFilter,
 ) -> Result<Vec<RequestListing>, RequestError> {
+    Ok(execute_action(backend, action, filter).await?.listings)
+}
+
+/// Applies `action` to the requests that match `filter`. After an error, some of them may have been changed.
+pub async fn execute_action(
+    backend: &dyn RequestBackend,
+    action: RequestAction,
+    filter: RequestFilter,
+) -> Result<ActionResult, RequestError> {
     let filter = RequestFilter { is_for_deletion: action == RequestAction::Delete, ..filter };
     let mut listings = Vec::new();
     if action != RequestAction::List {
@@ -210,25 +225,26 @@ pub async fn apply_action(
         listings = apply_to_listed_requests(backend, action, running_filter).await?;
     }
     listings.extend(apply_to_listed_requests(backend, action, filter.clone()).await?);
-    if action == RequestAction::Delete && filter.labels.is_empty() {
-        backend.delete_expired_requests(filter).await?;
-    }
+    let absent_node_names = match action {
+        RequestAction::Delete => backend.delete_expired_requests(filter).await?,
+        _ => Vec::new(),
+    };
     listings.sort_by_key(|listing| (Reverse(listing.order), listing.id));
     listings.dedup_by_key(|listing| listing.id);
-    Ok(listings)
+    Ok(ActionResult { listings, absent_node_names })
 }
 
-/// `apply_action`, which afterwards fails with `Unavailable` if an absent node may hold further matching requests.
+/// `execute_action`, which afterwards fails with `Unavailable` if an absent node may hold further matching requests.
 pub async fn apply_action_to_all_matches(
     backend: &dyn RequestBackend,
     action: RequestAction,
     filter: RequestFilter,
-) -> Result<Vec<RequestListing>, RequestError> {
+) -> Result<ActionResult, RequestError> {
     let (ids, could_lack_writes) = (filter.ids.clone(), backend.may_lack_writes());
-    let listings = apply_action(backend, action, filter).await?;
-    let has_all_ids = !ids.is_empty() && ids.iter().all(|&id| listings.iter().any(|listing| listing.id == id));
+    let result = execute_action(backend, action, filter).await?;
+    let has_all_ids = !ids.is_empty() && ids.iter().all(|&id| result.listings.iter().any(|listing| listing.id == id));
     let is_complete = has_all_ids || !(could_lack_writes || backend.may_lack_writes());
-    if is_complete || action == RequestAction::List { Ok(listings) } else { Err(RequestError::Unavailable) }
+    if is_complete || action == RequestAction::List { Ok(result) } else { Err(RequestError::Unavailable) }
 }
 
 async fn apply_to_listed_requests(
@@ -243,7 +259,7 @@ async fn apply_to_listed_requests(
         let result = match action {
             RequestAction::List => Ok(()),
             RequestAction::Cancel => backend.cancel_request(owner, id).await.map(drop),
-            RequestAction::Delete => backend.delete_request(owner, id).await,
+            RequestAction::Delete => backend.delete_request(owner, id).await.map(drop),
         };
         match result {
             // The request was erased meanwhile, or it is cancelled and only its output cannot be read.

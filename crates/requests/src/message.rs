@@ -106,7 +106,7 @@ pub(crate) struct Call {
     pub admission: Admission,
 }
 
-/// `Delete`, `Prefill` and `DeleteTombstones` return `None`. The tokens of a snapshot follow as `Event`s, and for a stream so does
+/// `Prefill` returns `None`, and so does a deletion, with `Message::AbsentNodes`. The tokens of a snapshot follow as `Event`s, and for a stream so does
 /// the final state.
 pub(crate) type Reply = Result<Option<RequestSnapshot>, RequestError>;
 
@@ -153,6 +153,11 @@ pub(crate) enum Message {
         call_id: CallId,
         order: Option<Version>,
     },
+    /// Confirms a `Delete` or `DeleteTombstones`, and names the nodes that it has not reached.
+    AbsentNodes {
+        call_id: CallId,
+        names: Vec<String>,
+    },
     /// The events of one step for the streams of the destination node.
     Events(Vec<(CallId, Event)>),
     /// Tokens to keep in memory, and to write only if the epoch ends before the leader saves them.
@@ -161,7 +166,6 @@ pub(crate) enum Message {
     Deleted(RequestId),
     /// To the leader. It removes the subscribers of a relay session.
     SessionClosed(SessionIndex),
-    /// It precedes the reply to a deletion that a group has missed.
     Groups(ClusterMembers),
 }
 
@@ -171,7 +175,15 @@ impl Message {
         use Message::*;
         matches!(
             self,
-            Serve | Reply { .. } | Listing { .. } | Usage { .. } | Order { .. } | Events(_) | Deleted(_) | Groups(_)
+            Serve
+                | Reply { .. }
+                | Listing { .. }
+                | Usage { .. }
+                | Order { .. }
+                | AbsentNodes { .. }
+                | Events(_)
+                | Deleted(_)
+                | Groups(_)
         )
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use caldera_engine::{GenerationEvent, SchedulerHandle};
 
 use crate::api::RequestId;
-use crate::epoch::{GroupResources, RequestEpochEnd, StoreState};
+use crate::epoch::{ClusterNodes, GroupResources, RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
 use crate::options::ServiceSettings;
@@ -116,6 +116,7 @@ impl RequestNode {
         epoch: EpochIdentity,
         rank: usize,
         node_names: Vec<String>,
+        cluster_nodes: ClusterNodes,
         scheduler: Option<SchedulerHandle>,
     ) {
         self.end_epoch();
@@ -123,7 +124,8 @@ impl RequestNode {
         self.epoch_may_lack_writes = epoch.may_lack_writes;
         (self.rank, self.failure) = (Some(rank), None);
         let settings = Arc::clone(&self.settings);
-        self.leader = (rank == LEADER_RANK).then(|| Leader::start(settings, epoch, node_names, scheduler, self.now));
+        self.leader = (rank == LEADER_RANK)
+            .then(|| Leader::start(settings, epoch, node_names, cluster_nodes, scheduler, self.now));
         if self.announced_loss_count.take().is_some_and(|loss_count| loss_count != self.loss_count) {
             self.fail_epoch(RequestEpochEnd::Store("it was found damaged while the epoch formed".into()));
         }
@@ -276,6 +278,7 @@ impl RequestNode {
             | Message::Reply { .. }
             | Message::Usage { .. }
             | Message::Order { .. }
+            | Message::AbsentNodes { .. }
             | Message::Listing { .. }
             | Message::Events(_)
             | Message::Groups(_)

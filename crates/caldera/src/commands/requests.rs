@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caldera_cluster::network::operator::OperatorClient;
-use caldera_requests::{RequestAction, RequestFilter, RequestId, RequestListing, UnixDay};
+use caldera_requests::{ActionResult, RequestAction, RequestFilter, RequestId, RequestListing, UnixDay};
 use caldera_server::{KeyFile, KeyList};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
@@ -113,7 +113,7 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
     let identity_filter = keys.clone().unwrap_or_default().create_identity_filter(Vec::from_iter(owner));
     let filter = RequestFilter { ids, labels: labels.into_iter().collect(), ..identity_filter };
     ensure!(filter.labels.len() == label_count, "two --label options have the same name");
-    let listings = client.apply_request_action(action, &filter).await?;
+    let ActionResult { listings, absent_node_names } = client.apply_request_action(action, &filter).await?;
     if let Some(key_name) = key_name.filter(|_| action != RequestAction::List) {
         let unattributed_ids = list_unattributed_ids(&client, action, &filter, &key_name, keys).await?;
         ensure!(
@@ -134,9 +134,7 @@ pub async fn run(command: RequestsCommand) -> Result<()> {
         }
         RequestAction::Delete => {
             println!("Deleted {} request(s) on every node of the group.", listings.len());
-            let status = OperatorClient::new(cluster.load_whole_config()?)?.get_any_status().await?;
-            let excluded_names = Vec::from_iter(status.list_excluded_names().map(str::to_owned));
-            for name in status.store.map_or(excluded_names, |store| store.unreached_nodes) {
+            for name in absent_node_names {
                 println!("{name} is absent, and keeps its copies until it rejoins.");
             }
         }
@@ -167,7 +165,7 @@ async fn list_unattributed_ids(
         None => RequestFilter::default(),
     };
     let filter = RequestFilter { ids: filter.ids.clone(), labels: filter.labels.clone(), ..gateway_filter };
-    let mut listings = client.apply_request_action(RequestAction::List, &filter).await?;
+    let mut listings = client.apply_request_action(RequestAction::List, &filter).await?.listings;
     listings.retain(|listing| listing.metadata.is_key_unknown() && action.applies_to_status(&listing.status));
     Ok(listings.iter().map(|listing| listing.id.to_string()).collect())
 }

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use caldera_requests::{RequestAction, RequestFilter, RequestListing, Usage, UsageFilter};
+use caldera_requests::{ActionResult, RequestAction, RequestFilter, Usage, UsageFilter};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -144,13 +144,11 @@ impl OperatorClient {
     }
 
     /// Returns the affected requests, without their labels. It needs a serving group.
-    pub async fn apply_request_action(
-        &self,
-        action: RequestAction,
-        filter: &RequestFilter,
-    ) -> Result<Vec<RequestListing>> {
+    pub async fn apply_request_action(&self, action: RequestAction, filter: &RequestFilter) -> Result<ActionResult> {
         let rank = self.config.get_rank(&self.get_any_status().await?.reporting_node)?;
-        send_query(&mut self.connect_to_node(rank, Purpose::SavedRequests).await?, &(action, filter)).await
+        let mut stream = self.connect_to_node(rank, Purpose::SavedRequests).await?;
+        let listings = send_query(&mut stream, &(action, filter)).await?;
+        Ok(ActionResult { listings, absent_node_names: read_message(&mut stream).await? })
     }
 
     /// It needs a serving group.

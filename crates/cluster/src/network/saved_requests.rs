@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use caldera_requests::{
-    RequestAction, RequestBackend, RequestError, RequestFilter, RequestListing, RequestService, Usage, UsageFilter,
+    ActionResult, RequestAction, RequestBackend, RequestError, RequestFilter, RequestService, Usage, UsageFilter,
     apply_action_to_all_matches,
 };
 use serde::Serialize;
@@ -47,17 +47,18 @@ pub(super) async fn answer_action(
     requests: Option<RequestService>,
 ) -> Result<()> {
     let (action, filter): (RequestAction, RequestFilter) = read_message(stream).await?;
-    // The status of a node that relays does not name the absent nodes, which the command reports after a deletion.
-    let requests = requests.filter(|requests| !requests.is_relaying());
-    let mut answer: AnswerPart<RequestListing> =
+    let result =
         async { apply_action_to_all_matches(&requests.ok_or(RequestError::Unavailable)?, action, filter).await }.await;
-    if let Ok(listings) = &mut answer {
-        if action != RequestAction::List {
-            tracing::info!(?action, request_count = listings.len(), "the operator changed saved requests");
-        }
-        listings.iter_mut().for_each(|listing| listing.metadata.labels.clear());
+    let ActionResult { mut listings, absent_node_names } = match result {
+        Ok(result) => result,
+        Err(error) => return write_answer::<()>(stream, Err(error)).await,
+    };
+    if action != RequestAction::List {
+        tracing::info!(?action, request_count = listings.len(), "the operator changed saved requests");
     }
-    write_answer(stream, answer).await
+    listings.iter_mut().for_each(|listing| listing.metadata.labels.clear());
+    write_answer(stream, Ok(listings)).await?;
+    write_message(stream, &absent_node_names).await
 }
 
 pub(super) async fn answer_usage(

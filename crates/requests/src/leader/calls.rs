@@ -187,7 +187,7 @@ impl Leader {
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::Close { .. } | Operation::Expire(_) | Operation::ContinueCancellation => {}
             Operation::Delete if self.duplicate_ids.contains_key(&call.get_key()) => self.continue_deletion(call),
-            Operation::Delete if error.is_none() => self.send_reply(&call, Ok(None)),
+            Operation::Delete if error.is_none() => self.confirm_deletion(&call),
             _ => self.send_reply(&call, Err(error.unwrap_or(RequestError::NotFound))),
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{BACKGROUND_CORRELATION_ID, BACKUP_INTERVAL, Leader, Pending, RankCall};
 use crate::api::{RequestError, RequestId};
+use crate::epoch::ClusterNodes;
 use crate::listing::RequestFilter;
 use crate::marker::Marker;
 use crate::message::{Message, Operation};
@@ -59,6 +60,18 @@ impl Leader {
         }
     }
 
+    /// Each member has merged the deletions of earlier epochs, and each group purges them before it computes.
+    pub(super) fn confirm_deletion(&mut self, RankCall { rank, call }: &RankCall) {
+        let ClusterNodes { names, store_node_names, .. } = &self.cluster_nodes;
+        let groups = self.list_remote_groups();
+        let is_absent = |name: &&String| {
+            store_node_names.contains(name) && !self.node_names.contains(name)
+                || groups.as_ref().is_some_and(|groups| groups.iter().all(|group| !group.node_names.contains(name)))
+        };
+        let names = names.iter().filter(is_absent).cloned().collect();
+        self.outbox.push((*rank, Message::AbsentNodes { call_id: call.call_id, names }));
+    }
+
     /// An absent node may have a later run of an expired request, so that counts as unknown until its deletion is confirmed.
     pub(super) fn answer_from_tombstone(&mut self, id: RequestId, state: &State, call: RankCall) {
         let owner = call.call.owner;
@@ -74,7 +87,9 @@ impl Leader {
     }
 
     pub(super) fn start_tombstone_deletion(&mut self, filter: Arc<RequestFilter>, call: RankCall) {
-        self.continue_tombstone_deletion(TombstoneDeletion { call, filter, next_bucket: 0 });
+        // A tombstone has no labels.
+        let next_bucket = if filter.labels.is_empty() { 0 } else { BUCKET_COUNT };
+        self.continue_tombstone_deletion(TombstoneDeletion { call, filter, next_bucket });
     }
 
     pub(super) fn continue_tombstone_deletion(&mut self, deletion: TombstoneDeletion) {
@@ -87,7 +102,7 @@ impl Leader {
         } else if matches!(deletion.call.call.operation, Operation::Delete) {
             self.reply_not_found(deletion.call, Some(RequestError::NotFound));
         } else {
-            self.send_reply(&deletion.call, Ok(None));
+            self.confirm_deletion(&deletion.call);
         }
     }
 

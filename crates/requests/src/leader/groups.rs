@@ -219,10 +219,15 @@ impl Leader {
         false
     }
 
+    /// Returns the groups that have a ready session, or `None` if the store shares the epochs of a single group.
+    pub(super) fn list_remote_groups(&self) -> Option<Vec<GroupDescription>> {
+        let ready_sessions = self.groups.sessions.values().filter(|session| session.is_ready);
+        let groups = ready_sessions.filter_map(|session| Some(session.remote.as_ref()?.0.clone()));
+        (!self.has_group_session(LOCAL_SESSION_ID)).then(|| groups.collect())
+    }
+
     pub(super) fn announce_groups(&mut self) {
-        if !self.has_group_session(LOCAL_SESSION_ID) {
-            let ready_sessions = self.groups.sessions.values().filter(|session| session.is_ready);
-            let groups = Vec::from_iter(ready_sessions.filter_map(|session| Some(session.remote.as_ref()?.0.clone())));
+        if let Some(groups) = self.list_remote_groups() {
             self.broadcast_message(&Message::Groups(ClusterMembers {
                 store_node_names: self.node_names.clone(),
                 groups,

@@ -38,7 +38,7 @@ pub(crate) use self::release::CANCEL_REPLY_TIMEOUT;
 use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
 use crate::api::RequestId;
-use crate::epoch::{GroupResources, LeaderLoad};
+use crate::epoch::{ClusterNodes, GroupResources, LeaderLoad};
 use crate::group_session::GroupSessionId;
 use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
@@ -107,6 +107,7 @@ pub(crate) struct Leader {
     settings: Arc<ServiceSettings>,
     epoch: EpochIdentity,
     node_names: Vec<String>,
+    cluster_nodes: ClusterNodes,
     groups: GroupSessions,
     /// The time of the input that is being handled.
     pub now: Duration,
@@ -157,10 +158,12 @@ impl Leader {
         settings: Arc<ServiceSettings>,
         epoch: EpochIdentity,
         node_names: Vec<String>,
+        cluster_nodes: ClusterNodes,
         scheduler: Option<SchedulerHandle>,
         now: Duration,
     ) -> Self {
-        let (merge, action) = Merge::start(node_names.len(), epoch.counter, epoch.get_expiry_kind());
+        let (merge, action) =
+            Merge::start(node_names.len(), cluster_nodes.witness_count, epoch.counter, epoch.get_expiry_kind());
         let mut leader = Self {
             settings,
             epoch,
@@ -171,6 +174,7 @@ impl Leader {
             formation: Formation::default(),
             retentions: NodeRetentions::default(),
             node_names,
+            cluster_nodes,
             groups: GroupSessions::new(scheduler, now),
             now,
             is_draining: false,

@@ -67,6 +67,8 @@ pub(crate) enum MergeAction {
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
 pub(crate) struct Merge {
     rank_count: usize,
+    /// See `ClusterNodes::witness_count`.
+    witness_count: usize,
     counter: u64,
     expiry_kind: Erasure,
     /// The first `Digests` may lead to `Step::ConfirmExpiries`.
@@ -93,9 +95,10 @@ pub(crate) struct Merge {
 }
 
 impl Merge {
-    pub fn start(rank_count: usize, counter: u64, expiry_kind: Erasure) -> (Self, MergeAction) {
+    pub fn start(rank_count: usize, witness_count: usize, counter: u64, expiry_kind: Erasure) -> (Self, MergeAction) {
         let mut merge = Self {
             rank_count,
+            witness_count,
             counter,
             expiry_kind,
             may_review_expiries: true,
@@ -178,8 +181,9 @@ impl Merge {
             if std::mem::take(&mut self.has_unconfirmed_expiry) {
                 return self.start_confirmation(self.create_erasure_step());
             }
-            // A group lacks at most one node, so one of two running nodes was in the latest. A single one may have missed it.
-            let ranks = std::mem::take(&mut self.damaged_ranks).into_iter().filter(|_| self.current_count < 2);
+            // Fewer running nodes may all have missed the latest epoch.
+            let ranks =
+                std::mem::take(&mut self.damaged_ranks).into_iter().filter(|_| self.current_count < self.witness_count);
             let mut commands = Vec::from_iter(ranks.map(|rank| (rank, StoreCommand::RequireReadableFiles)));
             commands.push((LEADER_RANK, StoreCommand::ReadRunning));
             return self.start_step(Step::ReadRunning, commands);
@@ -283,5 +287,42 @@ impl Merge {
         }
         let commands = rank_updates.into_iter().map(|(rank, updates)| (rank, StoreCommand::Write(updates)));
         Ok(self.start_step(Step::Write, commands))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Rank 0 has a quarantined file, and the last `current_count` ranks have kept running.
+    fn waits_for_quarantined_file(witness_count: usize, current_count: usize) -> bool {
+        const RANK_COUNT: usize = 5;
+        let (mut merge, _) = Merge::start(RANK_COUNT, witness_count, 1, Erasure::Expiry);
+        let actions = (0..RANK_COUNT).map(|rank| {
+            let reply = StoreReply::Digests {
+                digests: vec![0; BUCKET_COUNT],
+                file_byte_count: 0,
+                has_quarantined_file: rank == 0,
+                is_current: rank >= RANK_COUNT - current_count,
+                retention_ms: 0,
+                saved_retention_ms: 0,
+                served_epoch_counter: 0,
+                has_unconfirmed_expiry: false,
+            };
+            merge.handle_reply(rank, reply).unwrap()
+        });
+        let Some(MergeAction::Send(commands)) = Vec::from_iter(actions).pop() else { panic!("expected commands") };
+        commands.iter().any(|command| matches!(command, (0, StoreCommand::RequireReadableFiles)))
+    }
+
+    #[test]
+    fn merge_waits_for_a_quarantined_file_unless_a_running_node_was_in_the_latest_epoch() {
+        for (witness_count, current_count, is_expected) in [(2, 1, true), (2, 2, false), (3, 2, true), (3, 3, false)] {
+            assert_eq!(
+                waits_for_quarantined_file(witness_count, current_count),
+                is_expected,
+                "{current_count} of {witness_count}"
+            );
+        }
     }
 }

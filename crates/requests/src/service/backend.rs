@@ -198,9 +198,10 @@ impl RequestBackend for RequestService {
         self.call_leader(id, owner, Operation::SaveResumingKey(key), None, Admission::Open).await.map(drop)
     }
 
-    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<(), RequestError> {
+    async fn delete_expired_requests(&self, filter: RequestFilter) -> Result<Vec<String>, RequestError> {
         let operation = Operation::DeleteTombstones(Arc::new(filter));
-        self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
+        let (call, _) = self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
+        call.take_absent_names().ok_or(RequestError::Unavailable)
     }
 
     async fn prefill_tokens(&self, owner: Owner, id: RequestId, token_ids: Vec<u32>) -> Result<(), RequestError> {
@@ -211,7 +212,15 @@ impl RequestBackend for RequestService {
         self.call_leader(id, owner, Operation::Interrupt, None, Admission::Open).await.map(drop)
     }
 
-    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<(), RequestError> {
+    async fn delete_request(&self, owner: Owner, id: RequestId) -> Result<Vec<String>, RequestError> {
+        // The reply of an attempt that has taken effect may be lost.
+        let confirm_again = || {
+            self.delete_expired_requests(RequestFilter {
+                ids: vec![id],
+                owner: Some(owner),
+                ..RequestFilter::default()
+            })
+        };
         // This read is queued before the deletion, but only a repeated deletion waits for it.
         let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
         let mut earlier_read = std::pin::pin!(maybe_done(self.execute_store_command(command)));
@@ -223,15 +232,16 @@ impl RequestBackend for RequestService {
             has_existed = has_existed || !self.is_serving() && self.get_request(owner, id).await.is_ok();
             match self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await {
                 Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {}
-                Err(RequestError::NotFound) if attempt_index > 0 && has_existed => return Ok(()),
+                Err(RequestError::NotFound) if attempt_index > 0 && has_existed => return confirm_again().await,
                 // The request was unknown, or the failed attempt has deleted it.
                 Err(RequestError::NotFound) if attempt_index > 0 => {
                     let _ = timeout(REPLY_TIMEOUT, earlier_read.as_mut()).await;
                     let Some(Ok(StoreReply::Records(records))) = earlier_read.as_mut().take_output() else { break };
                     let body = records.first().and_then(|record| record.body.as_ref());
-                    return body.filter(|body| body.request.owner == owner).map(drop).ok_or(RequestError::Unavailable);
+                    body.filter(|body| body.request.owner == owner).ok_or(RequestError::Unavailable)?;
+                    return confirm_again().await;
                 }
-                result => return result.map(drop),
+                result => return result?.0.take_absent_names().ok_or(RequestError::Unavailable),
             }
         }
         Err(RequestError::Unavailable)

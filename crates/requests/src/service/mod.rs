@@ -440,8 +440,18 @@ impl RequestService {
         scheduler: Option<LeaderScheduler>,
         merged: Option<CancellationToken>,
     ) -> RequestEpochEnd {
-        let RequestEpoch { counter, rank, node_names, is_full, may_lack_writes, send, mut receiver, lease, ended } =
-            epoch;
+        let RequestEpoch {
+            counter,
+            rank,
+            node_names,
+            cluster_nodes,
+            is_full,
+            may_lack_writes,
+            send,
+            mut receiver,
+            lease,
+            ended,
+        } = epoch;
         let (handle, mut events) = scheduler.map(|scheduler| (scheduler.handle, scheduler.events)).unzip();
         let (shared, rank_count) = (&*self.shared, node_names.len());
         shared.last_epoch_counter.fetch_max(counter, Ordering::Relaxed);
@@ -450,7 +460,7 @@ impl RequestService {
         let _guard = EpochGuard(shared);
         shared.lock_node().connections = Some(Connections { counter, send, route_id: route.id });
         let identity = EpochIdentity { counter, id: rand::random(), is_full, may_lack_writes };
-        shared.update_node(|node| node.start_epoch(identity, rank, node_names, handle));
+        shared.update_node(|node| node.start_epoch(identity, rank, node_names, cluster_nodes, handle));
         shared.led_epoch_counter.send_replace((rank == LEADER_RANK).then_some(counter));
         let mut yielded_at = Instant::now();
         loop {

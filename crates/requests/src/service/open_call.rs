@@ -42,6 +42,10 @@ impl OpenCall {
         self.router.update_clients(|clients, _| clients.take_order(self.call_id))
     }
 
+    pub fn take_absent_names(&self) -> Option<Vec<String>> {
+        self.router.update_clients(|clients, _| clients.take_absent_names(self.call_id))
+    }
+
     pub fn take_page(&self) -> Option<ListingPage> {
         self.router.update_clients(|clients, _| clients.take_page(self.call_id))
     }

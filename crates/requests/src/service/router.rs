@@ -266,7 +266,8 @@ impl OpenRoute {
             Message::Reply { call_id, .. }
             | Message::Listing { call_id, .. }
             | Message::Usage { call_id, .. }
-            | Message::Order { call_id, .. } => {
+            | Message::Order { call_id, .. }
+            | Message::AbsentNodes { call_id, .. } => {
                 if let (index @ 1.., session_call_id) = split_call_id(*call_id) {
                     *call_id = session_call_id;
                     self.send_to_session(index, message);

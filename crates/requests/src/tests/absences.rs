@@ -367,6 +367,7 @@ fn node_is_caught_up_from_the_end_of_the_merge_until_it_restarts_or_loses_its_st
         EpochIdentity { counter: 2, id: 2, may_lack_writes: false, is_full: true },
         1,
         vec![String::new(); 3],
+        crate::ClusterNodes::from_names(vec![String::new(); 3]),
         None,
     );
     assert!(node.failure.is_some() && !is_caught_up(&mut group, 1));

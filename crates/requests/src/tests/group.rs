@@ -12,6 +12,7 @@ use super::engine::{LIMITS, OWNER, ScriptedEngine, create_settings};
 use super::token_sync::SimulatedTokenLog;
 use crate::api::{Admission, NewRequest, Owner, RequestError, RequestId, RequestSnapshot, StreamEvent};
 use crate::clients::Clients;
+use crate::epoch::ClusterNodes;
 use crate::leader::EpochIdentity;
 use crate::message::{CallId, Message, Operation, Reply};
 use crate::node::{Output, RequestNode};
@@ -202,6 +203,7 @@ impl Group {
         let counter = self.machines.iter().map(|machine| machine.store.get_epoch_counter()).max().unwrap() + 1;
         let node_count = self.machines.len() + self.absent_machines.len();
         let mut node_names: Vec<_> = (0..node_count).map(|index| format!("node-{index}")).collect();
+        let cluster_nodes = ClusterNodes::from_names(node_names.clone());
         self.absent_machines.iter().for_each(|&(rank, _)| _ = node_names.remove(rank));
         let (node_names, is_full) = self.fixed_members.clone().unwrap_or((node_names, self.absent_machines.is_empty()));
         self.epoch_count += 1;
@@ -214,7 +216,9 @@ impl Group {
         for rank in 0..self.machines.len() {
             self.machines[rank].is_in_epoch = true;
             let scheduler = (rank == 0 && !self.has_remote_groups).then(|| handle.clone());
-            self.update_node(rank, |node| node.start_epoch(epoch, rank, node_names.clone(), scheduler));
+            self.update_node(rank, |node| {
+                node.start_epoch(epoch, rank, node_names.clone(), cluster_nodes.clone(), scheduler)
+            });
         }
     }
 

@@ -75,7 +75,7 @@ impl GroupState {
     fn start_epoch(&mut self) {
         self.replicas.iter_mut().for_each(|replica| replica.commands.clear());
         self.counter = self.replicas.iter().map(|replica| replica.store.get_epoch_counter()).max().unwrap() + 1;
-        let (merge, action) = Merge::start(self.replicas.len(), self.counter, crate::tombstone::Erasure::Expiry);
+        let (merge, action) = Merge::start(self.replicas.len(), 2, self.counter, crate::tombstone::Erasure::Expiry);
         (self.merge, self.unconfirmed) = (Some(merge), None);
         self.apply_merge_action(action);
     }

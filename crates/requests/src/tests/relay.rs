@@ -107,3 +107,27 @@ async fn node_with_another_fingerprint_does_not_relay() {
     epoch.end_epoch().await;
     assert_eq!(ends, (RelayEnd::FingerprintMismatch, RelayEnd::Closed));
 }
+
+/// The relaying node has never been in an epoch, so only the leader's reply can name the absent node.
+#[tokio::test]
+async fn each_kind_of_deletion_names_the_node_that_its_epoch_lacks() {
+    let directories = create_directories(3);
+    let services = open_services(&directories);
+    for member_count in [2, 3] {
+        let members = &services[..member_count];
+        let epoch = RunningEpoch::spawn_members(members, usize::MAX, member_count == services.len());
+        epoch.wait_until_serving_or_ended(members).await;
+        let _relay = if member_count == 2 { Some(start_relay(&services[2], &services[1]).await) } else { None };
+        let expected_names = Vec::from_iter((member_count == 2).then_some("node-2"));
+        for service in &services {
+            let id = service.submit(create_request(1, 2), Admission::Open).await.unwrap().info.id;
+            assert_eq!(service.delete_request(OWNER, id).await.unwrap(), expected_names);
+            let label_filter = RequestFilter { labels: [("matter".into(), "1".into())].into(), ..Default::default() };
+            for filter in [RequestFilter::default(), label_filter] {
+                let result = execute_action(service, RequestAction::Delete, filter).await.unwrap();
+                assert_eq!(result.absent_node_names, expected_names);
+            }
+        }
+        epoch.end_epoch().await;
+    }
+}

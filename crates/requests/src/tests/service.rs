@@ -66,7 +66,7 @@ impl RunningEpoch {
         Self::spawn_members(services, max_byte_count, true)
     }
 
-    fn spawn_members(services: &[RequestService], max_byte_count: usize, is_full: bool) -> Self {
+    pub fn spawn_members(services: &[RequestService], max_byte_count: usize, is_full: bool) -> Self {
         Self::spawn_with_engine(services, max_byte_count, is_full, true)
     }
 
@@ -100,6 +100,9 @@ impl RunningEpoch {
                 counter,
                 rank,
                 node_names: (0..services.len()).map(|rank| format!("node-{rank}")).collect(),
+                cluster_nodes: crate::ClusterNodes::from_names(
+                    (0..services.len() + usize::from(!is_full)).map(|rank| format!("node-{rank}")).collect(),
+                ),
                 may_lack_writes: false,
                 is_full,
                 send: Box::new(move |peer, message| {

@@ -10,7 +10,6 @@ use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
-use caldera_cluster::{NodeState, NodeStatus};
 use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -83,21 +82,6 @@ pub struct ServerResources {
 pub type SharedState = State<Arc<ServerState>>;
 
 impl ServerState {
-    /// Returns the nodes that a deletion has not reached. They erase their copies before they serve again.
-    pub fn list_absent_nodes(&self) -> Vec<String> {
-        if let Some(client) = self.group.get_store_client() {
-            return client.list_absent_nodes();
-        }
-        let status = self.group.get_status();
-        // In these modes, the call has passed through a member.
-        let is_relayed = matches!(self.group.get_node_mode(), NodeMode::Forwarding | NodeMode::Departing);
-        if status.epoch.is_none() && is_relayed {
-            let is_absent = |node: &NodeStatus| !matches!(node.state, NodeState::Serving | NodeState::Joining);
-            return status.nodes.into_iter().filter(is_absent).map(|node| node.name).collect();
-        }
-        status.list_excluded_names().map(str::to_owned).collect()
-    }
-
     pub fn new(
         options: &ServerOptions,
         keys: Arc<KeyRing>,

@@ -5,7 +5,7 @@ use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use caldera_requests::{
-    RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
+    ActionResult, RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -136,9 +136,10 @@ pub async fn delete_requests(State(state): SharedState, selection: Selection) ->
     if filter.labels.is_empty() || !other_parameters.is_empty() {
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
-    let listings = apply_action_to_all_matches(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
+    let ActionResult { listings, absent_node_names } =
+        apply_action_to_all_matches(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
     let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});
     Ok(Json(
-        json!({"object": "list", "data": listings.iter().map(render).collect::<Value>(), "absent_nodes": state.list_absent_nodes()}),
+        json!({"object": "list", "data": listings.iter().map(render).collect::<Value>(), "absent_nodes": absent_node_names}),
     ))
 }

@@ -8,7 +8,9 @@ use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use caldera_requests::{Owner, RequestAction, RequestError, RequestFilter, RequestId, RequestSnapshot, apply_action};
+use caldera_requests::{
+    Owner, RequestAction, RequestError, RequestFilter, RequestId, RequestSnapshot, apply_action, execute_action,
+};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -207,13 +209,13 @@ pub async fn delete_request(State(state): SharedState, target: RequestPath) -> R
     let services = state.get_services()?;
     let backend = &*services.backend;
     let filter = target.create_call_filter(services, &backend.get_request(target.owner, target.id).await)?;
-    if let Some(filter) = filter {
-        apply_action(backend, RequestAction::Delete, filter).await?.first().ok_or(RequestError::NotFound)?;
+    let absent_node_names = if let Some(filter) = filter {
+        let result = execute_action(backend, RequestAction::Delete, filter).await?;
+        result.listings.first().ok_or(RequestError::NotFound)?;
+        result.absent_node_names
     } else {
-        backend.delete_request(target.owner, target.id).await?;
-    }
+        backend.delete_request(target.owner, target.id).await?
+    };
     let object = if target.is_response { "response" } else { "request" };
-    Ok(Json(
-        json!({"id": target.id.to_string(), "object": object, "deleted": true, "absent_nodes": state.list_absent_nodes()}),
-    ))
+    Ok(Json(json!({"id": target.id.to_string(), "object": object, "deleted": true, "absent_nodes": absent_node_names})))
 }

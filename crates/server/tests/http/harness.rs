@@ -172,6 +172,7 @@ impl TestServer {
             counter: service.get_last_epoch_counter() + 1,
             rank: 0,
             node_names: vec!["node-0".into()],
+            cluster_nodes: caldera_requests::ClusterNodes::from_names(vec!["node-0".into()]),
             may_lack_writes: false,
             is_full: true,
             send: Box::new(move |rank, message| drop(sender.send((rank, message)))),
