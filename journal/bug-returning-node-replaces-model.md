@@ -21,7 +21,8 @@ manual says. Nothing but `model_sha256` can tell that this new file is a bad cop
 reads what `fixtures/record_slices.py` recorded.
 
 **Wrong guesses.** A predecessor alone is not enough: a source whose digest cache is lost would offer a decayed file as a
-successor, and the restart of a second source would let a refused one win.
+successor, and the restart of a second source would let a refused one win. Waiting for every peer also for a draft model
+made a node restart twice, the second time while it served, because its peers were restarting for the new model.
 
 **Cost.** Manifests have format 2, one file for each revision, and the slice protocol changed. Format 1 is read, and kept
 until its model is replaced. A node on slices asks its peers for their offers once a second while it does not serve.

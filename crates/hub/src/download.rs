@@ -9,7 +9,11 @@ use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use crate::client::{HubClient, RemoteFile};
 use crate::header::download_header;
 use crate::reference::{COMPANION_NAMES, ModelReference};
-use crate::{Content, HubOptions, Result, convert_io_error};
+use crate::{Content, HubError, HubOptions, Result, convert_io_error};
+
+const LOCK_FILE_NAME: &str = "caldera.lock";
+/// What the request store needs to accept requests, since a node's cache is in its data directory by default.
+const RESERVED_BYTE_COUNT: u64 = 256 << 20;
 
 pub(crate) struct RepositoryCache {
     pub directory: PathBuf,
@@ -48,6 +52,37 @@ impl RepositoryCache {
         Some((reference.get_model_path(&snapshot), has_companion_files))
     }
 
+    pub fn has_unreferenced_copy(&self, reference: &ModelReference) -> bool {
+        let mut snapshots = self.directory.join("snapshots").read_dir().into_iter().flatten().flatten();
+        self.read_commit().is_none()
+            && snapshots.any(|entry| reference.has_required_files(&entry.path(), Content::Weights))
+    }
+
+    pub fn delete_partial_files(&self) -> Result<()> {
+        let lock = File::open(self.directory.join(LOCK_FILE_NAME)).ok().filter(|file| file.try_lock().is_ok());
+        let entries = lock.iter().flat_map(|_| self.directory.join("blobs").read_dir()).flatten().flatten();
+        let mut paths =
+            entries.map(|entry| entry.path()).filter(|path| path.extension() == Some("incomplete".as_ref()));
+        paths.try_for_each(|path| fs::remove_file(&path).map_err(convert_io_error(&path)))
+    }
+
+    /// Fails before a download that would fill the disk. Small files need no reserve.
+    fn check_free_space(&self, byte_count: u64) -> Result<()> {
+        let file_system = rustix::fs::statvfs(&self.directory).map_err(io::Error::from);
+        let file_system = file_system.map_err(convert_io_error(&self.directory))?;
+        let free_byte_count = file_system.f_bavail.saturating_mul(file_system.f_frsize);
+        let required_byte_count = byte_count.saturating_add(byte_count.min(RESERVED_BYTE_COUNT));
+        if free_byte_count < required_byte_count {
+            return Err(HubError::Refused(format!(
+                "the disk of {} is too full: the download needs {} with its reserve, and {} are free",
+                self.directory.display(),
+                HumanBytes(required_byte_count),
+                HumanBytes(free_byte_count)
+            )));
+        }
+        Ok(())
+    }
+
     /// Downloads those of `files` that are missing, and links all into `snapshot`.
     fn add_files(&self, client: &HubClient, commit: &str, files: &[RemoteFile], snapshot: &Path) -> Result<()> {
         let get_blob_path =
@@ -55,6 +90,12 @@ impl RepositoryCache {
         let files: Vec<_> = files.iter().filter(|file| !snapshot.join(&file.path).exists()).collect();
         let is_missing = |file: &&&RemoteFile| !get_blob_path(file).is_ok_and(|path| path.exists());
         let byte_count = files.iter().filter(is_missing).map(|file| file.size).sum();
+        let count_remaining_bytes = |file: &&RemoteFile| {
+            let partial_file =
+                get_blob_path(file).ok().and_then(|path| path.with_extension("incomplete").metadata().ok());
+            file.size.saturating_sub(partial_file.map_or(0, |status| status.len()))
+        };
+        self.check_free_space(files.iter().filter(is_missing).map(count_remaining_bytes).sum())?;
         if byte_count > 0 {
             eprintln!("Downloading {} to {}", HumanBytes(byte_count), self.directory.display());
         }
@@ -113,7 +154,7 @@ fn download_files(
         fs::create_dir_all(path).map_err(convert_io_error(path))?;
     }
     // Serializes the nodes that share a cache. Each later one finds the blobs present.
-    let lock_path = directory.join("caldera.lock");
+    let lock_path = directory.join(LOCK_FILE_NAME);
     let _lock =
         File::create(&lock_path).and_then(|file| file.lock().map(|()| file)).map_err(convert_io_error(&lock_path))?;
 

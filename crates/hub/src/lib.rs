@@ -75,8 +75,10 @@ fn get_variable(name: &str) -> Option<String> {
     std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
 }
 
+/// Expands `~` and variables, as `huggingface_hub` does. No shell does that in a systemd unit or a Dockerfile.
 fn get_path(name: &str) -> Option<PathBuf> {
-    get_variable(name).map(PathBuf::from)
+    let get_home = || std::env::home_dir()?.into_os_string().into_string().ok();
+    Some(shellexpand::full_with_context_no_errors(&get_variable(name)?, get_home, get_variable).as_ref().into())
 }
 
 /// How much of a model to download. Each includes the previous ones.
@@ -102,6 +104,18 @@ pub fn is_cached(model: &str) -> Result<bool> {
     let reference = ModelReference::parse(model.trim_start_matches("hf:"))?;
     let cache = RepositoryCache::new(&HubOptions::from_environment()?.cache_directory, &reference.repository);
     Ok(cache.find_model(&reference, Content::Weights).is_some())
+}
+
+/// Returns whether the cache has the weights of some revision of `reference`, and no `refs/main`.
+pub fn has_unreferenced_copy(reference: &str, options: &HubOptions) -> bool {
+    ModelReference::parse(reference).is_ok_and(|reference| {
+        RepositoryCache::new(&options.cache_directory, &reference.repository).has_unreferenced_copy(&reference)
+    })
+}
+
+/// Deletes what interrupted downloads from the repository of `reference` have left, unless a download is running.
+pub fn delete_partial_files(reference: &str, options: &HubOptions) -> Result<()> {
+    RepositoryCache::new(&options.cache_directory, &ModelReference::parse(reference)?.repository).delete_partial_files()
 }
 
 /// Returns the directory of the safetensors model `OWNER/NAME`, or the GGUF file `OWNER/NAME:FILE`.

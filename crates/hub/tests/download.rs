@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
-use caldera_hub::{Content, HubOptions, fetch_model, resolve_model};
+use caldera_hub::{Content, HubOptions, delete_partial_files, fetch_model, resolve_model};
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
@@ -20,6 +20,8 @@ struct HubState {
     ignores_ranges: bool,
     corrupts_bodies: bool,
     is_gated: bool,
+    /// Replaces the size of every file in the listing.
+    listed_size: Option<usize>,
     /// Every file is listed with this Git object ID, and not as a large file.
     git_object_id: Option<&'static str>,
     /// The next requests get HTTP 429, each with one of these header lines.
@@ -63,7 +65,7 @@ fn serve_request(mut stream: TcpStream, state: &mut HubState) {
         let describe_file = |(name, content): &(String, Vec<u8>)| {
             let digest = if state.is_gated { "*".repeat(64) } else { compute_digest(content) };
             let large_file = state.git_object_id.is_none().then(|| json!({"oid": digest}));
-            json!({"path": name, "size": content.len(), "oid": state.git_object_id.unwrap_or("00"), "lfs": large_file})
+            json!({"path": name, "size": state.listed_size.unwrap_or(content.len()), "oid": state.git_object_id.unwrap_or("00"), "lfs": large_file})
         };
         json!(page.iter().map(describe_file).collect::<Vec<_>>()).to_string().into_bytes()
     } else if let Some((_, content)) =
@@ -171,6 +173,24 @@ fn partial_file_of_an_earlier_process_is_continued() {
         assert_eq!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap(), content);
         assert!(hub.take_requests().last().unwrap().contains("range: bytes=1234-"));
     }
+}
+
+#[test]
+fn download_that_exceeds_the_free_space_does_not_start() {
+    let hub = MockHub::start(&["m.gguf"]);
+    hub.state.lock().unwrap().listed_size = Some(1 << 60);
+    assert!(hub.fetch_model("owner/model:m.gguf").unwrap_err().contains("is too full"));
+    assert!(hub.take_requests().iter().all(|request| !request.contains("/resolve/")));
+}
+
+#[test]
+fn partial_files_are_deleted_and_complete_ones_stay() {
+    let hub = MockHub::start(&["m.gguf"]);
+    let path = hub.fetch_model("owner/model:m.gguf").unwrap();
+    let partial_path = hub.options.cache_directory.join("models--owner--model/blobs/00.incomplete");
+    fs::write(&partial_path, "partial").unwrap();
+    delete_partial_files("owner/model:m.gguf", &hub.options).unwrap();
+    assert!(path.exists() && !partial_path.exists());
 }
 
 #[test]

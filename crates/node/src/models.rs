@@ -1,5 +1,6 @@
 //! Opens a node's model and draft model: from their files if it has them, and otherwise from slices.
 
+use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use caldera_checkpoint::{Checkpoint, OpenOptions, is_generated_model};
 use caldera_cluster::ClusterConfig;
-use caldera_hub::{Content, HubOptions, fetch_model};
+use caldera_hub::{Content, HubOptions, delete_partial_files, fetch_model, has_unreferenced_copy};
 use caldera_kernels::WeightType;
 use caldera_slices::{Discovery, ModelOptions, ModelProvider, ModelSettings, Share, SliceService};
 use caldera_text::{TextModel, TextOptions};
@@ -97,14 +98,13 @@ impl ModelEntries {
 
     /// Returns `None` if a model must come from the peers or from the hub.
     pub fn open_files(&self) -> Result<Option<NodeModels>> {
-        self.open_models(|_, entry| entry.find_files(self.has_peers).map(|path| entry.open_files(&path)).transpose())
+        self.open_models(|_, entry| entry.open_local_files(self.has_peers))
     }
 
     /// Like `open_files`, but a model may also come from its saved manifest, without weights.
     pub fn describe_models(&self) -> Result<Option<NodeModels>> {
-        self.open_models(|_, entry| match entry.find_files(self.has_peers) {
-            Some(path) => entry.open_files(&path).map(Some),
-            None => Ok(entry.options.describe_saved_model().map(Arc::new)),
+        self.open_models(|_, entry| {
+            Ok(entry.open_local_files(self.has_peers)?.or_else(|| entry.options.describe_saved_model().map(Arc::new)))
         })
     }
 
@@ -132,9 +132,13 @@ impl ModelEntry {
         HubOptions::with_default_directory(&self.options.cache_directory.join("huggingface"))
     }
 
+    fn list_hub_caches(&self) -> impl Iterator<Item = HubOptions> {
+        HubOptions::from_environment().into_iter().chain([self.get_hub_options()])
+    }
+
     /// Returns the first cache that has the weights of `reference`, and their path. It makes no connection.
     fn find_hub_cache(&self, reference: &str) -> Option<(HubOptions, PathBuf)> {
-        HubOptions::from_environment().into_iter().chain([self.get_hub_options()]).find_map(|options| {
+        self.list_hub_caches().find_map(|options| {
             let path = fetch_model(reference, Content::Weights, &HubOptions { is_offline: true, ..options.clone() });
             Some((options, path.ok()?))
         })
@@ -148,15 +152,35 @@ impl ModelEntry {
         result.with_context(|| format!("{} lacks files of hf:{reference}", path.display()))
     }
 
-    /// A path that cannot be examined counts as present, so that opening it reports the cause.
-    fn find_files(&self, has_peers: bool) -> Option<PathBuf> {
-        if let Some(reference) = self.get_hub_reference() {
-            return self.find_hub_cache(reference).map(|(_, path)| path);
+    /// Returns `None` if the model must come from slices or from the hub.
+    fn open_local_files(&self, has_peers: bool) -> Result<Option<Arc<Checkpoint>>> {
+        let path = match self.get_hub_reference() {
+            Some(reference) => self.find_hub_cache(reference).map(|(_, path)| path),
+            None => Some(self.location.clone()),
+        };
+        let Some(path) = path else { return Ok(None) };
+        // Downloads and clones leave hidden files, such as `.gitattributes`.
+        let is_hidden = |entry: DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".");
+        let is_empty_directory = path.read_dir().is_ok_and(|entries| entries.flatten().all(is_hidden));
+        let is_absent = !is_generated_model(&path) && (is_empty_directory || matches!(path.try_exists(), Ok(false)));
+        if is_absent && has_peers {
+            return Ok(None);
         }
-        let is_empty_directory = self.location.read_dir().is_ok_and(|mut entries| entries.next().is_none());
-        let is_absent = is_empty_directory || matches!(self.location.try_exists(), Ok(false));
-        let can_have_slices = || has_peers || self.options.describe_saved_model().is_some();
-        (!is_absent || is_generated_model(&self.location) || !can_have_slices()).then(|| self.location.clone())
+        match self.open_files(&path) {
+            Err(error) if self.options.describe_saved_model().is_some() => {
+                if !is_absent {
+                    tracing::error!("{error:#}; this node uses its slices of {} instead", self.options.settings.name);
+                }
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns whether the operator has deleted `refs/main` of an `hf:` model on this source, to fetch a newer revision.
+    fn is_outdated(&self) -> bool {
+        let has_old_copy = |reference| self.list_hub_caches().any(|options| has_unreferenced_copy(reference, &options));
+        self.get_hub_reference().is_some_and(has_old_copy) && self.options.was_source()
     }
 
     fn open_files(&self, path: &Path) -> Result<Arc<Checkpoint>> {
@@ -167,13 +191,26 @@ impl ModelEntry {
         }
     }
 
-    /// Checks that the model and its tokenizer are supported before it downloads any weight.
-    fn download_files(&self, reference: &str) -> Result<()> {
+    /// Checks that a new model and its tokenizer are supported before it downloads any weight. An update omits that,
+    /// because it must write `refs/main` last in order to continue after a restart.
+    fn download_files(&self, reference: &str, is_update: bool) -> Result<()> {
         let options = self.get_hub_options();
-        let headers =
-            Checkpoint::open_headers(fetch_model(reference, Content::Headers, &options)?, OpenOptions::default())?;
-        TextModel::load(&headers, TextOptions::default())?;
+        if !is_update {
+            let path = fetch_model(reference, Content::Headers, &options)?;
+            TextModel::load(&Checkpoint::open_headers(path, OpenOptions::default())?, TextOptions::default())?;
+        }
         Ok(fetch_model(reference, Content::Weights, &options).map(drop)?)
+    }
+
+    /// Frees the space for the slices. Only the node's default cache is cleared, because other programs may share another.
+    fn delete_partial_download(&self) {
+        let options = self.get_hub_options();
+        let is_private = options.cache_directory.starts_with(&self.options.cache_directory);
+        if let Some(reference) = self.get_hub_reference().filter(|_| is_private)
+            && let Err(error) = delete_partial_files(reference, &options)
+        {
+            tracing::warn!("cannot delete the partial download of hf:{reference}: {error}");
+        }
     }
 
     fn wait_for_model(
@@ -185,10 +222,9 @@ impl ModelEntry {
         let (mut reporter, start) = (service.create_reporter(), Instant::now());
         let mut download_failure: Option<(String, Instant)> = None;
         loop {
-            if let Some(path) = self.find_files(has_peers) {
-                self.complete_cached_model()?;
+            self.complete_cached_model()?;
+            if let Some(checkpoint) = self.open_local_files(has_peers)? {
                 reporter.set_problem(None);
-                let checkpoint = self.open_files(&path)?;
                 // The other model may be on a node that waits for this one.
                 if let Some(hashes) = &self.options.settings.sha256 {
                     checkpoint.verify_sha256(hashes, Some(&self.options.cache_directory)).context("model_sha256")?;
@@ -196,14 +232,19 @@ impl ModelEntry {
                 provider.offer_files(Arc::clone(&checkpoint));
                 return Ok(checkpoint);
             }
-            let (problem, may_download) = match provider.discover_model() {
-                Discovery::Found(checkpoint) => return Ok(checkpoint),
-                Discovery::Absent { problem, may_download } => (problem, may_download),
+            let is_outdated = self.is_outdated();
+            let (problem, may_download) = match (!is_outdated).then(|| provider.discover_model()) {
+                Some(Discovery::Found(checkpoint)) => {
+                    self.delete_partial_download();
+                    return Ok(checkpoint);
+                }
+                Some(Discovery::Absent { problem, may_download }) => (problem, may_download),
+                None => (String::new(), true),
             };
             let is_due = download_failure.as_ref().is_none_or(|(_, time)| time.elapsed() >= DOWNLOAD_RETRY_INTERVAL);
             if let Some(reference) = self.get_hub_reference().filter(|_| may_download && is_due) {
                 reporter.report_problem(format!("downloading hf:{reference}"));
-                let error = provider.run_download(|| self.download_files(reference)).err();
+                let error = provider.run_download(|| self.download_files(reference, is_outdated)).err();
                 download_failure =
                     error.map(|error| (format!("cannot download hf:{reference}: {error:#}"), Instant::now()));
             } else {

@@ -53,6 +53,7 @@ impl NodePlanner {
             peers,
             Arc::new(move || replacement.cancel()),
         ));
+        service.spawn_callbacks();
         self.observer.set_slice_service(Arc::clone(&service));
         service
     }

@@ -11,6 +11,7 @@ use caldera_system::SystemThread;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::callbacks::CallbackPool;
 use crate::lock_mutex;
 use crate::protocol::{Query, Request, read_message, write_message};
 
@@ -31,6 +32,8 @@ pub trait Peers: Send + Sync {
     fn find_next_hop(&self, name: &str) -> String;
     /// Returns a value that changes when the node restarts, or `None` unless it is connected and has hashed its model.
     fn get_process_id(&self, name: &str) -> Option<u64>;
+    /// Returns whether the status of `name` has a problem with its slices, or lacks some.
+    fn is_waiting(&self, name: &str) -> bool;
     fn is_serving(&self) -> bool;
     /// Returns whether all nodes serve together, and each has all its slices.
     fn is_group_complete(&self) -> bool;
@@ -58,10 +61,15 @@ impl SliceStatus {
     pub fn is_complete(&self) -> bool {
         self.required_byte_count > 0 && self.stored_byte_count == self.required_byte_count
     }
+
+    pub fn is_waiting(&self) -> bool {
+        self.problem.is_some() || self.stored_byte_count < self.required_byte_count
+    }
 }
 
 pub struct NodeContext {
     pub peers: Arc<dyn Peers>,
+    pub callbacks: CallbackPool,
     /// Those of the process, before the loaded rank restricts the other threads to the service cores.
     cores: Vec<usize>,
     counters: Mutex<SliceStatus>,
@@ -80,6 +88,7 @@ impl NodeContext {
     pub fn new(peers: Arc<dyn Peers>) -> Self {
         Self {
             peers,
+            callbacks: CallbackPool::default(),
             cores: SystemThread::CURRENT.list_allowed_cores(),
             counters: Mutex::default(),
             problems: Mutex::default(),
@@ -113,7 +122,8 @@ impl NodeContext {
 
     /// Sends `request` to `first_hop`, and returns the connection on which the reply arrives.
     pub fn send_request(&self, first_hop: &str, request: &Request) -> Result<Box<dyn Connection>> {
-        let mut connection = self.peers.connect(first_hop)?;
+        let mut connection =
+            self.peers.connect(first_hop).or_else(|error| self.callbacks.take_connection(first_hop).ok_or(error))?;
         write_message(&mut connection, request).map(|()| connection)
     }
 

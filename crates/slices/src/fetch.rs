@@ -100,15 +100,21 @@ impl ModelSlices {
     }
 
     /// Prefers this node, and then the nodes with a cable to it. Of equally near nodes a source is the last choice,
-    /// because it must read whole rows.
+    /// because it must read whole rows. A node whose last transfer has failed gets only what no other has.
     fn assign_senders(&self, mut slices: SliceSet) -> Vec<(String, SliceSet)> {
         let (context, own_inventory) = (&self.context, self.get_inventory());
-        let names = if slices.is_subset(&own_inventory.slices) { Vec::new() } else { context.list_peer_names() };
+        let failed_senders = lock_mutex(&self.failed_senders).clone();
+        let names = if slices.is_subset(&own_inventory.slices) && failed_senders.is_empty() {
+            Vec::new()
+        } else {
+            context.list_peer_names()
+        };
         let query = Query::Inventory { grid_id: self.grid.id };
         let mut inventories = Vec::from_iter(context.query_peers::<Inventory>(&names, self.is_draft, &query));
         inventories
             .sort_by_cached_key(|(name, inventory)| (context.peers.find_next_hop(name) != *name, inventory.is_source));
         inventories.insert(0, (context.peers.get_own_name(), own_inventory));
+        inventories.sort_by_key(|(name, _)| failed_senders.contains(name));
         let assign_slices = |(name, inventory): (String, Inventory)| {
             let assigned = inventory.slices & &slices;
             slices -= &assigned;
@@ -136,6 +142,10 @@ impl ModelSlices {
             let result = match *name == self.context.peers.get_own_name() {
                 true => self.read_local_slices(slices.clone(), false, &mut store_run),
                 false => self.receive_over_cables(name, slices.clone(), &mut store_run),
+            };
+            match result.is_err() && local_error.is_none() {
+                true => lock_mutex(&self.failed_senders).insert(name.clone()),
+                false => lock_mutex(&self.failed_senders).remove(name),
             };
             local_error.map_or_else(|| result.with_context(|| format!("cannot get slices from {name}")), Err)
         };

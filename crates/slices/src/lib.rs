@@ -3,6 +3,7 @@
 //! The model alone fixes how its tensors are cut into numbered slices. A node without the files fetches the manifest and
 //! its slices from any peers that have them, and a node with the files is a *source*. See journal/model-slices.md.
 
+mod callbacks;
 mod context;
 mod fetch;
 #[cfg(any(test, feature = "fuzzing"))]

@@ -60,7 +60,7 @@ pub fn spawn_maintenance(provider: Arc<ModelProvider>, source: Option<Arc<Checkp
         }
         loop {
             match maintenance.run_tick(&reporter) {
-                Ok(true) => reporter.set_problem(None),
+                Ok(true) => reporter.set_problem(maintenance.describe_pending_successor()),
                 Ok(false) => return Ok(()),
                 Err(error) => reporter.report_problem(format!("{error:#}")),
             }
@@ -137,6 +137,18 @@ impl Maintenance {
             self.process_ids.clear();
         }
         matches!(result, Ok(Some(_)))
+    }
+
+    /// Returns why this node does not change to new files of a source yet, if that is an unreachable peer.
+    fn describe_pending_successor(&self) -> Option<String> {
+        let mut revisions = list_revisions(&self.offers).filter(|_| !self.slices.is_source());
+        let (source_name, _) = revisions.find(|(_, revision)| revision.is_successor_of(&self.slices.revision))?;
+        let absent_name = self.process_ids.keys().find(|&name| !self.offers.contains_key(name))?;
+        Some(format!(
+            "{source_name} has new files of {}, which this node takes only while all nodes run; start {absent_name}, or \
+             give the model a new name",
+            self.provider.options.settings.name
+        ))
     }
 
     /// A source keeps its files open after the operator has deleted them, so each node checks their paths.

@@ -121,10 +121,16 @@ impl ModelOptions {
         Ok(())
     }
 
+    /// Returns whether the node read this model from its own files in its previous run, and had peers without them.
+    pub fn was_source(&self) -> bool {
+        let last = self.list_saved_revisions().pop();
+        last.is_some_and(|last| last.is_configured(&self.settings) && last.source_stamp.is_some())
+    }
+
     /// Returns the model of the saved manifest without its weights, if the node would start with it.
     pub fn describe_saved_model(&self) -> Option<Checkpoint> {
         let offers = Default::default();
-        let candidate = select_revisions(&self.settings, &self.list_saved_revisions(), &offers, 0).pop()?;
+        let candidate = select_revisions(&self.settings, &self.list_saved_revisions(), &offers, true).pop()?;
         Checkpoint::open_manifest(&self.load_manifest(&candidate.revision.digest)?, self.open_options).ok()
     }
 }

@@ -1,5 +1,6 @@
 //! The slices of one revision of a model on this node: which it must keep, and how they are read.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::RecvTimeoutError;
@@ -35,6 +36,8 @@ pub struct ModelSlices {
     pub missing_byte_count: AtomicU64,
     /// Held while slices are allocated, transferred in bulk or deleted.
     pub transfer_lock: Mutex<()>,
+    /// The nodes whose last transfer has failed.
+    pub failed_senders: Mutex<BTreeSet<String>>,
     scan: Option<SourceScan>,
     shares: Mutex<Vec<(Share, ShareSlices)>>,
 }
@@ -62,6 +65,7 @@ impl ModelSlices {
             required_byte_count: 0.into(),
             missing_byte_count: 0.into(),
             transfer_lock: Mutex::default(),
+            failed_senders: Mutex::default(),
             shares: Mutex::default(),
         })
     }
@@ -148,11 +152,11 @@ impl ModelSlices {
         is_urgent: bool,
         consume_run: &mut dyn FnMut(&Run) -> Result<()>,
     ) -> Result<()> {
-        let Some(scan) = &self.scan else {
-            return self.read_stored_slices(slices, &mut Run::default(), consume_run).map(drop);
-        };
-        let batches = scan.subscribe(slices & create_set(0..self.grid.slice_count), is_urgent);
         let mut run = Run::default();
+        // A source reads its stores first too, because its files may have become unreadable.
+        let slices = self.read_stored_slices(slices, &mut run, consume_run)?;
+        let Some(scan) = &self.scan else { return Ok(()) };
+        let batches = scan.subscribe(slices & create_set(0..self.grid.slice_count), is_urgent);
         loop {
             match batches.recv_timeout(KEEP_ALIVE_INTERVAL) {
                 Ok(batch) => batch.map_err(|message| anyhow!(message))?.read_runs(&self.grid, &mut run, consume_run)?,

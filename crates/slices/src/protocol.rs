@@ -29,6 +29,8 @@ pub enum Query {
     Manifest,
     /// Answered with whether the node is a source that would find the same files after a restart.
     Files,
+    /// Not answered. The target may send one `Request` of its own to node `name` on this connection.
+    Callback { name: String },
     /// Answered with an `Inventory`.
     Inventory { grid_id: u64 },
     /// Answered with `TransferMessage`s for those of the slices that the node has. An urgent query shares no reads.

@@ -21,7 +21,7 @@ pub enum Discovery {
     Found(Arc<Checkpoint>),
     Absent {
         problem: String,
-        /// At least half of the nodes lack the model, and all that precede this one have failed to download it.
+        /// At least half of the nodes lack the model, and the reachable ones that precede this one have failed to download it.
         may_download: bool,
     },
 }
@@ -183,7 +183,10 @@ impl ModelProvider {
         current_digest: Option<Digest>,
     ) -> Result<Option<(Revision, Checkpoint)>> {
         let (options, saved) = (&self.options, self.options.list_saved_revisions());
-        let mut candidates = select_revisions(&options.settings, &saved, offers, self.context.list_peer_names().len());
+        let offer_count = offers.values().filter(|offer| !matches!(offer, Offer::Preparing)).count();
+        // A draft model changes no token, and must not cause a second restart while peers restart for a new model.
+        let has_all_offers = options.is_draft || offer_count == self.context.list_peer_names().len();
+        let mut candidates = select_revisions(&options.settings, &saved, offers, has_all_offers);
         if candidates.len() > 1 {
             let holders = Vec::from_iter(candidates.iter().map(|candidate| candidate.holder.unwrap_or("this node")));
             bail!(
@@ -211,10 +214,11 @@ impl ModelProvider {
 
     fn may_download(&self, offers: &BTreeMap<String, Offer>) -> bool {
         let (names, own_name) = (self.context.peers.list_names(), self.context.peers.get_own_name());
-        let has_failed = |name| matches!(offers.get(name), Some(Offer::Absent { has_failed_download: true }));
+        let cannot_download =
+            |name| matches!(offers.get(name), None | Some(Offer::Absent { has_failed_download: true }));
         2 * (offers.len() + 1) >= names.len()
             && !offers.values().any(|offer| matches!(offer, Offer::Preparing))
-            && names.iter().take_while(|&name| *name != own_name).all(has_failed)
+            && names.iter().take_while(|&name| *name != own_name).all(cannot_download)
     }
 
     fn describe_absence(&self, offers: &BTreeMap<String, Offer>) -> String {

@@ -80,7 +80,7 @@ impl Revision {
     }
 
     /// After a return to earlier files, each is a predecessor of the other, and the later one has more predecessors.
-    fn is_successor_of(&self, other: &Self) -> bool {
+    pub fn is_successor_of(&self, other: &Self) -> bool {
         self.digest != other.digest
             && self.predecessors.contains(&other.digest)
             && (!other.predecessors.contains(&self.digest) || self.predecessors.len() > other.predecessors.len())
@@ -154,9 +154,8 @@ pub fn select_revisions<'a>(
     settings: &ModelSettings,
     saved: &[SavedRevision],
     offers: &'a BTreeMap<String, Offer>,
-    peer_count: usize,
+    has_all_offers: bool,
 ) -> Vec<Candidate<'a>> {
-    let has_all_offers = offers.values().filter(|offer| !matches!(offer, Offer::Preparing)).count() == peer_count;
     let candidates = list_candidates(settings, saved, offers);
     let priorities = Vec::from_iter(candidates.iter().map(|candidate| {
         let is_current = !candidates.iter().any(|other| other.replaces(candidate, has_all_offers));

@@ -15,7 +15,7 @@ use crate::share::Share;
 const RELAY_BUFFER_BYTE_COUNT: usize = 64 << 10;
 
 pub struct SliceService {
-    context: Arc<NodeContext>,
+    pub(crate) context: Arc<NodeContext>,
     providers: Vec<Arc<ModelProvider>>,
 }
 
@@ -76,7 +76,15 @@ impl SliceService {
 
     /// Answers the request on a connection that a peer has opened with `Peers::connect`.
     pub fn answer_request(&self, mut connection: Box<dyn Connection>) -> Result<()> {
-        let (mut request, peers): (Request, _) = (read_message(&mut connection)?, &self.context.peers);
+        self.answer_parsed_request(read_message(&mut connection)?, connection)
+    }
+
+    pub(crate) fn answer_parsed_request(
+        &self,
+        mut request: Request,
+        mut connection: Box<dyn Connection>,
+    ) -> Result<()> {
+        let peers = &self.context.peers;
         if request.target != peers.get_own_name() {
             request.relay_count += 1;
             ensure!(request.relay_count < peers.list_names().len(), "no path of cables leads to {}", request.target);
@@ -101,6 +109,10 @@ impl SliceService {
                 write_message(&mut connection, &manifest)
             }
             Query::Files => write_message(&mut connection, &provider.is_some_and(|provider| provider.has_files())),
+            Query::Callback { name } => {
+                self.context.callbacks.add_connection(name, connection);
+                Ok(())
+            }
             Query::Inventory { grid_id } => write_message(&mut connection, &find_slices(grid_id)?.get_inventory()),
             Query::Slices { grid_id, slices, is_urgent } => {
                 find_slices(grid_id)?.send_slices(slices, is_urgent, &mut connection)

@@ -28,30 +28,30 @@ pub struct ShareSlices {
 }
 
 impl Share {
-    /// Includes the standby copies even if the node does not load them, because they rebuild a replaced node. Every
-    /// rank loads all of a model that `is_draft`.
+    /// Includes the standby copies even if the node does not load them, because they rebuild a replaced node. A node keeps
+    /// all of a model that `is_draft` in its data directory, because the other nodes may have another or none.
     pub(crate) fn list_slices(&self, checkpoint: &Checkpoint, grid: &SliceGrid, is_draft: bool) -> Result<ShareSlices> {
-        let rank_count = self.work_shares.len();
-        let (mut loaded, mut replicated) = (SliceSet::new(), create_set(0..grid.slice_count));
-        if !is_draft {
-            let find_slices = |checkpoint: &Checkpoint, work_shares: &[usize], rank, standby_nodes| {
-                let max_missing_count = if work_shares.len() == rank_count { self.max_missing_count } else { 0 };
-                let partition = Partition::with_max_absent_count(
-                    checkpoint.get_config(),
-                    work_shares,
-                    standby_nodes,
-                    max_missing_count,
-                )?;
-                anyhow::Ok(grid.find_slices(&list_share_areas(checkpoint, partition.get_share(rank))))
-            };
-            loaded = find_slices(checkpoint, &self.work_shares, self.rank, NodeSet::from_count(rank_count))?;
-            // Shares are contiguous, so all ranks load what the first and the last have in common.
-            for rank in [0, rank_count - 1] {
-                replicated &= find_slices(checkpoint, &self.work_shares, rank, NodeSet::EMPTY)?;
-            }
-            if let Some(prediction_model) = checkpoint.get_prediction_model() {
-                replicated |= find_slices(&prediction_model, &[1], 0, NodeSet::EMPTY)?;
-            }
+        let (rank_count, mut replicated) = (self.work_shares.len(), create_set(0..grid.slice_count));
+        if is_draft {
+            return Ok(ShareSlices { durable: replicated, cached: SliceSet::new() });
+        }
+        let find_slices = |checkpoint: &Checkpoint, work_shares: &[usize], rank, standby_nodes| {
+            let max_missing_count = if work_shares.len() == rank_count { self.max_missing_count } else { 0 };
+            let partition = Partition::with_max_absent_count(
+                checkpoint.get_config(),
+                work_shares,
+                standby_nodes,
+                max_missing_count,
+            )?;
+            anyhow::Ok(grid.find_slices(&list_share_areas(checkpoint, partition.get_share(rank))))
+        };
+        let loaded = find_slices(checkpoint, &self.work_shares, self.rank, NodeSet::from_count(rank_count))?;
+        // Shares are contiguous, so all ranks load what the first and the last have in common.
+        for rank in [0, rank_count - 1] {
+            replicated &= find_slices(checkpoint, &self.work_shares, rank, NodeSet::EMPTY)?;
+        }
+        if let Some(prediction_model) = checkpoint.get_prediction_model() {
+            replicated |= find_slices(&prediction_model, &[1], 0, NodeSet::EMPTY)?;
         }
         let is_cached = |slice: &u32| {
             ((slice / HOLDER_RUN_LENGTH) as usize + self.rank) % rank_count > self.max_missing_count.max(1)

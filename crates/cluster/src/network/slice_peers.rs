@@ -89,6 +89,14 @@ impl Peers for SlicePeers {
         })
     }
 
+    fn is_waiting(&self, name: &str) -> bool {
+        self.read_membership(|membership| {
+            let Ok(rank) = membership.config.get_rank(name) else { return false };
+            let state = membership.lock_state();
+            state.reports[rank].as_ref().and_then(|report| report.slices.as_ref()).is_some_and(SliceStatus::is_waiting)
+        })
+    }
+
     fn is_serving(&self) -> bool {
         self.read_membership(Membership::is_serving)
     }

@@ -26,6 +26,8 @@ const CHUNK_BYTE_COUNT: usize = 2 << 20;
 const CHUNKS_PER_SYNC: usize = 4;
 /// The cache is not written if it would leave less free space than this for the request store.
 const MIN_FREE_BYTE_COUNT: u64 = 8 << 30;
+/// A small disk keeps 1% free instead, but at least this. The store needs 256 MiB, and a repair of slices 512 MiB.
+const SMALL_DISK_MIN_FREE_BYTE_COUNT: u64 = 1 << 30;
 
 type Digest = [u8; 32];
 
@@ -133,7 +135,8 @@ impl ShardCache {
 fn check_free_space(file: &File, unwritten_byte_count: usize) -> io::Result<()> {
     let file_system = rustix::fs::fstatvfs(file)?;
     let free_byte_count = file_system.f_bavail * file_system.f_frsize;
-    let reserved_byte_count = MIN_FREE_BYTE_COUNT.min(file_system.f_blocks * file_system.f_frsize / 100);
+    let reserved_byte_count =
+        (file_system.f_blocks * file_system.f_frsize / 100).clamp(SMALL_DISK_MIN_FREE_BYTE_COUNT, MIN_FREE_BYTE_COUNT);
     let required_byte_count = unwritten_byte_count as u64 + reserved_byte_count;
     if free_byte_count < required_byte_count {
         return Err(io::Error::other(format!("{required_byte_count} bytes must be free, but {free_byte_count} are")));

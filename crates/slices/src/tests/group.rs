@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, ReadBuffers, generate_model};
 use caldera_model::{Partition, list_share_areas};
 use caldera_system::NodeSet;
@@ -25,6 +25,8 @@ pub struct Network {
     /// The next large read has a wrong bit.
     pub has_bit_error: AtomicBool,
     pub is_complete: AtomicBool,
+    /// Lower ranks cannot dial the last rank.
+    pub has_nat: AtomicBool,
 }
 
 struct TestPeers {
@@ -67,6 +69,10 @@ impl Peers for TestPeers {
     }
 
     fn connect(&self, name: &str) -> Result<Box<dyn Connection>> {
+        ensure!(
+            !self.network.has_nat.load(SeqCst) || name.parse() != Ok(self.rank_count - 1),
+            "the node is behind NAT"
+        );
         let (service, _) = lock_mutex(&self.network.services).get(&name.parse()?).context("the node is down")?.clone();
         let (client, server) = UnixStream::pair()?;
         std::thread::spawn(move || service.answer_request(Box::new(server)));
@@ -80,6 +86,11 @@ impl Peers for TestPeers {
 
     fn get_process_id(&self, name: &str) -> Option<u64> {
         lock_mutex(&self.network.services).get(&name.parse().ok()?).map(|(service, _)| Arc::as_ptr(service) as u64)
+    }
+
+    fn is_waiting(&self, name: &str) -> bool {
+        let node = lock_mutex(&self.network.services).get(&name.parse().unwrap()).cloned();
+        node.and_then(|(service, _)| service.get_status()).is_some_and(|status| status.is_waiting())
     }
 
     fn is_serving(&self) -> bool {

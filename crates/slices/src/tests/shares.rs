@@ -31,6 +31,13 @@ fn every_slice_is_durable_on_at_least_two_nodes() {
 }
 
 #[test]
+fn draft_model_is_durable_on_each_node_that_has_it() {
+    let (checkpoint, grid) = open_grid("tiny");
+    let slices = create_share(1, 4).list_slices(&checkpoint, &grid, true).unwrap();
+    assert_eq!(slices.durable.len(), u64::from(grid.slice_count));
+}
+
+#[test]
 fn each_of_eight_nodes_keeps_at_most_30_percent_of_a_large_model() {
     for name in
         ["full-width,layers=1", "full-width,layers=96", "glm-5,layers=4", "mimo-pro,layers=7", "kimi-k2,layers=4"]

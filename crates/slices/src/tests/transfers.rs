@@ -104,6 +104,51 @@ fn flipped_bit_in_a_read_buffer_of_the_source_enters_no_slice() {
 }
 
 #[test]
+fn node_that_accepts_no_connection_sends_its_slices() {
+    let group = Group::install(&get_shape("tiny"), 3);
+    group.network.has_nat.store(true, SeqCst);
+    group.get_service(2).spawn_callbacks();
+    group.stop_node(1);
+    fs::remove_dir_all(group.get_directory(1)).unwrap();
+    group.verify_weights(1, &group.load_node(1));
+}
+
+#[test]
+fn source_with_an_unreadable_file_sends_its_stored_slices_and_others_send_the_rest() {
+    let group = Group::new(&get_shape("tiny"), 4);
+    (1..4).for_each(|rank| drop(group.load_node(rank)));
+    group.store_share(0);
+    fs::write(group.get_directory(0).with_file_name("model.gguf"), []).unwrap();
+    // Each shares some slices only with the source.
+    for rank in [1, 3] {
+        group.stop_node(rank);
+        fs::remove_dir_all(group.get_directory(rank)).unwrap();
+        group.load_node(rank);
+    }
+    let slices = group.get_service(0).get_providers()[0].slices.get().unwrap().clone();
+    group.list_files(0).iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the source has repaired its own slices", || {
+        let _guard = crate::lock_mutex(&slices.transfer_lock);
+        slices.scrub_slices(slices.stores[0].list_present_slices()).unwrap();
+        slices.list_missing_slices()[0].is_empty()
+    });
+}
+
+#[test]
+fn first_reachable_node_may_download() {
+    let group = Group::new(&get_shape("tiny"), 4);
+    group.stop_node(0);
+    let may_download = |rank| {
+        matches!(
+            group.get_service(rank).get_providers()[0].discover_model(),
+            Discovery::Absent { may_download: true, .. }
+        )
+    };
+    (1..4).for_each(|rank| drop(group.start_node(rank).get_providers()[0].discover_model()));
+    assert_eq!([1, 2, 3].map(may_download), [true, false, false]);
+}
+
+#[test]
 fn file_that_cannot_be_opened_is_fetched_again() {
     let group = Group::install(&get_shape("tiny"), 3);
     group.stop_node(1);

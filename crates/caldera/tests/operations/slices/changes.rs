@@ -187,36 +187,101 @@ fn apply_reads_no_text_file_again() {
 }
 
 #[test]
-fn node_does_not_serve_a_cached_copy_that_lacks_a_file_of_its_repository() {
-    let mut site = Site::install(1, "mesh", "");
-    site.edit_config(0, |config| config.settings.model = Some("hf:owner/model".into()));
-    let repository = site.get_path("huggingface/hub/models--owner--model");
-    copy_path(&get_fixture_path("llama"), &repository.join("snapshots/c0ffee"));
-    fs::remove_file(repository.join("snapshots/c0ffee/generation_config.json")).unwrap();
-    fs::create_dir(repository.join("refs")).unwrap();
-    fs::write(repository.join("refs/main"), "c0ffee").unwrap();
-    // This hub lists the files, and sends none.
+fn node_starts_on_its_slices_whatever_remains_of_its_model_files() {
+    let mut site = start_site(2, 1, "");
+    restart_nodes(&mut site, |site| {
+        fs::remove_file(get_model_path(site, 0).join("model.safetensors")).unwrap();
+        fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+        fs::create_dir(get_model_path(site, 1)).unwrap();
+        fs::write(get_model_path(site, 1).join(".gitattributes"), "").unwrap();
+    });
+    assert_recorded_reply(&site, "safetensors");
+}
+
+/// Returns the URL of a hub whose revision `c0ffee` has the files of the safetensors model. It sends none of them.
+fn start_hub() -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         let names = ["config.json", "generation_config.json", "model.safetensors", "tokenizer.json"];
-        let body = json!(names.map(|name| json!({"path": name, "size": 1, "oid": "00"}))).to_string();
         for mut stream in listener.incoming().map(Result::unwrap) {
-            let lines = BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
-            let status = if Vec::from_iter(lines)[0].contains("/tree/") { 200 } else { 404 };
-            write!(
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            let (status, body) = match Vec::from_iter(lines).concat() {
+                request if request.contains("/revision/main") => (200, json!({"sha": "c0ffee"})),
+                request if request.contains("/tree/") => {
+                    (200, json!(names.map(|name| json!({"path": name, "size": 1, "oid": "00"}))))
+                }
+                _ => (404, Value::Null),
+            };
+            let byte_count = body.to_string().len();
+            _ = write!(
                 stream,
-                "HTTP/1.1 {status} Status\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-                body.len()
-            )
-            .unwrap();
+                "HTTP/1.1 {status} Status\r\nconnection: close\r\ncontent-length: {byte_count}\r\n\r\n{body}"
+            );
         }
     });
-    let mut command = site.create_command("node --config site/bundles/ws0/cluster.toml --name ws0 --exit-with-parent");
-    command.env("HF_HOME", site.get_path("huggingface")).env("HF_ENDPOINT", endpoint);
-    let log = fs::File::create(site.get_path("ws0.log")).unwrap();
-    site.processes[0] = Some(command.stdin(std::process::Stdio::piped()).stderr(log).spawn().unwrap());
+    endpoint
+}
+
+/// Returns a site whose model is `hf:owner/model`, and that repository in the cache of ws0, at revision `commit`.
+fn install_hub_site(machine_count: usize, commit: &str) -> (Site, PathBuf) {
+    let site = Site::install(machine_count, "mesh", "");
+    edit_site_config(&site, |config| config.settings.model = Some("hf:owner/model".into()));
+    let repository = site.get_path("home-0/huggingface/hub/models--owner--model");
+    copy_path(&get_fixture_path("llama"), &repository.join("snapshots").join(commit));
+    fs::create_dir(repository.join("refs")).unwrap();
+    fs::write(repository.join("refs/main"), commit).unwrap();
+    (site, repository)
+}
+
+fn start_hub_node(site: &mut Site, index: usize, endpoint: &str) {
+    let mut command = site.create_command(&format!(
+        "node --config site/bundles/ws{index}/cluster.toml --name ws{index} --exit-with-parent"
+    ));
+    command
+        .env("HOME", site.get_path(&format!("home-{index}")))
+        .env("HF_HOME", "~/huggingface")
+        .env("HF_ENDPOINT", endpoint);
+    let log = fs::File::create(site.get_path(&format!("ws{index}.log"))).unwrap();
+    site.processes[index] = Some(command.stdin(std::process::Stdio::piped()).stderr(log).spawn().unwrap());
+}
+
+#[test]
+fn node_does_not_serve_a_cached_copy_that_lacks_a_file_of_its_repository() {
+    let (mut site, repository) = install_hub_site(1, "c0ffee");
+    fs::remove_file(repository.join("snapshots/c0ffee/generation_config.json")).unwrap();
+    start_hub_node(&mut site, 0, &start_hub());
     wait_until(TIMEOUT, "the node exits", || site.processes[0].as_mut().unwrap().try_wait().unwrap().is_some());
     let log = read_log(&site, 0);
     assert!(log.contains("lacks files of hf:owner/model") && log.contains("generation_config.json"), "{log}");
+}
+
+#[test]
+fn source_without_refs_main_takes_the_latest_revision_and_its_peer_follows() {
+    let ((mut site, repository), endpoint) = (install_hub_site(2, "decade"), start_hub());
+    fs::write(repository.join("snapshots/decade/generation_config.json"), r#"{"do_sample": false}"#).unwrap();
+    (0..2).for_each(|index| start_hub_node(&mut site, index, &endpoint));
+    wait_for_slices(&site);
+    site.stop_node(0, Signal::KILL);
+    // The files of the latest revision are cached already, so that the hub need not send them.
+    copy_path(&get_fixture_path("llama"), &repository.join("snapshots/c0ffee"));
+    fs::remove_file(repository.join("refs/main")).unwrap();
+    start_hub_node(&mut site, 0, &endpoint);
+    wait_for_slices(&site);
+    assert_recorded_reply(&site, "safetensors");
+}
+
+#[test]
+fn weight_cache_leaves_room_for_requests_on_a_small_disk() {
+    let mut site = Site::install(1, "mesh", "");
+    fs::create_dir_all(site.get_path("cache")).unwrap();
+    site.edit_config(0, |config| config.settings.cache_directory = Some(site.get_path("cache")));
+    let script = "mount -t tmpfs -o size=256m,mode=700 tmpfs cache && \
+        exec \"$0\" node --config site/bundles/ws0/cluster.toml --name ws0 --exit-with-parent 2> ws0.log";
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "--map-root-user", "sh", "-c", script, env!("CARGO_BIN_EXE_caldera")]);
+    site.processes[0] =
+        Some(command.current_dir(site.directory.path()).stdin(std::process::Stdio::piped()).spawn().unwrap());
+    site.wait_until_serving();
+    wait_until(TIMEOUT, "the node skips the cache", || read_log(&site, 0).contains("bytes must be free"));
 }
