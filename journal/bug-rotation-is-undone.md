@@ -10,6 +10,10 @@
 refuses to start with an authority that a rotation has replaced, or if a read-only bundle is superseded and the record or the
 new certificates are lost. `apply` refuses a rotation that a member could not install.
 
+**Regression.** The first version changed the certificates' directory between preparation and adoption. The node then
+discarded its prepared rank, and loaded it again while no group served. `run_reconfigurations.py` showed gaps of 2.3 and 3.6 s.
+The comparison now ignores that directory, and the test of a joining machine counts the loads.
+
 **Test.** `rotation_outlasts_a_damaged_record_and_an_older_bundle`.
 
 **Cost.** A rotation writes up to ten more files on each node. With a read-only bundle, the operator first installs the new one.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result};
 use caldera_cluster::network::{Configurator, Credentials, EpochSession, Membership, StagedChange};
-use caldera_cluster::{ClusterConfig, claim_data_directory};
+use caldera_cluster::{ClusterConfig, Settings, claim_data_directory};
 use caldera_engine::KvDisk;
 use caldera_requests::RequestService;
 use caldera_slices::SliceService;
@@ -147,9 +147,13 @@ impl SetupSwitcher {
     ) -> Result<()> {
         let (config, previous, prepared) = (membership.get_config(), self.get_setup(), self.lock_prepared().take());
         let is_for_config = |PreparedSetup { setup, .. }: &PreparedSetup| {
-            let rank = setup.get_rank();
+            // The adoption has moved the staged certificates into the bundle.
+            let get_settings = |config: &ClusterConfig| Settings {
+                certificate_directory: None,
+                ..config.get_settings(setup.get_rank())
+            };
             setup.config.list_membership_entries() == config.list_membership_entries()
-                && (setup.config.get_settings(rank), &setup.config.api) == (config.get_settings(rank), &config.api)
+                && (get_settings(&setup.config), &setup.config.api) == (get_settings(config), &config.api)
         };
         let PreparedSetup { setup, rank_thread: successor } = match prepared.filter(is_for_config) {
             Some(prepared) => prepared,

@@ -139,6 +139,8 @@ fn stream_continues_while_a_machine_joins_and_the_leader_is_removed() {
         assert_apply(&site, true, "add node ws3");
         wait_until_full(&site, 3, 4);
         assert!(get_text(site.run_on_machine(1, "status"), true).contains("ws3"));
+        let log = fs::read_to_string(site.get_path("ws1.log")).unwrap();
+        assert_eq!(log.matches("loading rank 1 of 4").count(), 1, "the prepared rank was discarded: {log}");
         assert!(get_text(site.run_on_machine(1, "apply"), true).contains("already runs this configuration"));
         run_init(&site, "--remove ws0");
         assert_apply(&site, true, "remove node ws0");

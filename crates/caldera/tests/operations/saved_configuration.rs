@@ -269,3 +269,57 @@ fn two_emptied_machines_of_three_serve_and_two_new_ones_wait_for_the_operator() 
     wait_until_full(&site, 1, 3);
     assert_eq!(get_request_status(&site, 1, &id), 200);
 }
+
+#[test]
+fn apply_refuses_the_certificates_of_a_backup_from_before_a_rotation() {
+    let site = start_site(1, 0);
+    copy_directory(&site, "site", "backup");
+    run_init(&site, "--rotate");
+    assert_apply(&site, true, "load new certificates");
+    let text = get_text(site.run_on_machine(0, "apply backup/cluster.toml"), false);
+    assert!(text.contains("nothing has changed: ws0: the new certificates are from before a rotation"), "{text}");
+    get_text(site.run_command("init --output backup --rotate"), true);
+    get_text(site.run_on_machine(0, "apply backup/cluster.toml"), true);
+}
+
+#[test]
+fn change_of_a_restored_group_outranks_the_earlier_changes_on_a_returning_machine() {
+    let mut site = start_site(3, 1);
+    let paths = ["data/ws0", "data/ws1", "machines/ws0", "machines/ws1"];
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    paths.iter().for_each(|path| copy_directory(&site, path, &format!("backup/{path}")));
+    restart_nodes(&mut site, 3);
+    for retention_s in [500, 600] {
+        edit_site_config(&site, |config| config.settings.request_retention_s = Some(retention_s));
+        assert_apply(&site, true, "serves with configuration");
+    }
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    for path in paths {
+        fs::remove_dir_all(site.get_path(path)).unwrap();
+        copy_directory(&site, &format!("backup/{path}"), path);
+    }
+    (0..2).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "the restored machines serve", || {
+        site.run_on_machine(0, "failover --without ws2").status.success()
+    });
+    edit_site_config(&site, |config| config.settings.request_retention_s = Some(700_000));
+    assert_apply(&site, true, "serves with configuration");
+    site.start_node(2);
+    (0..3).for_each(|index| wait_until_full(&site, index, 3));
+    assert_eq!(list_retentions(&site), [700_000; 3]);
+}
+
+#[test]
+fn added_machines_form_no_empty_group_by_themselves() {
+    let mut site = start_site(1, 0);
+    add_machine(&site, 1);
+    run_init(&site, "--remove ws0");
+    install_machine(&mut site, 1);
+    site.wait_for_problem(1, TIMEOUT, "every machine was added later");
+    assert_apply(&site, false, "keep one of the earlier machines");
+    get_text(site.run_on_machine(1, "failover --accept-stale-stores"), true);
+    wait_until_full(&site, 1, 1);
+    site.stop_node(1, Signal::KILL);
+    site.start_node(1);
+    wait_until_full(&site, 1, 1);
+}

@@ -44,6 +44,20 @@ fn list_earlier_authority_ids(certificate_directory: &Path) -> Result<BTreeSet<S
     Ok(ids)
 }
 
+/// Takes two (configuration, rank of this node), and fails if the change would undo a rotation.
+pub(crate) fn check_no_earlier_authority(
+    (running, running_rank): (&ClusterConfig, usize),
+    (new, rank): (&ClusterConfig, usize),
+) -> Result<()> {
+    let earlier_ids = list_earlier_authority_ids(&running.get_certificate_directory(running_rank))?;
+    ensure!(
+        !earlier_ids.contains(&compute_authority_id(&new.get_certificate_directory(rank))?),
+        "the new certificates are from before a rotation, so a lost machine could join; use the latest --output of \
+         `caldera init`, or run `caldera init --rotate` on this one"
+    );
+    Ok(())
+}
+
 /// Fails if the change from `running` to `new` needs a bundle that the node `rank` of `running` cannot write. After the loss
 /// of its data directory, the node would otherwise form a group with former nodes, or accept a former certificate.
 pub(crate) fn check_bundle_is_writable(running: &ClusterConfig, rank: usize, new: &ClusterConfig) -> Result<()> {

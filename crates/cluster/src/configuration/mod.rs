@@ -11,7 +11,7 @@ mod saved;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use bundle::{AppliedCertificates, check_bundle_is_writable};
+pub(crate) use bundle::{AppliedCertificates, check_bundle_is_writable, check_no_earlier_authority};
 pub use certificate_files::CertificateFiles;
 pub(crate) use checked_file::{read_checked_file, write_checked_file};
 pub use differences::{keep_local_settings, list_differences};

@@ -8,6 +8,8 @@ use crate::config::{ClusterConfig, NodeConfig};
 
 /// Keeps a record well below the size limit of a message. The files that nodes use are kept beyond it.
 const MAX_HISTORY_BYTE_COUNT: usize = 512 << 10;
+/// Far above the number of changes between a backup and its restoration.
+const VERSION_SKIP_ALIGNMENT: u64 = 10_000;
 
 /// One machine. Its replacement has the same name and another ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +26,11 @@ impl From<&NodeConfig> for NodeIdentity {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfigurationRecord {
-    /// The number of applied changes. With 0, each node follows its cluster file.
+    /// Rises with each applied change, normally by 1. With 0, each node follows its cluster file.
     pub version: u64,
+    /// The versions between the previous record and this one. See `skip_versions`.
+    #[serde(default)]
+    skipped_version_count: u64,
     /// Cluster files in the form of `ClusterConfig::format_text`, oldest first. The last supersedes all others.
     texts: Vec<String>,
     /// They never rejoin.
@@ -56,7 +61,19 @@ impl ConfigurationRecord {
         texts.push(new_text);
         let removed_nodes = running.nodes.iter().map(NodeIdentity::from).filter(|node| new.find_node(node).is_none());
         let fenced_nodes = self.fenced_nodes.iter().cloned().chain(removed_nodes).collect();
-        Ok(Self { version: self.version + 1, texts, fenced_nodes })
+        Ok(Self { version: self.version + 1, skipped_version_count: 0, texts, fenced_nodes })
+    }
+
+    /// For a group that may have been restored from a backup. An absent node may then hold successors of the same record,
+    /// which are older than this one, and must not replace it.
+    pub fn skip_versions(&mut self) {
+        let version = self.version.next_multiple_of(VERSION_SKIP_ALIGNMENT);
+        self.skipped_version_count += version - std::mem::replace(&mut self.version, version);
+    }
+
+    /// Returns whether this record directly follows the one with `version`.
+    pub(crate) fn is_successor_of(&self, version: u64) -> bool {
+        self.version == version + self.skipped_version_count + 1
     }
 
     /// Returns the cluster files that the record has superseded, and the applied one.

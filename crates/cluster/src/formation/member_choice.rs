@@ -45,6 +45,8 @@ pub enum Obstacle {
     UnprovenChange(PreviousStore),
     /// These members have the bundles of machines that could still form a group by themselves, and no waiver accepts that.
     NewMachines(NodeSet),
+    /// Every store is empty and on an added machine, so this is no first start, and no waiver accepts that.
+    OnlyAddedMachines,
 }
 
 impl GroupRules {

@@ -90,7 +90,7 @@ pub struct Waiver {
     pub absent_nodes: NodeSet,
     /// Drawn at random for each command.
     pub id: u64,
-    /// Also permits a group with `Obstacle::StaleStores`, `UnprovenChange` or `NewMachines`, even a full one.
+    /// Also permits a group with `Obstacle::StaleStores`, `UnprovenChange`, `NewMachines` or `OnlyAddedMachines`, even a full one.
     pub accepts_stale_stores: bool,
 }
 
@@ -262,6 +262,8 @@ pub struct Announcement {
     pub known_nodes: NodeSet,
     /// Nothing outside its data directory shows that this machine has been in a group.
     pub is_new_machine: bool,
+    /// `caldera init` has added the machine to an existing cluster file, or given it the name of another.
+    pub is_added_machine: bool,
     /// This process has joined an epoch with `may_lack_writes`, and has since served in none without it.
     pub has_unproven_merge: bool,
     /// Of the latest epoch without a pending change in which this node has served.

@@ -27,6 +27,12 @@ impl Formation {
         self.handle_pending_change(pending_counter, now_ns);
     }
 
+    /// Sets `Announcement::is_added_machine`. Must precede the first `handle_prepared`.
+    pub fn handle_added_machine(&mut self, now_ns: u64) {
+        self.own.is_added_machine = true;
+        self.update_and_announce(now_ns, |_| false);
+    }
+
     /// Continues `previous`, which is this process's state machine for the previous configuration. `renumber_nodes`
     /// returns the new IDs of those nodes that remain.
     pub fn inherit_state(&mut self, previous: &Formation, renumber_nodes: impl Fn(NodeSet) -> NodeSet, now_ns: u64) {

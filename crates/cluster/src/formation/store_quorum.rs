@@ -81,6 +81,10 @@ impl StoreQuorum {
         if self.check_member_count(new_machines).is_ok() {
             return Err(Obstacle::NewMachines(new_machines));
         }
+        let is_added_and_empty = |store: &&&Announcement| store.is_added_machine && store.last_epoch_counter == 0;
+        if stores.iter().filter(is_added_and_empty).count() == self.nodes.len() {
+            return Err(Obstacle::OnlyAddedMachines);
+        }
         let max_counter = stores.iter().map(|store| store.merged_epoch_counter).max();
         let is_unproven = |previous: &PreviousStore| {
             let kept_stores = self.list_stores(members & previous.kept_nodes, announcements);

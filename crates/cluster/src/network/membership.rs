@@ -316,6 +316,9 @@ impl Membership {
             formation.handle_machine_history(known_nodes, is_new_machine, now_ns);
             formation.handle_previous_store(previous_store, now_ns)
         });
+        if self.config.nodes[self.rank].id.is_some() {
+            self.apply_event(&mut state, Formation::handle_added_machine);
+        }
         state.drain_epoch_counter = state.drain_epoch_counter.max(counter);
         self.apply_event(&mut state, |formation, now_ns| formation.handle_merged_epoch(counter, now_ns));
     }

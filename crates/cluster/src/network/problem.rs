@@ -10,6 +10,9 @@ use crate::formation::{
 use crate::status::{LinkState, LinkStatus, NodeState, NodeStatus};
 
 const MAX_NAMED_CABLE_COUNT: usize = 4;
+const ONLY_ADDED_MACHINES_PROBLEM: &str = "every machine was added later and has an empty store, so the saved requests and API \
+    keys are elsewhere; keep one of the earlier machines in the cluster file until these have joined it, or start empty with \
+    `caldera failover --accept-stale-stores`";
 
 pub(super) fn describe_slice_problem(nodes: &[NodeStatus]) -> Option<String> {
     nodes.iter().find_map(|node| Some(format!("{}: {}", node.name, node.slices.as_ref()?.problem.as_ref()?)))
@@ -41,6 +44,7 @@ impl Membership {
             return match state.formation.check_group_without_nodes(NodeSet::EMPTY) {
                 Err(Obstacle::UnprovenChange(previous)) => self.describe_unproven_change(previous, NodeSet::EMPTY),
                 Err(Obstacle::NewMachines(nodes)) => self.describe_new_machines(nodes),
+                Err(Obstacle::OnlyAddedMachines) => ONLY_ADDED_MACHINES_PROBLEM.to_owned(),
                 _ => joining(),
             };
         };
@@ -163,6 +167,7 @@ impl Membership {
             Obstacle::StaleStores => self.describe_stale_stores(state, absent_nodes),
             Obstacle::UnprovenChange(previous) => self.describe_unproven_change(previous, absent_nodes),
             Obstacle::NewMachines(nodes) => self.describe_new_machines(nodes),
+            Obstacle::OnlyAddedMachines => ONLY_ADDED_MACHINES_PROBLEM.to_owned(),
         };
         Some(format!("no group forms without {name}, because {cause}"))
     }

@@ -71,7 +71,10 @@ impl<'a> Change<'a> {
         let describe_line =
             |(line, nodes)| if nodes == members { line } else { format!("{line} (on {})", old.join_names(nodes)) };
         let description = lines.into_iter().map(describe_line).collect();
-        let record = state.record.create_successor(&old, new, &file_texts)?;
+        let mut record = state.record.create_successor(&old, new, &file_texts)?;
+        if state.may_lack_writes {
+            record.skip_versions();
+        }
         let (may_lack_writes, accepts_stale_stores) = (state.may_lack_writes, false);
         Ok(Self {
             credentials,
@@ -112,6 +115,7 @@ impl<'a> Change<'a> {
     pub async fn check_epoch(&self, leader_session: &mut ConfigurationSession) -> Result<u64> {
         let state = leader_session.get_state().await?;
         let (_, members) = state.group.context("the group is changing its epoch")?;
+        ensure!(self.may_lack_writes || !state.may_lack_writes, "the group has restarted; repeat the command");
         self.check_fenced_stores(members, state.may_lack_writes).map(|()| state.epoch_counter)
     }
 

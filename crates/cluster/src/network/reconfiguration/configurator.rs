@@ -13,7 +13,7 @@ use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
 use crate::configuration::{
     AppliedCertificates, CertificateFiles, ConfigurationRecord, PendingChange, SavedConfiguration, StagedCertificates,
-    check_bundle_is_writable, list_differences,
+    check_bundle_is_writable, check_no_earlier_authority, list_differences,
 };
 use crate::installation::check_data_directory;
 use crate::network::tls::Credentials;
@@ -161,7 +161,7 @@ impl Configurator {
     ) -> Result<Arc<StagedChange>> {
         let _lock = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let (saved, running_rank) = (self.saved.borrow().clone(), running.get_rank(&self.name)?);
-        let is_next = record.version == saved.record.version + 1 && saved.record.version == running.applied_version;
+        let is_next = record.is_successor_of(saved.record.version) && saved.record.version == running.applied_version;
         ensure!(is_next && self.staged.borrow().is_none(), "another `caldera apply` is in progress");
         let mut staged_config = None;
         let applied = record.parse_config()?;
@@ -176,6 +176,7 @@ impl Configurator {
             let (config, rank) = self.resolve_change(record.clone())?;
             let authority_hash = Credentials::from_config(&config, rank)?.authority_hash;
             check_data_directory(&config, rank)?;
+            check_no_earlier_authority((running, running_rank), (&config, rank))?;
             check_bundle_is_writable(running, running_rank, &config)?;
             check_new_addresses((running, running_rank), (&config, rank))?;
             (self.validate_config)(&config, rank)?;
@@ -218,7 +219,7 @@ impl Configurator {
         record: Option<ConfigurationRecord>,
     ) -> Result<()> {
         self.update_file(move |configurator, mut saved| {
-            let is_next = record.as_ref().is_none_or(|record| record.version == saved.record.version + 1);
+            let is_next = record.as_ref().is_none_or(|record| record.is_successor_of(saved.record.version));
             let is_latest = saved.pending_change.as_ref().is_none_or(|change| change.epoch_counter <= epoch_counter);
             ensure!(is_next && is_latest, "the change has been superseded");
             saved.pending_change = record.map(|record| PendingChange { epoch_counter, record });
