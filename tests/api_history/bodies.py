@@ -6,9 +6,10 @@ from typing import Any
 
 from entries import Json
 
+# It has no number, since a random model may write a forbidden one, and no request of a history may fail.
 SCHEMA = {
     "type": "object",
-    "properties": {"a": {"type": "string", "maxLength": 8}, "b": {"enum": [1, 2]}},
+    "properties": {"a": {"type": "string", "maxLength": 8}, "b": {"enum": ["1", "2"]}},
     "required": ["a", "b"],
     "additionalProperties": False,
 }
@@ -104,7 +105,7 @@ def matches_schema(text: str) -> bool:
     except ValueError:
         return False
     match value:
-        case {"a": str(string), "b": 1 | 2}:
+        case {"a": str(string), "b": "1" | "2"}:
             return list(value) == ["a", "b"] and len(string) <= 8
     return False
 

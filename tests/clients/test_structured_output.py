@@ -13,7 +13,9 @@ import pydantic
 import pytest
 from local_group import BINARY, MODEL, Group, start_group, wait_until
 
-MESSAGES: list[Any] = [{"role": "user", "content": "Describe a short train trip from Paris to Lyon as JSON."}]
+# Otherwise the small model invents a duration or a price that the schema forbids, which fails the reply.
+PROMPT = 'Describe a short train trip from Paris to Lyon as JSON. Its "duration" is "PT2H", and its "price" is 45.5.'
+MESSAGES: list[Any] = [{"role": "user", "content": PROMPT}]
 REQUEST: dict[str, Any] = {"model": "caldera", "messages": MESSAGES, "max_tokens": 600}
 # The grammar counts a repeated key twice, and this schema has only one key.
 UNSATISFIABLE_SCHEMA = {

@@ -318,7 +318,8 @@ fn cancellation_after_all_nodes_died_keeps_the_delivered_tokens() {
     wait_until_idle(&group);
 }
 
-/// The model prefers a digit above the maximum, so each number starts with a run of tentative tokens that is discarded.
+/// The model prefers a digit above the maximum, so the first number starts with a run of tentative tokens. The request fails
+/// at the end of that run, which it must reach.
 #[test]
 fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_capacity() {
     const FREE_TOKEN_COUNT: usize = 20;
@@ -342,11 +343,11 @@ fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_c
     assert!(
         group.send_post(1, &format!("/v1/requests/{}/cancel", stream.request_id), &json!({})).status().is_success()
     );
-    wait_until("the request is cancelled", || get_request(&group, 1, &stream.request_id)["status"] == "cancelled");
+    wait_until("the request has ended", || get_request(&group, 1, &stream.request_id)["status"] == "failed");
     let (mut replay, mut kept_ids) = (group.resume_stream(1, &stream.request_id, -1), Vec::new());
-    replay.read_tokens(&mut kept_ids, FREE_TOKEN_COUNT);
-    assert!(kept_ids.len() == FREE_TOKEN_COUNT && kept_ids.starts_with(&delivered_ids));
-    assert_eq!(replay.last().unwrap()["error"]["code"], "request_cancelled");
+    replay.read_tokens(&mut kept_ids, delivered_ids.len());
+    assert_eq!(kept_ids, delivered_ids);
+    assert_eq!(replay.last().unwrap()["error"]["code"], "constraint_failed");
 }
 
 /// The test plays the crash: it kills a node each time the request reports that its prefill has started.

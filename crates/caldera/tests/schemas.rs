@@ -27,6 +27,8 @@ fn format_chinese_name(index: u32) -> String {
 fn every_schema_is_served_or_refused() {
     let group = TestGroup::start(1, &[]);
     let process_id = group.get_process_id(0);
+    let zero_tokens: Value = group.send_post(0, "/tokenize", &json!({"prompt": "0"})).json().unwrap();
+    let zero_token_id = &zero_tokens["tokens"][0];
     let optional_list = |next: &str| json!({"anyOf": [{"type": "array", "items": {"$ref": next}}, {"type": "null"}]});
     let typed_pair = |next: &str| json!({"properties": {"a": {"$ref": next, "type": "object"}, "b": {"$ref": next, "type": "object"}}});
     for (name, schema, choice_count, is_served) in [
@@ -46,7 +48,13 @@ fn every_schema_is_served_or_refused() {
         ("CPU time", json!({"pattern": format!("(?i){}", r"[\x{0}-\x{10ffff}]".repeat(100_000))}), 1, false),
     ] {
         let response_format = json!({"type": "json_schema", "json_schema": {"name": "test", "schema": schema}});
-        let body = json!({"prompt": [5], "n": choice_count, "max_tokens": 4, "response_format": response_format});
+        let mut body = json!({"prompt": [5], "n": choice_count, "max_tokens": 4, "response_format": response_format});
+        // A random model may write a number that the schema forbids, which fails the reply. Both ranges have 0.
+        body["seed"] = json!(1);
+        if ["smallest integer", "large divisor"].contains(&name) {
+            body["logit_bias"][zero_token_id.to_string()] = json!(100);
+            body["max_tokens"] = json!(1);
+        }
         let response = group.send_post(0, "/v1/completions", &body);
         let (status, result) = (response.status().as_u16(), response.json::<Value>().unwrap());
         let expected = if is_served { (200, None) } else { (400, Some("unsupported_schema")) };

@@ -8,11 +8,13 @@
 mod arguments;
 mod call_ends;
 mod compilation;
+mod durations;
 mod json;
 mod lark;
 mod matcher;
 mod members;
 mod numbers;
+mod open_values;
 mod parser;
 mod recognizer;
 mod releasable;

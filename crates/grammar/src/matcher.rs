@@ -43,6 +43,7 @@ impl TokenConstraint for GrammarConstraint {
                 let format = validation.output_options.get_tool_call_format();
                 self.parser = MaskParser::new(MaskOptions {
                     fails_undecided_numbers: true,
+                    preserves_values: validation.preserves_values(),
                     argument_tags: format.and_then(ToolCallFormat::get_argument_tags),
                     call_end_tokens: format.map_or_else(Vec::new, |format| list_call_end_tokens(factory, format)),
                 });

@@ -6,7 +6,7 @@
 use std::panic::AssertUnwindSafe;
 
 use anyhow::{Context, Result, ensure};
-use caldera_sampling::{Fallback, MAX_TENTATIVE_TOKEN_COUNT, TokenMask};
+use caldera_sampling::{Fallback, InvalidTokens, MAX_TENTATIVE_TOKEN_COUNT, TokenMask};
 use caldera_text::{ArgumentTags, TextModel};
 use llguidance::api::{GrammarInit, StopReason, TopLevelGrammar};
 use llguidance::earley::{BiasComputer, ParserRecognizer};
@@ -15,7 +15,9 @@ use llguidance::toktrie::{InferenceCapabilities, SimpleVob, TokTrie};
 use llguidance::{Logger, TokenParser};
 
 use crate::call_ends::CallEndTokens;
+use crate::durations::{is_duration_open, list_negations};
 use crate::numbers::{NumberRules, OpenNumber};
+use crate::open_values::{OpenValue, list_invalid_tokens, protect_value};
 use crate::recognizer::{SpellingLevel, ValueRecognizer};
 use crate::saved_schemas::restore_parsed_numbers;
 use crate::terminators::TagSuffix;
@@ -54,6 +56,8 @@ pub fn validate_grammar(factory: &MaskFactory, grammar: &str) -> Result<usize, S
 pub struct MaskOptions {
     /// A number that is still tentative at the limit of `Lookahead` fails, since a substitute could replace a valid value.
     pub fails_undecided_numbers: bool,
+    /// No substitute continues or replaces a number or a duration that the model has begun. The request fails instead.
+    pub preserves_values: bool,
     /// `Some` if the grammar ends unquoted strings at the terminators of these tags.
     pub argument_tags: Option<ArgumentTags>,
     /// Empty unless a validator must accept each call before it is delivered.
@@ -91,7 +95,7 @@ impl MaskParser {
         // Unlike the standard function, this one does not log the panic's message, which may quote the grammar.
         catch_unwind(AssertUnwindSafe(|| {
             let mut state = self.state.take().map_or_else(|| ParserState::new(factory, grammar, generated), Ok)?;
-            let has_mask = state.consume_tokens(factory, generated)?
+            let has_mask = state.consume_tokens(factory, &self.options, generated)?
                 && !(self.options.fails_undecided_numbers && state.has_undecided_number());
             let mask = has_mask.then(|| state.compute_mask(factory, &self.options)).transpose()?;
             let byte_count = state.get_lexer_byte_count();
@@ -111,6 +115,8 @@ struct Position {
     /// Differs from the reply's count, since the parser reads a tag in place of a number.
     parser_token_count: usize,
     number: Option<OpenNumber>,
+    /// Only with `MaskOptions::preserves_values`.
+    is_in_duration: bool,
 }
 
 struct ParserState {
@@ -171,7 +177,7 @@ impl ParserState {
 
     /// Moves the parser to the end of `generated`. Returns false if the grammar does not allow one of its tokens,
     /// or if they exceed `max_item_count`.
-    fn consume_tokens(&mut self, factory: &MaskFactory, generated: &[u32]) -> Result<bool> {
+    fn consume_tokens(&mut self, factory: &MaskFactory, options: &MaskOptions, generated: &[u32]) -> Result<bool> {
         let common_length =
             self.consumed_token_ids.iter().zip(generated).take_while(|(left, right)| left == right).count();
         self.consumed_token_ids.truncate(common_length);
@@ -184,6 +190,9 @@ impl ParserState {
                 return Ok(false);
             }
             self.refill_fuel(factory);
+            let (token, was_in_duration) = (factory.get_trie().token(token_id), self.get_position().is_in_duration);
+            let is_in_duration = options.preserves_values
+                && self.probe_position(|recognizer| is_duration_open(recognizer, was_in_duration, token)) == Some(true);
             let Some((parser_token_ids, number)) = self.translate_token(factory, token_id) else {
                 return self.check_limits().map(|()| false);
             };
@@ -193,7 +202,12 @@ impl ParserState {
                 }
                 item_count += self.consume_parser_token(parser_token_id)?;
             }
-            self.positions.push(Position { item_count, parser_token_count: self.parser.num_tokens(), number });
+            self.positions.push(Position {
+                item_count,
+                parser_token_count: self.parser.num_tokens(),
+                number,
+                is_in_duration,
+            });
             self.consumed_token_ids.push(token_id);
         }
         Ok(self.get_position().item_count <= self.max_item_count)
@@ -201,6 +215,19 @@ impl ParserState {
 
     fn get_position(&self) -> &Position {
         &self.positions[self.consumed_token_ids.len()]
+    }
+
+    /// Calls `probe` at the end of the consumed tokens. Returns `None` for a grammar without `number_rules`.
+    fn probe_position<T>(&mut self, probe: impl FnOnce(&mut ValueRecognizer) -> T) -> Option<T> {
+        let (rules, number) = (self.number_rules.as_ref()?, self.get_position().number.clone());
+        Some(self.parser.parser.with_recognizer(|parser| probe(&mut ValueRecognizer::new(parser, rules, number))))
+    }
+
+    /// Returns whether the tentative tokens that end the reply add only a fraction of zeros to a valid integer.
+    fn has_redundant_fraction(&self, rules: &NumberRules, number: &OpenNumber) -> bool {
+        let mut numbers = self.positions.iter().rev().map(|position| position.number.as_ref());
+        let released_number = numbers.find(|number| number.is_none_or(|number| !number.is_tentative)).flatten();
+        released_number.is_some_and(|integer| number.has_value_of(integer) && rules.format_tag(integer).is_some())
     }
 
     fn has_undecided_number(&self) -> bool {
@@ -268,23 +295,36 @@ impl ParserState {
         let Some(rules) = &self.number_rules else { return Ok(convert_tokens(parser_mask)?.into()) };
         parser_mask.sub(&factory.checked_tokens);
         let trie = if rules.has_text_set() { factory.get_trie() } else { &factory.checked_trie };
+        let is_redundant_run =
+            number.as_ref().is_some_and(|number| number.is_tentative && self.has_redundant_fraction(rules, number));
         let mut check_tokens = |max_level| {
             self.parser.parser.with_recognizer(|parser| {
                 let (mut recognizer, mut tokens) =
                     (ValueRecognizer::new(parser, rules, number.clone()), parser_mask.clone());
                 recognizer.max_level = max_level;
                 trie.add_bias(&mut recognizer, &mut tokens, &[]);
-                (tokens, recognizer.has_optional_byte, recognizer.has_tentative_byte)
+                (tokens, recognizer.has_optional_byte, recognizer.has_tentative_byte, recognizer.has_invalid_byte)
             })
         };
         if let Some(number) = number.as_ref().filter(|number| number.is_tentative) {
-            let allowed = convert_tokens(check_tokens(SpellingLevel::Tentative).0)?;
+            let allowed = check_tokens(SpellingLevel::Tentative).0;
+            let invalid = options.preserves_values.then(|| match is_redundant_run {
+                true => list_invalid_tokens(factory, check_tokens(SpellingLevel::Invalid).0, &allowed),
+                false => InvalidTokens::AllMasked,
+            });
             self.check_limits()?;
+            let allowed = convert_tokens(allowed)?;
             let (tentative, is_redundant) = (Some(allowed.clone()), number.has_zero_fraction());
-            return Ok(TokenMask { tentative, is_unresolved: true, is_redundant, ..allowed.into() });
+            return Ok(TokenMask { tentative, is_unresolved: true, is_redundant, invalid, ..allowed.into() });
         }
-        let (mut allowed, has_optional_byte, has_tentative_byte) = check_tokens(SpellingLevel::Optional);
+        let (mut allowed, has_optional_byte, has_tentative_byte, has_invalid_byte) =
+            check_tokens(SpellingLevel::Optional);
         let mut tentative = if has_tentative_byte { check_tokens(SpellingLevel::Tentative).0 } else { allowed.clone() };
+        let mut invalid = (options.preserves_values && has_invalid_byte).then(|| {
+            let mut tokens = check_tokens(SpellingLevel::Invalid).0;
+            tokens.sub(&tentative);
+            tokens
+        });
         let mut substitutes = has_optional_byte.then(|| check_tokens(SpellingLevel::Substitute).0);
         let is_unresolved = options.argument_tags.is_some_and(|tags| {
             let suffix = TagSuffix::new(tags, factory.get_trie(), &self.consumed_token_ids);
@@ -308,6 +348,32 @@ impl ParserState {
             token_ids.into_iter().for_each(|token_id| tentative.allow_token(token_id));
         }
         let tentative = factory.convert_to_model_tokens(tentative);
+        if options.preserves_values {
+            let is_in_duration = self.get_position().is_in_duration;
+            let value = match &number {
+                Some(number) => number.has_digit().then_some(OpenValue::Number),
+                None => is_in_duration.then_some(OpenValue::Duration),
+            };
+            self.parser.parser.with_recognizer(|parser| {
+                let recognizer = &mut ValueRecognizer::new(parser, rules, number.clone());
+                for token_id in list_negations(factory, recognizer, &allowed) {
+                    invalid.get_or_insert_with(|| factory.get_trie().alloc_token_set()).allow_token(token_id);
+                }
+            });
+            if value.is_some() || invalid.is_some() {
+                self.check_limits()?;
+                let (substitutes, invalid) = protect_value(factory, value, &allowed, substitutes, invalid);
+                let (fallback, invalid) =
+                    (Some(Fallback { candidates: None, substitutes: convert_tokens(substitutes)? }), Some(invalid));
+                return Ok(TokenMask {
+                    fallback,
+                    tentative,
+                    is_unresolved,
+                    invalid,
+                    ..convert_tokens(allowed)?.into()
+                });
+            }
+        }
         let fallback = if number.as_ref().is_some_and(|number| rules.ends_at_point(number)) {
             let (mut candidates, mut substitutes) = (allowed.clone(), allowed.clone());
             candidates.or(&factory.point_tokens);

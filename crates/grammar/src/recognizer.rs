@@ -23,24 +23,38 @@ pub enum SpellingLevel {
     Optional,
     /// See `OpenNumber::is_tentative`.
     Tentative,
+    /// The grammar forbids it, and it starts, continues or ends a number. Any bytes may follow.
+    Invalid,
+}
+
+/// The state at the start of a token, or after one of its bytes.
+#[derive(Default)]
+struct Frame {
+    parser_byte_count: usize,
+    number: Option<OpenNumber>,
+    /// The token has added a digit to a number, other than to a fraction of zeros.
+    has_digit: bool,
+    is_invalid: bool,
 }
 
 pub struct ValueRecognizer<'a, 'p> {
     parser: &'a mut ParserRecognizer<'p>,
     rules: &'a NumberRules,
-    /// At the start and after each byte: the length of `parser_bytes`, and the open number.
-    frames: Vec<(usize, Option<OpenNumber>)>,
+    frames: Vec<Frame>,
     /// What the parser has read since the start.
     parser_bytes: Vec<u8>,
     pub max_level: SpellingLevel,
     /// Whether a byte had that level, even if it was rejected.
     pub has_optional_byte: bool,
     pub has_tentative_byte: bool,
+    pub has_invalid_byte: bool,
+    /// The last byte of `read_byte` was one of a number, even if it was rejected.
+    is_in_number: bool,
 }
 
 impl<'a, 'p> ValueRecognizer<'a, 'p> {
     pub fn new(parser: &'a mut ParserRecognizer<'p>, rules: &'a NumberRules, number: Option<OpenNumber>) -> Self {
-        let (frames, parser_bytes) = (vec![(0, number)], Vec::new());
+        let (frames, parser_bytes) = (vec![Frame { number, ..Frame::default() }], Vec::new());
         Self {
             parser,
             rules,
@@ -49,6 +63,8 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
             max_level: SpellingLevel::Tentative,
             has_optional_byte: false,
             has_tentative_byte: false,
+            has_invalid_byte: false,
+            is_in_number: false,
         }
     }
 
@@ -57,7 +73,7 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
         self.trie_started("translate_token");
         let is_allowed = token.iter().all(|&byte| self.try_push_byte(byte));
         self.trie_finished();
-        is_allowed.then(|| (self.parser_bytes, self.frames.pop().and_then(|(_, number)| number)))
+        is_allowed.then(|| (self.parser_bytes, self.frames.pop().and_then(|frame| frame.number)))
     }
 
     /// Returns whether `bytes` may follow. The recognizer keeps its state.
@@ -139,7 +155,8 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
     /// Returns `None` if `byte` is not allowed, and otherwise the open number after it.
     fn read_byte(&mut self, byte: u8) -> Option<Option<OpenNumber>> {
         let (rules, started_number) = (self.rules, &mut None);
-        let number = match &self.frames[self.frames.len() - 1].1 {
+        self.is_in_number = false;
+        let number = match &self.frames[self.frames.len() - 1].number {
             Some(number) if is_number_byte(byte) => number,
             number => {
                 let tag = number.as_ref().map_or(Some(String::new()), |number| rules.format_tag(number))?;
@@ -154,6 +171,7 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
                 }
             }
         };
+        self.is_in_number = true;
         let next_number = rules.append_byte(number, byte)?;
         if next_number.is_tentative {
             self.record_spelling(SpellingLevel::Tentative)?;
@@ -167,24 +185,30 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
     fn record_spelling(&mut self, level: SpellingLevel) -> Option<()> {
         self.has_optional_byte |= level == SpellingLevel::Optional;
         self.has_tentative_byte |= level == SpellingLevel::Tentative;
+        self.has_invalid_byte |= level == SpellingLevel::Invalid;
         (level <= self.max_level).then_some(())
     }
 }
 
 impl Recognizer for ValueRecognizer<'_, '_> {
     fn try_push_byte(&mut self, byte: u8) -> bool {
-        let length = self.parser_bytes.len();
-        let Some(number) = self.read_byte(byte) else {
-            self.truncate_parser_bytes(length);
-            return false;
+        let Frame { parser_byte_count, has_digit, is_invalid, .. } = self.frames[self.frames.len() - 1];
+        let Some(number) = (!is_invalid).then(|| self.read_byte(byte)).flatten() else {
+            self.truncate_parser_bytes(parser_byte_count);
+            let is_accepted = (is_invalid || has_digit || self.is_in_number)
+                && self.record_spelling(SpellingLevel::Invalid).is_some();
+            self.frames.extend(is_accepted.then(|| Frame { parser_byte_count, is_invalid: true, ..Frame::default() }));
+            return is_accepted;
         };
-        self.frames.push((self.parser_bytes.len(), number));
+        let has_digit =
+            has_digit || byte.is_ascii_digit() && number.as_ref().is_some_and(|number| !number.has_zero_fraction());
+        self.frames.push(Frame { parser_byte_count: self.parser_bytes.len(), number, has_digit, is_invalid });
         true
     }
 
     fn pop_bytes(&mut self, count: usize) {
         self.frames.truncate(self.frames.len() - count);
-        self.truncate_parser_bytes(self.frames[self.frames.len() - 1].0);
+        self.truncate_parser_bytes(self.frames[self.frames.len() - 1].parser_byte_count);
     }
 
     fn collapse(&mut self) {}

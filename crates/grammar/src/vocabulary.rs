@@ -7,6 +7,7 @@ use llguidance::ParserFactory;
 use llguidance::api::ParserLimits;
 use llguidance::toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTrie};
 
+use crate::durations::{find_negation_prefix, may_continue_duration};
 use crate::numbers::is_number_byte;
 use crate::recognizer::needs_value_check;
 use crate::terminators::{may_overlap_tag, spans_end_tag};
@@ -24,6 +25,10 @@ pub struct MaskFactory {
     pub point_tokens: SimpleVob,
     /// The tokens that start with any byte of a number.
     pub number_continuation_tokens: SimpleVob,
+    /// The tokens for which `may_continue_duration` holds.
+    pub duration_continuation_tokens: SimpleVob,
+    /// The tokens that have a `find_negation_prefix`.
+    pub negation_token_ids: Vec<u32>,
     /// The special tokens, and those that start with `<` after any whitespace.
     pub markup_tokens: SimpleVob,
     /// The tokens for which `may_overlap_tag` holds.
@@ -66,6 +71,8 @@ impl MaskFactory {
         let closing_brace_token_ids = select_tokens(|word| word.contains(&b'}')).to_list();
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
+        let duration_continuation_tokens = select_tokens(may_continue_duration);
+        let negation_token_ids = select_tokens(|word| find_negation_prefix(word).is_some()).to_list();
         // Without a canonical tokenizer, llguidance forces no tokenization, so a mask depends on the token table alone.
         let environment: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(stop_token_ids)));
         let mut parsers = ParserFactory::new_simple(&environment).map_err(|error| error.to_string())?;
@@ -90,6 +97,8 @@ impl MaskFactory {
             checked_trie,
             point_tokens,
             number_continuation_tokens,
+            duration_continuation_tokens,
+            negation_token_ids,
             markup_tokens,
             tag_token_ids,
             closing_brace_token_ids,

@@ -25,7 +25,7 @@ pub const MASK_STACK_SIZE: usize = 128 << 20;
 pub enum MaskError {
     /// The deadline passed. The computation continues.
     NotReady,
-    /// No token is allowed, or the computation exceeded its limit on work.
+    /// No token is allowed, the model has continued a value invalidly, or the computation exceeded its limit on work.
     Failed,
 }
 

@@ -12,4 +12,4 @@ pub use logits_processor::{LogitsProcessor, RowSampling, SamplingContext, TokenS
 pub use lookahead::{Lookahead, MAX_TENTATIVE_TOKEN_COUNT, OutputToken};
 pub use parameters::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
 pub use sampler::{SampledToken, Sampler};
-pub use token_set::{Fallback, TokenMask, TokenSet};
+pub use token_set::{Fallback, InvalidTokens, TokenMask, TokenSet};

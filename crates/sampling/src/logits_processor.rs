@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::constraint::{Constraint, MaskError, PendingMask};
 use crate::parameters::SamplingParameters;
-use crate::token_set::{Fallback, TokenMask, TokenSet};
+use crate::token_set::{Fallback, InvalidTokens, TokenMask, TokenSet};
 
 /// Selects a token only if a mask allows no other. It is finite, since a non-finite logit fails the request.
 const SUPPRESSION_BIAS: f32 = -1e30;
@@ -46,6 +46,7 @@ pub struct TokenSets {
     pub tentative: Option<TokenSet>,
     pub is_unresolved: bool,
     pub is_redundant: bool,
+    pub invalid: Option<InvalidTokens>,
     /// The tokens to which `repetition_penalty` applies.
     pub repeated: Option<TokenSet>,
 }
@@ -60,9 +61,15 @@ impl RowSampling {
         let mask = self.mask.as_ref().map_or(Ok(None), |mask| mask.wait_for_result(deadline))?;
         let repeated = self.repeated_tokens.clone();
         Ok(match mask {
-            Some(TokenMask { allowed, fallback, tentative, is_unresolved, is_redundant }) => {
-                TokenSets { allowed: Some(allowed), fallback, tentative, is_unresolved, is_redundant, repeated }
-            }
+            Some(TokenMask { allowed, fallback, tentative, is_unresolved, is_redundant, invalid }) => TokenSets {
+                allowed: Some(allowed),
+                fallback,
+                tentative,
+                is_unresolved,
+                is_redundant,
+                invalid,
+                repeated,
+            },
             None => TokenSets { repeated, ..TokenSets::default() },
         })
     }

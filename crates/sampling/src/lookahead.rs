@@ -5,6 +5,7 @@
 
 use std::mem::take;
 
+use crate::constraint::MaskError;
 use crate::parameters::TokenLogprobs;
 use crate::sampler::SampledToken;
 
@@ -37,8 +38,16 @@ impl Lookahead {
 
     /// Takes the `sample` of the row after the tentative tokens, and returns the tokens that are now final.
     /// `free_position_count` is the context length minus the prompt and the tokens that earlier calls returned.
-    pub fn push_sample(&mut self, sample: SampledToken, free_position_count: usize) -> Vec<OutputToken> {
+    /// Fails if a substitute would change a value that the model has begun.
+    pub fn push_sample(
+        &mut self,
+        sample: SampledToken,
+        free_position_count: usize,
+    ) -> Result<Vec<OutputToken>, MaskError> {
         let has_next_row = self.tokens.len() + 1 < free_position_count;
+        if sample.is_invalid || sample.is_tentative_required && !has_next_row {
+            return Err(MaskError::Failed);
+        }
         let mut released = if sample.is_unresolved { Vec::new() } else { take(&mut self.tokens) };
         if self.tokens.is_empty() {
             self.substitute = (sample.token_id, sample.logprobs);
@@ -59,6 +68,6 @@ impl Lookahead {
                 }
             }
         }
-        released
+        Ok(released)
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::logits_processor::{RowSampling, TokenSets};
 use crate::lookahead::OutputToken;
 use crate::parameters::{SamplingParameters, TokenLogprobs};
-use crate::token_set::{Fallback, TokenSet};
+use crate::token_set::{Fallback, InvalidTokens, TokenSet};
 
 /// Weights are summed in f32 within a block of this many token IDs, and in f64 across blocks.
 const SUM_BLOCK_LENGTH: usize = 256;
@@ -32,6 +32,10 @@ pub struct SampledToken {
     pub is_redundant: bool,
     /// `token_id` or `next_choice` is itself tentative, so it is released only after the next mask has succeeded.
     pub is_substitute_tentative: bool,
+    /// The model's own choice is one of `TokenMask::invalid`.
+    pub is_invalid: bool,
+    /// `tentative` is a part of a value, so the request fails if the context has no room to resolve it.
+    pub is_tentative_required: bool,
 }
 
 /// Sorts by descending value, then by ascending token ID.
@@ -84,6 +88,12 @@ impl Sampler {
         let is_tentative = |token_id| sets.tentative.as_ref().is_some_and(|set| set.contains_token(token_id));
         let tentative_id = is_tentative(first_id).then_some(first_id);
         let is_masked = |tokens: Option<&TokenSet>, token_id| tokens.is_some_and(|set| !set.contains_token(token_id));
+        let is_first_masked = is_masked(sets.allowed.as_ref(), first_id);
+        let is_invalid = match &sets.invalid {
+            Some(InvalidTokens::AllMasked) => is_first_masked && tentative_id.is_none(),
+            Some(InvalidTokens::Listed(tokens)) => tokens.contains_token(first_id),
+            None => false,
+        };
         let mut token_id = if is_masked(candidates, first_id) { select_token(candidates, 2)? } else { first_id };
         let mut next_choice_id = None;
         if let Some(Fallback { substitutes, .. }) = &sets.fallback
@@ -106,6 +116,10 @@ impl Sampler {
             is_redundant: sets.is_redundant,
             is_substitute_tentative: !sets.is_unresolved
                 && (is_tentative(token_id) || next_choice_id.is_some_and(is_tentative)),
+            is_invalid,
+            is_tentative_required: sets.invalid.is_some()
+                && tentative_id.is_some()
+                && (is_first_masked || sets.is_unresolved),
         })
     }
 

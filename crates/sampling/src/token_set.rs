@@ -91,11 +91,21 @@ pub struct TokenMask {
     pub is_unresolved: bool,
     /// Those tentative tokens have not changed the value, as in `15.0`.
     pub is_redundant: bool,
+    /// `Some` in and before a value that no substitute may change. The first selection is then made from all tokens.
+    pub invalid: Option<InvalidTokens>,
+}
+
+/// The tokens that fail the request if the model selects them, since any substitute would change its value.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum InvalidTokens {
+    /// Those that are neither allowed nor tentative.
+    AllMasked,
+    Listed(TokenSet),
 }
 
 impl From<TokenSet> for TokenMask {
     fn from(allowed: TokenSet) -> Self {
-        Self { allowed, fallback: None, tentative: None, is_unresolved: false, is_redundant: false }
+        Self { allowed, fallback: None, tentative: None, is_unresolved: false, is_redundant: false, invalid: None }
     }
 }
 

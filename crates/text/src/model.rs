@@ -202,7 +202,7 @@ impl TextModel {
     pub(crate) fn get_table(&self, version: DecodingVersion) -> &Arc<TokenTable> {
         match version {
             DecodingVersion::V1 => &self.v1_table,
-            DecodingVersion::V2 | DecodingVersion::V3 => &self.table,
+            DecodingVersion::V2 | DecodingVersion::V3 | DecodingVersion::V4 => &self.table,
         }
     }
 

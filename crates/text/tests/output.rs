@@ -423,3 +423,51 @@ proptest! {
         prop_assert_eq!(split, whole);
     }
 }
+
+#[test]
+fn a_call_with_several_readings_is_content_unless_version_0_7_0_has_saved_the_request() {
+    use ToolCallFormat::{Glm, Hermes, Kimi, QwenCoder};
+    let create_hermes_call =
+        |members: &str| (Hermes, format!(r#"<tool_call>{{"name": "find", {members}}}</tool_call>"#));
+    let create_glm_argument =
+        |key: &str, value: &str| format!("<arg_key>{key}</arg_key><arg_value>{value}</arg_value>");
+    let (first, second) = (create_glm_argument("number", "a"), create_glm_argument("number", "b"));
+    let kimi_call =
+        r#"<|tool_call_begin|>functions.find:0<|tool_call_argument_begin|>{"a": 1, "a": 2}<|tool_call_end|>"#;
+    let qwen_call = "<tool_call><function=find><parameter=number>a</parameter></function>";
+    for (format, reply) in [
+        create_hermes_call(r#""arguments": {"path": "/matters"}, "dry_run": true"#),
+        create_hermes_call(r#""arguments": {"path": "/matters"}, "id": "a""#),
+        create_hermes_call(r#""arguments": {}, "parameters": {"a": 1}"#),
+        create_hermes_call(r#""arguments": {"a": 1}, "arguments": {"b": 2}"#),
+        create_hermes_call(r#""arguments": {"a": 1, "a": 2}"#),
+        create_hermes_call(r#""arguments": {"path": "build\x64"}"#),
+        create_hermes_call(r#""arguments": {"code": "'don\'t'"}"#),
+        (Kimi, format!("<|tool_calls_section_begin|>{kimi_call}<|tool_calls_section_end|>")),
+        (Glm, format!("<tool_call>find{first}{second}</tool_call>")),
+        (Glm, format!("<tool_call>find{}</tool_call>", create_glm_argument("items", r#"["build\x64"]"#))),
+        (Glm, format!("<tool_call>find{first}<tool_call>list{}</tool_call>", create_glm_argument("b", "c"))),
+        (Glm, "<tool_call>是一个标签。".into()),
+        (Glm, "<tool_call>...</tool_call>".into()),
+        (QwenCoder, format!("{qwen_call}<tool_call><function=list><parameter=b>c</parameter></function></tool_call>")),
+    ] {
+        let [saved, new] = [DecodingVersion::V3, DecodingVersion::V4].map(|version| {
+            let mut options = OutputOptions { version, ..create_chat_options(false, Some(format)) };
+            options.chat.as_mut().unwrap().argument_table = (format == Glm).then(ArgumentTable::new);
+            let (_, text, calls) = join_deltas(&decode_strings(&[&reply], Some(PLAIN_EOS_ID), &options));
+            (text, Vec::from_iter(calls.into_iter().filter(|call| !call.starts_with("0 list"))))
+        });
+        assert_eq!((saved.0.as_str(), saved.1.len()), ("", 1), "{reply}");
+        assert!(new.1.is_empty() && !new.0.is_empty() && reply.starts_with(&new.0), "{reply}: {new:?}");
+    }
+    for (members, expected) in [
+        (r#""type": "function", "id": "1", "arguments": {"path": "build\\x64"}"#, r#"{"path":"build\\x64"}"#),
+        (r#""arguments": {'text': '\x41 don\'t'}, "id": "call_1""#, r#"{"text":"A don't"}"#),
+    ] {
+        let (format, reply) = create_hermes_call(members);
+        assert_eq!(
+            parse_reply(&reply, Some(PLAIN_EOS_ID), format),
+            (String::new(), vec![format!("0 find {expected}")])
+        );
+    }
+}

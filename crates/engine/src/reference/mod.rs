@@ -120,7 +120,8 @@ impl Reference {
             session.position = session.position.min(token_ids.len() - 1);
             let logits = session.append_tokens(&token_ids[session.position..], 1)?;
             let sample = sample_row(&mut sampler, &logits, &row)?;
-            for (token_id, _) in lookahead.push_sample(sample, current.count_free_positions(context_length)) {
+            let released_tokens = lookahead.push_sample(sample, current.count_free_positions(context_length));
+            for (token_id, _) in released_tokens.map_err(|_| Refusal::ConstraintFailed)? {
                 if current.get_finish_reason(context_length).is_none() {
                     current.generated.push(token_id);
                 }

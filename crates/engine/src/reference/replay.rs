@@ -124,7 +124,9 @@ impl<'a> Replay<'a> {
         let (mut current, mut lookahead) = (self.generation.clone(), Lookahead::default());
         loop {
             let released_tokens = match self.find_sample(current.generated.len(), &lookahead.list_token_ids()) {
-                Ok(sample) => lookahead.push_sample(sample?, current.count_free_positions(self.context_length)),
+                Ok(sample) => lookahead
+                    .push_sample(sample?, current.count_free_positions(self.context_length))
+                    .map_err(|_| Refusal::ConstraintFailed)?,
                 Err(branch) => {
                     missing_branches.insert(branch);
                     lookahead = Lookahead::default();

@@ -57,7 +57,10 @@ pub fn apply_outcome(
         let free_position_count = sequence.generation.count_free_positions(context_length);
         // The rest of an accepted run is in the lookahead pages. A group with more KV memory generates it again.
         let max_released_count = workload.limits.kv_token_capacity - sequence.token_ids.len();
-        let released_tokens = sequence.lookahead.push_sample(token, free_position_count);
+        let Ok(released_tokens) = sequence.lookahead.push_sample(token, free_position_count) else {
+            workload.events.push(GenerationEvent::Failed { id, cause: Refusal::ConstraintFailed });
+            return true;
+        };
         for (token_id, logprobs) in released_tokens.into_iter().take(max_released_count) {
             let index = sequence.generation.generated.len() as u32;
             sequence.computed_count += 1;

@@ -94,7 +94,7 @@ impl TestModel {
                 };
                 let row = processor.plan_row(context, &tentative_ids);
                 let sample = sampler.sample_token(&logits, &row, &row.wait_for_token_sets(None).unwrap()).unwrap();
-                if let Some(token) = lookahead.push_sample(sample, free_position_count).into_iter().next() {
+                if let Some(token) = lookahead.push_sample(sample, free_position_count).unwrap().into_iter().next() {
                     assert_eq!(token.0, token_ids[index], "the reference's prefill and decode disagree");
                     return token;
                 }

@@ -47,6 +47,15 @@ impl OpenNumber {
     pub fn has_zero_fraction(&self) -> bool {
         self.text.trim_end_matches('0').ends_with('.')
     }
+
+    /// Returns whether the text is that of `integer`, followed by a point and any number of zeros.
+    pub fn has_value_of(&self, integer: &Self) -> bool {
+        self.text.trim_end_matches('0').strip_suffix('.') == Some(&integer.text)
+    }
+
+    pub fn has_digit(&self) -> bool {
+        self.text != "-"
+    }
 }
 
 impl NumberRules {

@@ -2,7 +2,7 @@
 
 mod schema;
 
-use caldera_text::{OutputDecoder, OutputOptions, TextModel};
+use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel, ToolCall};
 use serde::{Deserialize, Serialize};
 
 use self::schema::SchemaValidator;
@@ -58,6 +58,24 @@ pub struct Validation {
     pub output_options: OutputOptions,
 }
 
+impl Validation {
+    /// Returns whether a spliced value fails the reply. Requests of version 0.7.0 keep their tokens instead.
+    pub fn preserves_values(&self) -> bool {
+        self.output_options.version >= DecodingVersion::V4
+    }
+
+    fn accepts_call(&self, call: &ToolCall) -> bool {
+        self.schemas.accepts_call(&call.name, &call.arguments) && !self.output_options.rejects_json(&call.arguments)
+    }
+
+    fn accepts_content(&self, content: &str) -> bool {
+        self.schemas
+            .content
+            .as_ref()
+            .is_none_or(|schema| schema.accepts_json(content) && !self.output_options.rejects_json(content))
+    }
+}
+
 /// What a client has received after some tokens.
 #[derive(Clone)]
 struct DecodedReply {
@@ -70,7 +88,7 @@ struct DecodedReply {
 impl DecodedReply {
     fn push_token(&mut self, validation: &Validation, token_id: u32, is_last: bool) {
         let (delta, schemas) = (self.decoder.push(token_id, is_last), &validation.schemas);
-        self.has_invalid_call |= delta.tool_calls.iter().any(|call| !schemas.accepts_call(&call.name, &call.arguments));
+        self.has_invalid_call |= delta.tool_calls.iter().any(|call| !validation.accepts_call(call));
         if schemas.content.is_some() {
             self.content += &delta.text;
         } else if let Some(format) = validation.output_options.get_tool_call_format() {
@@ -122,13 +140,10 @@ impl ReplyValidator {
         recent_token_ids.iter().for_each(|&token_id| reply.push_token(validation, token_id, false));
         if !may_end {
             let mut pending_calls = reply.decoder.list_pending_calls().into_iter();
-            return !reply.has_invalid_call
-                && pending_calls.all(|call| validation.schemas.accepts_call(&call.name, &call.arguments));
+            return !reply.has_invalid_call && pending_calls.all(|call| validation.accepts_call(&call));
         }
         reply.push_token(validation, stop_token_ids[0], true);
-        let ReplySchemas { content, requires_call, .. } = &validation.schemas;
-        let is_valid_without_calls =
-            || !requires_call && content.as_ref().is_none_or(|schema| schema.accepts_json(&reply.content));
+        let is_valid_without_calls = || !validation.schemas.requires_call && validation.accepts_content(&reply.content);
         !reply.has_invalid_call && (reply.decoder.get_tool_call_count() > 0 || is_valid_without_calls())
     }
 }

@@ -141,9 +141,9 @@ fn force_text(constraint: &Constraint, text: &str) -> Option<Vec<u32>> {
             .unwrap_or_else(|_| panic!("no mask at byte {} of {text}", generated.len()));
         tentative_count = if sets.is_unresolved { tentative_count + 1 } else { 0 };
         (tentative_count < caldera_sampling::MAX_TENTATIVE_TOKEN_COUNT).then_some(())?;
+        let is_tentative = sets.tentative.as_ref().is_some_and(|tentative| tentative.contains_token(token_id));
         let ends_number = sets.fallback.is_some_and(|fallback| {
-            fallback.candidates.is_some_and(|candidates| candidates.contains_token(token_id))
-                && !number_ids.iter().any(|&id| fallback.substitutes.contains_token(id))
+            is_tentative && !number_ids.iter().any(|&id| fallback.substitutes.contains_token(id))
         });
         match rest.strip_prefix(&b".0".map(u32::from)) {
             Some(suffix) if ends_number && !number_ids.contains(&suffix[0]) => rest = suffix,
@@ -225,7 +225,7 @@ impl Fixture {
             logits[*intended.get(token_ids.len()).unwrap_or(&PLAIN_END_OF_TURN_ID) as usize] = 100.0;
             let sample = sampler.sample_token(&logits, &row, &compute_token_sets(constraint, &token_ids)?).unwrap();
             let free_position_count = context_length - generated.len();
-            let tokens = lookahead.push_sample(sample, free_position_count).into_iter().take(free_position_count);
+            let tokens = lookahead.push_sample(sample, free_position_count)?.into_iter().take(free_position_count);
             generated.extend(tokens.map(|(token_id, _)| token_id));
         }
         Ok(())

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use caldera_text::DecodingVersion;
+
 use super::*;
 
 /// What the model selects if its intended byte is masked, most likely first. The harmful choices lead.
@@ -9,8 +11,24 @@ const SECOND_CHOICES: &[u8] = b"\\.]eE-9876543210";
 
 /// Returns the item in the reply of a model that intends an array with `intended_item`. It skips an intended byte that is masked.
 fn generate_item(schema: &Value, intended_item: &str) -> String {
+    try_generate_item(schema, intended_item, DecodingVersion::default()).unwrap()
+}
+
+/// Like `generate_item`, for a request that version 0.7.0 has saved.
+fn generate_saved_item(schema: &Value, intended_item: &str) -> String {
+    try_generate_item(schema, intended_item, DecodingVersion::V3).unwrap()
+}
+
+/// The definitions of version 0.7.0 differ from later ones only in their `DecodingVersion`.
+fn define_with_version(fixture: &Fixture, schema: &Value, version: DecodingVersion) -> String {
+    let mut definition: Value = fixture.define_content(schema).unwrap().parse().unwrap();
+    definition["validation"]["output_options"]["version"] = json!(version);
+    definition.to_string()
+}
+
+fn try_generate_item(schema: &Value, intended_item: &str, version: DecodingVersion) -> Result<String, MaskError> {
     let fixture = Fixture::new();
-    let definition = fixture.define_content(&json!({"type": "array", "items": schema, "minItems": 1})).unwrap();
+    let definition = define_with_version(&fixture, &json!({"type": "array", "items": schema, "minItems": 1}), version);
     let (constraint, mut sampler) = (fixture.compiler.start_constraint(&definition), Sampler::new(Kernels::detect()));
     let (mut generated, mut lookahead) = (vec![u32::from(b'[')], Lookahead::default());
     while generated.last() != Some(&u32::from(b']')) {
@@ -25,9 +43,9 @@ fn generate_item(schema: &Value, intended_item: &str) -> String {
         };
         let sample = sample_token(&constraint);
         assert!(sample_token(&fixture.compiler.start_constraint(&definition)) == sample, "a restored request differs");
-        generated.extend(lookahead.push_sample(sample, usize::MAX).into_iter().map(|(token_id, _)| token_id));
+        generated.extend(lookahead.push_sample(sample, usize::MAX)?.into_iter().map(|(token_id, _)| token_id));
     }
-    fixture.spell_tokens(&generated[1..generated.len() - 1])
+    Ok(fixture.spell_tokens(&generated[1..generated.len() - 1]))
 }
 
 #[test]
@@ -54,7 +72,7 @@ fn a_valid_number_keeps_its_value() {
 }
 
 #[test]
-fn an_invalid_number_gets_no_arbitrary_exponent() {
+fn an_invalid_number_of_a_request_of_version_0_7_0_keeps_its_substitute() {
     for (schema, intended, expected) in [
         (json!({"minimum": 0, "maximum": 1, "multipleOf": 0.25}), "7", "-0"),
         (json!({"minimum": 1e-9, "maximum": 1}), "25", "1.0"),
@@ -73,24 +91,28 @@ fn an_invalid_number_gets_no_arbitrary_exponent() {
         (json!({"type": "integer"}), "5.00", "5"),
         (json!({"multipleOf": 0.01}), "3.141", "3.14"),
     ] {
-        assert_eq!(generate_item(&schema, intended), expected, "{schema}: {intended}");
+        assert_eq!(generate_saved_item(&schema, intended), expected, "{schema}: {intended}");
     }
 }
 
 #[test]
 fn an_unsigned_integer_has_no_minus_sign() {
     for schema in [json!({"type": "integer", "minimum": 0}), json!({"enum": [0, 1, 2]})] {
-        for intended in ["-5", "x"] {
-            let item = generate_item(&schema, intended);
-            assert!(serde_json::from_str::<u64>(&item).is_ok(), "{schema}: {intended} gives {item}");
+        for item in [generate_saved_item(&schema, "-5"), generate_item(&schema, "x")] {
+            assert!(serde_json::from_str::<u64>(&item).is_ok(), "{schema}: {item}");
         }
     }
 }
 
 /// Samples 2,000 replies at temperature 1 from a model that writes each of `intended_texts` with its probability.
-fn assert_reply_probabilities(schema: &Value, intended_texts: &[(&str, f32)], expected_texts: &[(&str, f32)]) {
+fn assert_reply_probabilities(
+    schema: &Value,
+    version: DecodingVersion,
+    intended_texts: &[(&str, f32)],
+    expected_texts: &[(&str, f32)],
+) {
     let fixture = Fixture::new();
-    let constraint = fixture.compiler.start_constraint(&fixture.define_content(schema).unwrap());
+    let constraint = fixture.compiler.start_constraint(&define_with_version(&fixture, schema, version));
     let (mut sampler, mut shares) = (Sampler::new(Kernels::detect()), BTreeMap::<_, f32>::new());
     for seed in 0..2000 {
         let (mut generated, mut lookahead) = (Vec::new(), Lookahead::default());
@@ -108,7 +130,8 @@ fn assert_reply_probabilities(schema: &Value, intended_texts: &[(&str, f32)], ex
             let parameters = SamplingParameters { temperature: 1.0, seed, ..SamplingParameters::default() };
             let row = RowSampling::new(token_ids.len() as _, parameters);
             let sample = sampler.sample_token(&logits, &row, &compute_token_sets(&constraint, &token_ids).unwrap());
-            generated.extend(lookahead.push_sample(sample.unwrap(), usize::MAX).into_iter().map(|token| token.0));
+            generated
+                .extend(lookahead.push_sample(sample.unwrap(), usize::MAX).unwrap().into_iter().map(|token| token.0));
         }
         *shares.entry(fixture.spell_tokens(&generated)).or_default() += 1.0 / 2000.0;
     }
@@ -121,17 +144,19 @@ fn assert_reply_probabilities(schema: &Value, intended_texts: &[(&str, f32)], ex
 fn valid_integers_keep_their_probabilities() {
     let intended_texts = [("1.5e6", 0.4), ("1500000", 0.3), ("15.0", 0.3)];
     let expected_texts = [("1.5e6", 0.4), ("1500000", 0.3), ("15", 0.3)];
-    assert_reply_probabilities(&json!({"type": "integer"}), &intended_texts, &expected_texts);
+    for version in [DecodingVersion::V3, DecodingVersion::default()] {
+        assert_reply_probabilities(&json!({"type": "integer"}), version, &intended_texts, &expected_texts);
+    }
 }
 
 #[test]
-fn a_discarded_run_gives_its_probability_to_the_whole_mask() {
+fn a_discarded_run_of_a_request_of_version_0_7_0_gives_its_probability_to_the_whole_mask() {
     for (schema, [invalid, likely, unlikely]) in [
         (json!({"type": "integer"}), ["4.5 billion", "4500000000", "4"]),
         (json!({"minimum": 0, "maximum": 1}), ["7.5", "0.075", "1"]),
     ] {
         let intended_texts = [(invalid, 0.6), (likely, 0.3), (unlikely, 0.1)];
-        assert_reply_probabilities(&schema, &intended_texts, &[(likely, 0.75), (unlikely, 0.25)]);
+        assert_reply_probabilities(&schema, DecodingVersion::V3, &intended_texts, &[(likely, 0.75), (unlikely, 0.25)]);
     }
 }
 
@@ -152,10 +177,66 @@ fn a_number_that_is_undecided_at_the_limit_on_tentative_tokens_fails() {
     assert_eq!(fixture.generate_until_substitute(&constraint, &undecided), Err(MaskError::Failed));
 }
 
-/// Masking the sign would change a valid `-0.0`.
 #[test]
-fn a_negative_number_below_a_minimum_of_zero_becomes_zero() {
-    let schema = json!({"type": "number", "minimum": 0});
-    assert_eq!(generate_item(&schema, "-5").parse(), Ok(0.0));
-    assert_eq!(generate_item(&schema, "-0.0"), "-0.0");
+fn no_substitute_changes_a_value_that_the_model_has_begun() {
+    let duration = json!({"type": "string", "format": "duration"});
+    for (schema, texts) in [
+        (json!({"type": "integer"}), "4.5 149.99 15.01 007 10-20 1.5e0"),
+        (json!({"type": "integer", "minimum": 0}), "-250"),
+        (json!({"type": "number", "minimum": 0}), "-5 -0.5 1.2.3 1."),
+        (json!({"type": "integer", "maximum": 100}), "150 150.0 2.5e3"),
+        (json!({"type": "integer", "minimum": 1000}), "15 15.0 0"),
+        (json!({"minimum": 0, "maximum": 1}), "7.5 25"),
+        (json!({"enum": [1, 2, 3]}), "7 12 1.5"),
+        (json!({"multipleOf": 0.01}), "33.333"),
+        (duration.clone(), r#""PT1.5H" "PT1,5H" "PT1H5S" "P1W2D" "PT90" "-P1D" "P1Dx""#),
+        (json!({"anyOf": [duration, {"enum": ["PENDING"]}]}), r#""PT2.25S""#),
+    ] {
+        for text in texts.split(' ') {
+            let result = try_generate_item(&schema, text, DecodingVersion::default());
+            assert_eq!(result, Err(MaskError::Failed), "{schema}: {text}");
+        }
+    }
+}
+
+#[test]
+fn a_substitute_may_drop_what_changes_no_value_or_replace_what_begins_none() {
+    let duration = json!({"type": "string", "format": "duration"});
+    for (schema, intended, expected) in [
+        (json!({"type": "integer"}), "15.0", "15"),
+        (json!({"type": "integer"}), "100.00", "100"),
+        (json!({"enum": [1.0, 2.5]}), "1.0", "1"),
+        (json!({"type": "number"}), "4.5%", "4.5"),
+        (json!({"type": "number", "minimum": 0}), "-0.0", "-0.0"),
+        (json!({"enum": [3]}), "x", "3"),
+        (duration.clone(), r#""PT1H30M""#, r#""PT1H30M""#),
+        (duration, r#""P1D."#, r#""P1D""#),
+        (json!({"enum": ["PDF"]}), r#""PxF""#, r#""PDF""#),
+    ] {
+        assert_eq!(generate_item(&schema, intended), expected, "{schema}: {intended}");
+    }
+}
+
+#[test]
+fn a_fraction_that_the_context_cuts_is_not_dropped() {
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"type": "integer"})).unwrap());
+    let result = fixture.release_tokens(&constraint, &encode_bytes("149.99"), 6, &mut Vec::new());
+    assert_eq!(result, Err(MaskError::Failed));
+}
+
+#[test]
+fn a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_the_request() {
+    let (fixture, schema) = (Fixture::new(), json!({"type": "object"}));
+    for (text, is_repeated) in [
+        (r#"{"amount":100,"id":"a","amount":999}"#, true),
+        (r#"{"a":[{"b":1,"\u0062":2}]}"#, true),
+        (r#"{"a":{"a":"a"},"b":[{"a":"}"},{"a":"\"a\":"}]}"#, false),
+    ] {
+        for version in [DecodingVersion::V3, DecodingVersion::V4] {
+            let constraint = fixture.compiler.start_constraint(&define_with_version(&fixture, &schema, version));
+            let is_expected_valid = !is_repeated || version == DecodingVersion::V3;
+            assert_eq!(fixture.is_reply_unchanged(&constraint, &encode_bytes(text)), is_expected_valid, "{text}");
+        }
+    }
 }

@@ -54,10 +54,13 @@ pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> 
         loaded_tool_names.insert(name.clone());
     }
     let has_listed_tool = tools.iter().any(|tool| tool.deferred_name.is_none());
-    let (inline_tools, listed_tools): (Vec<_>, Vec<_>) = (tools.into_iter())
-        .filter(|tool| tool.deferred_name.as_ref().is_none_or(|name| loaded_tool_names.contains(name)))
-        .partition(|tool| {
-            has_listed_tool && tool.deferred_name.as_ref().is_some_and(|name| !deferred_definitions.contains_key(name))
+    let is_loaded = |tool: &Tool| tool.deferred_name.as_ref().is_none_or(|name| loaded_tool_names.contains(name));
+    // A model may call a tool before it is loaded, so its schema applies although the prompt lacks it.
+    let has_loaded_tool = tools.iter().any(is_loaded);
+    let (inline_tools, listed_tools): (Vec<_>, Vec<_>) =
+        tools.into_iter().filter(|_| has_loaded_tool).partition(|tool| {
+            let is_in_message = |name: &String| has_listed_tool && !deferred_definitions.contains_key(name);
+            !is_loaded(tool) || tool.deferred_name.as_ref().is_some_and(is_in_message)
         });
     let mut chat = Chat {
         continues_final_message: messages

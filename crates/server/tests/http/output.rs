@@ -190,22 +190,7 @@ async fn rules_constrain_the_request_and_leave_its_prompt_unchanged() {
 }
 
 #[tokio::test]
-async fn constrained_call_keeps_the_last_value_of_a_repeated_key() {
-    let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
-    let pieces = [
-        "<tool_call>f<arg_key>tag</arg_key><arg_value>US</arg_value>",
-        "<arg_key>tag</arg_key><arg_value>EP</arg_value></tool_call>",
-    ];
-    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
-    let tools = json!([{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}]);
-    for (tool_choice, expected) in [("required", Some(r#"{"tag":"EP"}"#)), ("auto", None)] {
-        let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": tool_choice})).await;
-        assert_eq!(choice["message"]["tool_calls"][0]["function"]["arguments"].as_str(), expected, "{tool_choice}");
-    }
-}
-
-#[tokio::test]
-async fn required_call_of_a_non_strict_tool_keeps_the_last_value_of_a_declared_key() {
+async fn call_with_a_repeated_key_is_never_delivered() {
     let template = "{{ tools | tojson }}<tool_call><arg_key>{{ messages[0].content }}";
     let pieces = [
         "<tool_call>f<arg_key>country</arg_key><arg_value>US</arg_value>",
@@ -213,10 +198,17 @@ async fn required_call_of_a_non_strict_tool_keeps_the_last_value_of_a_declared_k
     ];
     let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&pieces) }).await;
     // This format cannot enforce `maxLength`, so the grammar allows any object.
-    let parameters = json!({"type": "object", "properties": {"country": {"type": "string", "maxLength": 2}}});
-    let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
-    let (_, choice) = generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": "required"})).await;
-    assert_eq!(choice["message"]["tool_calls"][0]["function"]["arguments"], r#"{"country":"EP"}"#);
+    let declared = json!({"type": "object", "properties": {"country": {"type": "string", "maxLength": 2}}});
+    for parameters in [json!({"type": "object"}), declared] {
+        let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
+        // The scripted engine applies no constraint. A real one fails a required call that would become content.
+        for tool_choice in ["required", "auto"] {
+            let (_, choice) =
+                generate_both_ways(&server, CHAT, json!({"tools": tools, "tool_choice": tool_choice})).await;
+            let message = &choice["message"];
+            assert_eq!((&message["tool_calls"], &message["content"]), (&Value::Null, &json!(pieces.concat())));
+        }
+    }
 }
 
 #[tokio::test]

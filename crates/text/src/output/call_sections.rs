@@ -46,8 +46,8 @@ impl ToolCallFormat {
     /// Returns the call with which `text` starts, and the text after it.
     pub(super) fn parse_section_call<'a>(self, text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
         let parsed = match self {
-            Self::Kimi => parse_kimi_call(text),
-            Self::DeepSeek => parse_deepseek_call(text),
+            Self::Kimi => parse_kimi_call(text, syntax),
+            Self::DeepSeek => parse_deepseek_call(text, syntax),
             _ => parse_dsml_call(text, syntax),
         };
         // A name with a marker has run into the next call.
@@ -59,6 +59,7 @@ impl ToolCallFormat {
 fn parse_marked_call<'a>(
     text: &'a str,
     markers: &CallMarkers,
+    syntax: CallSyntax,
     split_call: fn(&'a str, &'a str) -> Option<(&'a str, &'a str)>,
 ) -> Option<(ParsedCall, &'a str)> {
     let (head, rest) = text.strip_prefix(markers.start)?.split_once(markers.separator)?;
@@ -66,26 +67,28 @@ fn parse_marked_call<'a>(
     let (length, _) =
         rest.match_indices(markers.end).find(|&(offset, _)| !quotes.ends_inside_string(&rest[..offset]))?;
     let (name, arguments) = split_call(head.trim(), rest[..length].trim())?;
-    let arguments = normalize_literal(if arguments.is_empty() { "{}" } else { arguments }, true)?;
+    let arguments = syntax.normalize_json(if arguments.is_empty() { "{}" } else { arguments })?;
     let arguments = RawValue::from_string(arguments).ok().filter(|value| value.get().starts_with('{'))?;
     Some(((validate_name(name)?, arguments.get().to_owned()), &rest[length + markers.end.len()..]))
 }
 
 /// A call starts with its ID, `functions.NAME:INDEX`.
-fn parse_kimi_call(text: &str) -> Option<(ParsedCall, &str)> {
-    parse_marked_call(text, &KIMI_MARKERS, |id, arguments| {
+fn parse_kimi_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
+    parse_marked_call(text, &KIMI_MARKERS, syntax, |id, arguments| {
         let name = id.rsplit_once(':').filter(|(_, index)| index.parse::<u64>().is_ok()).map_or(id, |(name, _)| name);
         Some((name.strip_prefix("functions.").unwrap_or(name), arguments))
     })
 }
 
 /// A call starts with its name. Before V3.1 it starts with `function`, and the name and a code block follow the separator.
-fn parse_deepseek_call(text: &str) -> Option<(ParsedCall, &str)> {
-    parse_marked_call(text, &DEEPSEEK_MARKERS, |head, rest| match head == "function" && !rest.starts_with('{') {
-        true => {
-            rest.strip_suffix("```")?.split_once("```json").map(|(name, arguments)| (name.trim(), arguments.trim()))
+fn parse_deepseek_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
+    parse_marked_call(text, &DEEPSEEK_MARKERS, syntax, |head, rest| {
+        match head == "function" && !rest.starts_with('{') {
+            true => {
+                rest.strip_suffix("```")?.split_once("```json").map(|(name, arguments)| (name.trim(), arguments.trim()))
+            }
+            false => Some((head, rest)),
         }
-        false => Some((head, rest)),
     })
 }
 
@@ -116,7 +119,7 @@ fn parse_dsml_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall,
         }
         let json = normalize_literal(text, true).filter(|_| is_string != "true");
         let value = json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?;
-        syntax.insert_argument(&mut fields, name, key, value)?;
+        syntax.insert_argument(&mut fields, name, key, (text, value))?;
     }
     Some(((validate_name(name)?, serde_json::to_string(&fields).ok()?), remainder.strip_prefix(DSML_INVOKE_END)?))
 }

@@ -1,5 +1,6 @@
 //! JSON as models write it: sometimes with Python's literals, or with line feeds inside a string.
 
+use std::collections::HashSet;
 use std::fmt::Write;
 use std::str::Chars;
 
@@ -55,6 +56,44 @@ pub(super) fn measure_json(text: &str) -> Option<serde_json::Result<usize>> {
     text.trim_start().strip_prefix(JSON_OPENING_DELIMITERS)?;
     let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
     Some(values.next()?.map(|_| values.byte_offset()))
+}
+
+/// Yields the offsets of the strings of `text`, with their quotes. An unfinished string is omitted.
+fn list_strings(text: &str) -> impl Iterator<Item = std::ops::Range<usize>> {
+    let mut bytes = text.bytes().enumerate();
+    std::iter::from_fn(move || {
+        let (start, quote) = bytes.find(|(_, byte)| b"\"'".contains(byte))?;
+        let mut is_escaped = false;
+        let (end, _) = bytes.find(|&(_, byte)| {
+            let is_end = !is_escaped && byte == quote;
+            is_escaped = !is_escaped && byte == b'\\';
+            is_end
+        })?;
+        Some(start..end + 1)
+    })
+}
+
+/// Returns whether a double-quoted string has `\x` or `\'`. Python reads those as escapes, but a model that writes JSON has
+/// more likely not escaped a backslash.
+pub(super) fn has_ambiguous_escape(text: &str) -> bool {
+    let mut strings = list_strings(text).map(|range| &text[range]).filter(|string| string.starts_with('"'));
+    strings.any(|string| string.split(r"\\").any(|part| part.contains(r"\x") || part.contains(r"\'")))
+}
+
+/// Returns whether an object of the valid `json` has a key twice. Parsers differ in which value they keep.
+pub(super) fn has_repeated_key(json: &str) -> bool {
+    let (mut keys_by_depth, mut offset) = (Vec::<HashSet<String>>::new(), 0);
+    list_strings(json).any(|range| {
+        for byte in json[std::mem::replace(&mut offset, range.end)..range.start].bytes() {
+            match byte {
+                b'{' => keys_by_depth.push(HashSet::new()),
+                b'}' => drop(keys_by_depth.pop()),
+                _ => {}
+            }
+        }
+        let key = json[range.end..].trim_start().starts_with(':').then(|| serde_json::from_str(&json[range]).ok());
+        keys_by_depth.last_mut().zip(key.flatten()).is_some_and(|(keys, key)| !keys.insert(key))
+    })
 }
 
 /// Rewrites `text` as compact JSON, and copies each number unchanged. It validates only the strings, so the caller must

@@ -39,8 +39,11 @@ pub enum DecodingVersion {
     V2,
     /// From version 0.6.0. Keeps the calls and the prose beside a cut or malformed call, keeps text and calls in order,
     /// and marks a partial character before a stop token.
-    #[default]
     V3,
+    /// From version 0.8.0. A call is malformed if it repeats a key, has members beside its arguments, has a Python escape
+    /// in a JSON string, or runs into the next call. Under a grammar, no substitute changes a number or a duration.
+    #[default]
+    V4,
 }
 
 fn get_version_of_unversioned_options() -> DecodingVersion {
@@ -61,6 +64,11 @@ pub struct OutputOptions {
 }
 
 impl OutputOptions {
+    /// Returns whether the valid `json` is no acceptable reply to a schema, because it has a key twice.
+    pub fn rejects_json(&self, json: &str) -> bool {
+        self.version >= DecodingVersion::V4 && literal::has_repeated_key(json)
+    }
+
     pub fn get_tool_call_format(&self) -> Option<ToolCallFormat> {
         self.chat.as_ref()?.tool_call_format
     }
@@ -80,7 +88,7 @@ pub struct ChatOutputOptions {
     /// Empty unless the format writes values without quotes.
     #[serde(default)]
     pub tool_types: ToolTypes,
-    /// How the request's grammar writes unquoted values. With it, the last value of a repeated key counts, as in JSON.
+    /// How the request's grammar writes unquoted values. With it, the last value of a repeated key counts in `V3`.
     /// `None` without a grammar, and up to version 0.6.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub argument_table: Option<ArgumentTable>,

@@ -227,16 +227,17 @@ impl ToolCallFormat {
             return self.parse_section_call(text, syntax);
         }
         let (object, remainder) = text.split_at(measure_object(text)?);
-        let call =
-            parse_json_calls(object, has_marker)?.pop().filter(|_| self.has_all_arguments(object, remainder, end))?;
+        let call = parse_json_calls(object, has_marker, syntax)?
+            .pop()
+            .filter(|_| self.has_all_arguments(object, remainder, syntax, end))?;
         (has_marker || syntax.bare_call_names.is_none_or(|names| names.contains(&call.0))).then_some((call, remainder))
     }
 
     /// Returns whether `remainder`, the text after the call `object`, is certain not to hold arguments of that call, as it
     /// does if the model has closed the call too early.
-    fn has_all_arguments(self, object: &str, remainder: &str, end: BlockEnd) -> bool {
+    fn has_all_arguments(self, object: &str, remainder: &str, syntax: CallSyntax, end: BlockEnd) -> bool {
         // Without a marker, only an object with arguments is a call.
-        let has_arguments = parse_json_calls(object, false).is_some();
+        let has_arguments = parse_json_calls(object, false, syntax).is_some();
         let is_prose = |text: &str| text.trim_start().starts_with(|first| !"{}[],:\"'".contains(first));
         if has_arguments && skip_separators(remainder).strip_prefix(']').is_some_and(is_prose) {
             return true;
@@ -247,7 +248,7 @@ impl ToolCallFormat {
         }
         starts_sibling_call(next, object, has_arguments, end)
             || self.list_section_markers().any(|marker| next.starts_with(marker))
-            || measure_object(next).is_some_and(|length| parse_json_calls(&next[..length], true).is_some())
+            || measure_object(next).is_some_and(|length| parse_json_calls(&next[..length], true, syntax).is_some())
     }
 
     /// Returns whether further text could complete `text` to a call.

@@ -62,6 +62,10 @@ impl ToolTypes {
             && self.0.get(function).is_none_or(|types| !types.json_or_constant_keys.contains(key))
     }
 
+    pub(super) fn has_function(&self, function: &str) -> bool {
+        self.0.contains_key(function)
+    }
+
     pub(super) fn forbids_repeated_key(&self, function: &str, key: &str) -> bool {
         self.0.get(function).is_some_and(|types| !types.is_schema_optional && types.properties.contains_key(key))
     }

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 
 use super::arguments::{ArgumentTable, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
 use super::call_sections::{DSML_TOKEN, ends_inside_dsml_value};
-use super::literal::{QuoteTracker, measure_json, normalize_literal};
+use super::literal::{QuoteTracker, has_ambiguous_escape, has_repeated_key, measure_json, normalize_literal};
 use super::schema::ToolTypes;
 use super::{ChatOutputOptions, DecodingVersion};
 
@@ -59,6 +59,8 @@ pub(super) struct CallSyntax<'a> {
     pub bare_call_names: Option<&'a [String]>,
     /// From `DecodingVersion::V3`: a call is malformed if its arguments would lack a part of its text.
     pub is_strict: bool,
+    /// From `DecodingVersion::V4`: a call is also malformed if its text has several readings, of which one would be lost.
+    pub rejects_ambiguity: bool,
 }
 
 impl<'o> CallSyntax<'o> {
@@ -71,7 +73,20 @@ impl<'o> CallSyntax<'o> {
             allows_repeated_keys: options.allows_repeated_keys,
             bare_call_names: options.bare_call_names.as_deref(),
             is_strict: version >= DecodingVersion::V3,
+            rejects_ambiguity: version >= DecodingVersion::V4,
         }
+    }
+
+    /// Returns whether `json`, which was normalized from `text`, cannot stand for it. Under a grammar, the validator
+    /// instead fails the reply at a repeated key.
+    fn is_ambiguous(self, text: &str, json: &str) -> bool {
+        self.rejects_ambiguity
+            && (has_ambiguous_escape(text) || self.argument_table.is_none() && has_repeated_key(json))
+    }
+
+    /// Like `normalize_literal`, for the JSON of a call or of its arguments.
+    pub(super) fn normalize_json(self, text: &str) -> Option<String> {
+        normalize_literal(text, true).filter(|json| !self.is_ambiguous(text, json))
     }
 
     fn get_value_syntax(self, function: &str, key: &str) -> ValueSyntax {
@@ -91,19 +106,24 @@ impl<'o> CallSyntax<'o> {
         }
     }
 
-    /// Returns `None` if the call is malformed, because it has given `key` another value.
+    /// Returns `None` if the call is malformed, because it has given `key` another value, or `text` has another
+    /// reading than `value`.
     pub(super) fn insert_argument<'a>(
         self,
         arguments: &mut IndexMap<&'a str, Box<RawValue>>,
         function: &str,
         key: &'a str,
-        value: Box<RawValue>,
+        (text, value): (&str, Box<RawValue>),
     ) -> Option<()> {
+        let is_verbatim = || serde_json::from_str::<String>(value.get()).is_ok_and(|string| string == text);
+        if self.is_ambiguous(text, value.get()) && !is_verbatim() {
+            return None;
+        }
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
         // Requests of version 0.6.0 have no validator, so a declared key's second value may be text of another argument.
         let may_repeat = self.argument_table.is_some()
             || self.allows_repeated_keys && !self.types.forbids_repeated_key(function, key);
-        (!(is_lost && self.is_strict) || may_repeat).then_some(())
+        (!(is_lost && self.is_strict) || may_repeat && !self.rejects_ambiguity).then_some(())
     }
 }
 
@@ -233,7 +253,7 @@ impl ToolCallFormat {
     pub(super) fn parse_calls(self, body: &str, has_marker: bool, syntax: CallSyntax) -> Option<Vec<ParsedCall>> {
         let body = body.trim();
         let ((name, arguments), tags) = match self {
-            Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body, has_marker),
+            Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body, has_marker, syntax),
             Self::Kimi | Self::DeepSeek | Self::Dsml => return self.parse_section(body, syntax),
             Self::Glm => (body.split_at(body.find('<').unwrap_or(body.len())), GLM_TAGS),
             Self::QwenCoder => {
@@ -241,7 +261,11 @@ impl ToolCallFormat {
             }
         };
         let name = name.trim();
-        if name.is_empty() || name.contains(char::is_whitespace) {
+        // Prose that mentions the start marker need not have whitespace.
+        let is_identifier = name.chars().all(|next| next.is_ascii_alphanumeric() || "_-.:/".contains(next))
+            && name.contains(char::is_alphanumeric);
+        let is_prose = syntax.rejects_ambiguity && !is_identifier && !syntax.types.has_function(name);
+        if name.is_empty() || name.contains(char::is_whitespace) || is_prose {
             return None;
         }
         let (mut fields, mut remainder) = (IndexMap::new(), arguments.trim_start());
@@ -264,7 +288,12 @@ impl ToolCallFormat {
             let next_call = text[json_length..]
                 .split_once(self.get_end_marker()?)
                 .and_then(|(_, rest)| rest.split_once(start_marker));
-            if next_call.is_some_and(|(_, rest)| rest.contains(tags.key_start)) {
+            // The end marker may be missing too.
+            let has_call_opening = syntax.rejects_ambiguity
+                && (text[json_length..].split(start_marker).skip(1)).any(|rest| {
+                    self.can_start_call(rest) && rest.contains(tags.key_start) && rest.contains(tags.key_end)
+                });
+            if next_call.is_some_and(|(_, rest)| rest.contains(tags.key_start)) || has_call_opening {
                 return None;
             }
             if self == Self::QwenCoder && !syntax.has_unpadded_values {
@@ -272,7 +301,7 @@ impl ToolCallFormat {
                 text = text.strip_suffix('\n').unwrap_or(text);
             }
             let value = syntax.types.convert_argument(name, key, text, self == Self::QwenCoder);
-            syntax.insert_argument(&mut fields, name, key, value)?;
+            syntax.insert_argument(&mut fields, name, key, (text, value))?;
         }
         Some(vec![(name.to_owned(), serde_json::to_string(&fields).ok()?)])
     }
@@ -284,10 +313,21 @@ impl ToolCallFormat {
     }
 }
 
+/// Returns whether a call object has a member that may be an argument outside its arguments.
+fn has_misplaced_member(fields: &IndexMap<String, &RawValue>) -> bool {
+    let arguments_index = fields.get_index_of("arguments").or(fields.get_index_of("parameters"));
+    fields.iter().enumerate().any(|(index, (key, value))| match key.as_str() {
+        "name" => false,
+        "type" => value.get() != "\"function\"",
+        "id" => Some(index) > arguments_index && !value.get().starts_with("\"call"),
+        _ => Some(index) != arguments_index,
+    })
+}
+
 /// Accepts one call, an array of calls, or calls separated by whitespace or semicolons. Without `has_marker`, an object
 /// that has only a name is ordinary JSON content.
-pub(super) fn parse_json_calls(body: &str, has_marker: bool) -> Option<Vec<ParsedCall>> {
-    let json = normalize_literal(body, true)?;
+pub(super) fn parse_json_calls(body: &str, has_marker: bool, syntax: CallSyntax) -> Option<Vec<ParsedCall>> {
+    let json = syntax.normalize_json(body)?;
     let (mut remainder, mut calls) = (json.as_str(), Vec::new());
     while !remainder.is_empty() {
         let mut values = serde_json::Deserializer::from_str(remainder).into_iter::<&RawValue>();
@@ -297,11 +337,14 @@ pub(super) fn parse_json_calls(body: &str, has_marker: bool) -> Option<Vec<Parse
     }
     let parse_call = |call: &&RawValue| {
         let fields: IndexMap<String, &RawValue> = serde_json::from_str(call.get()).ok()?;
+        if syntax.rejects_ambiguity && has_misplaced_member(&fields) {
+            return None;
+        }
         let arguments = match fields.get("arguments").or(fields.get("parameters")).map(|value| value.get()) {
             None if has_marker && fields.len() == 1 => "{}".to_owned(),
             Some("null" | "\"\"") if has_marker => "{}".to_owned(),
             json => match serde_json::from_str::<String>(json?) {
-                Ok(encoded) => RawValue::from_string(normalize_literal(&encoded, true)?).ok()?.get().to_owned(),
+                Ok(encoded) => RawValue::from_string(syntax.normalize_json(&encoded)?).ok()?.get().to_owned(),
                 Err(_) => json?.to_owned(),
             },
         };

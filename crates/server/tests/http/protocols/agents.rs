@@ -198,3 +198,15 @@ async fn silent_streams_have_heartbeats_that_add_no_output() {
     stream.read_events(1).await;
     assert_eq!(stream.wait_for_heartbeat().await, json!({"type": "ping"}));
 }
+
+#[tokio::test]
+async fn call_of_a_deferred_tool_that_is_not_loaded_keeps_its_strings() {
+    let call = "<tool_call>ticket<arg_key>version</arg_key><arg_value>1.10</arg_value></tool_call>";
+    let template = Some(format!("{{# <arg_key> #}}{TEMPLATE}"));
+    let server = TestServer::start(Setup { template, ..Setup::new(&[call]) }).await;
+    let schema = json!({"type": "object", "properties": {"version": {"type": "string"}}});
+    let tools = json!([{"name": "ticket", "input_schema": schema, "defer_loading": true}, {"name": "search", "input_schema": {}}]);
+    let reply = fetch_json(server.post(MESSAGES, json!({"tools": tools})), 200).await;
+    assert_eq!(reply["content"][0]["input"], json!({"version": "1.10"}));
+    assert_eq!(server.get_prompt_text(), "search,user:Hello;");
+}
