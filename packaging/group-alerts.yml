@@ -6,7 +6,8 @@ groups:
   - name: caldera-groups
     rules:
       - alert: CalderaStoreDown
-        expr: max by (cluster) (caldera_store_serving) == 0
+        # Without the store, no node can confirm the monitoring key, so every scrape fails.
+        expr: max by (cluster) (caldera_store_serving) == 0 or max by (cluster) (up{job=~"caldera.*"}) == 0
         for: 1m
         labels: { severity: critical }
         annotations:

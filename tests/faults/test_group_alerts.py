@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 import tomllib
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -18,8 +19,11 @@ RULES_PATH = REPOSITORY / "packaging/group-alerts.yml"
 def list_series(addresses: list[str]) -> list[dict[str, str]]:
     series = []
     for address in addresses:
-        with urllib.request.urlopen(f"http://{address}/metrics", timeout=5) as response:
-            samples = re.findall(r"^(\w+)(?:\{(.*)\})? (\S+)$", response.read().decode(), re.MULTILINE)
+        try:
+            with urllib.request.urlopen(f"http://{address}/metrics", timeout=5) as response:
+                samples = re.findall(r"^(\w+)(?:\{(.*)\})? (\S+)$", response.read().decode(), re.MULTILINE)
+        except urllib.error.URLError:
+            samples = [("up", 'job="caldera"', "0")]
         series += [
             {"series": f'{name}{{instance="{address}",{labels}}}', "values": f"{float(value):f}x{SAMPLE_COUNT}"}
             for name, labels, value in samples
@@ -66,5 +70,7 @@ def test_each_fault_fires_exactly_its_alerts(tmp_path: Path) -> None:
             wait_for_alerts(addresses[:2], expected_labels, tmp_path)
             os.kill(nodes[1]["pid"], signal.SIGKILL)
             wait_for_alerts(addresses[:1], ['alertname="CalderaStoreDown"'], tmp_path)
+            # With API keys, every scrape fails in that state, as these two do.
+            wait_for_alerts(addresses[1:], ['alertname="CalderaStoreDown"'], tmp_path)
         finally:
             process.terminate()

@@ -186,6 +186,7 @@ impl NodeStatus {
             kernels: None,
             thread_count: None,
             request_retention_s: None,
+            is_connected_to_store: None,
             is_draining: false,
             is_disk_nearly_full: false,
             load_progress: None,
@@ -237,6 +238,9 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// Why the node is missing or refused.
     pub problem: Option<String>,
+    /// `None` in a single group. Without that connection, the node refuses every call.
+    #[serde(default)]
+    pub is_connected_to_store: Option<bool>,
     pub control_address: SocketAddr,
     pub api_address: SocketAddr,
     /// From the reporting node, on the control network. It is the shortest of the last 3 s.

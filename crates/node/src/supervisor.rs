@@ -77,13 +77,14 @@ impl Supervisor<'_> {
         };
         let (requests, stopped) = (self.requests.clone(), membership.get_stop_token());
         let relay = run_on_own_thread("relay", async move {
-            match store_client {
-                None => _ = stopped.run_until_cancelled(membership.relay_while_excluded(&requests)).await,
-                Some(client) if client.store_membership.is_none() => {
-                    _ = stopped.run_until_cancelled(client.relay_calls(&requests)).await
+            let run_relay = async {
+                let Some(client) = store_client else { return membership.relay_while_excluded(&requests).await };
+                tokio::select! {
+                    never = client.monitor_node(&requests) => never,
+                    never = client.relay_calls(&requests), if client.store_membership.is_none() => never,
                 }
-                Some(_) => {}
-            }
+            };
+            stopped.run_until_cancelled(run_relay).await;
             Ok(())
         });
         let epochs = run_on_own_thread("epochs", async move {

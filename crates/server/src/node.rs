@@ -52,8 +52,10 @@ impl GroupView for NodeView {
     fn get_node_mode(&self) -> NodeMode {
         if self.membership.get_current().is_departing() {
             NodeMode::Departing
-        } else if self.get_store_client().is_some_and(|client| client.is_connected()) {
-            NodeMode::Normal
+        } else if self.get_store_client().is_some_and(|client| client.has_faulty_memory()) {
+            NodeMode::Relaying
+        } else if let Some(client) = self.get_store_client().filter(|client| client.is_connected()) {
+            if client.has_rejoined() { NodeMode::Normal } else { NodeMode::Forwarding }
         } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
             if self.get_store_membership().is_some_and(|membership| membership.has_recent_planned_end()) {
                 NodeMode::Forwarding

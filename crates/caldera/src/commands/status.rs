@@ -209,6 +209,7 @@ fn print_nodes(status: &ClusterStatus) {
             slice_note.as_deref(),
             standby_note.as_deref(),
             node.is_draining.then_some("draining"),
+            (node.is_connected_to_store == Some(false)).then_some("cannot reach the store"),
             node.problem.as_deref(),
         ];
         [

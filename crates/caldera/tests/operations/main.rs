@@ -12,6 +12,7 @@ mod doctor;
 mod drain;
 mod failover;
 mod faults;
+mod group_maintenance;
 mod hung_disks;
 mod keys;
 mod maintenance;

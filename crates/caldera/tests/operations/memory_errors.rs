@@ -235,3 +235,29 @@ fn mismatch_of_sums_in_the_draft_model_names_the_node_and_does_not_stop_it() {
     });
     site.verify_outputs();
 }
+
+#[test]
+fn node_with_a_stuck_bit_leaves_the_store_of_several_groups_and_refuses_calls() {
+    let cluster = crate::group_maintenance::start_cluster(3, 1, &[0, 1, 2]);
+    let site = &cluster.site;
+    let Some(memory) = NodeMemory::open(site, 0) else { return };
+    for name in ["group-1", "group-2"] {
+        get_text(site.run_on_machine(0, &format!("drain --group {name}")), true);
+    }
+    let address = memory.find_embedding(site, 300) + 1;
+    let stuck_byte = memory.read_byte(address) ^ 0x80;
+    let body = serde_json::json!({"prompt": [300], "max_tokens": 1});
+    std::thread::scope(|scope| {
+        let client = scope.spawn(|| {
+            wait_until(TIMEOUT, "the store serves without ws0", || {
+                site.send_completion(1, &body);
+                site.get_status(1).store.unwrap().absent_nodes == ["ws0"]
+            })
+        });
+        while !client.is_finished() {
+            memory.file.write_all_at(&[stuck_byte], address).unwrap();
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+    });
+    assert!(!site.is_healthy(0) && site.send_completion(0, &body).status() == 503);
+}

@@ -136,8 +136,13 @@ impl Site {
     }
 
     pub fn start_node(&mut self, index: usize) {
+        self.start_node_with_options(index, "");
+    }
+
+    /// Each of `options` follows a space.
+    pub fn start_node_with_options(&mut self, index: usize, options: &str) {
         let mut command = self.create_command(&format!(
-            "node --config {}/cluster.toml --name ws{index} --exit-with-parent",
+            "node --config {}/cluster.toml --name ws{index} --exit-with-parent{options}",
             self.find_bundle(index)
         ));
         let log =

@@ -54,8 +54,13 @@ impl GroupSite {
 
     pub fn wait_for_whole_store(&self, index: usize) {
         self.site.wait_until_serving();
+        self.wait_for_store_members(index);
+    }
+
+    fn wait_for_store_members(&self, index: usize) {
         wait_until(TIMEOUT, "the store has all its nodes", || {
-            self.site.get_status(index).store.is_some_and(|store| store.absent_nodes.is_empty())
+            self.site.is_healthy(index)
+                && self.site.get_status(index).store.is_some_and(|store| store.absent_nodes.is_empty())
         });
     }
 
@@ -111,7 +116,7 @@ fn removal_of_a_group_waits_for_the_steps_that_keep_every_write() {
     cluster.edit_cluster_file(|config| cluster.assign_stores(config, &[1, 2, 3]));
     get_text(cluster.site.run_command("init --output site"), true);
     cluster.start_nodes(&[1, 2, 3]);
-    cluster.wait_for_whole_store(3);
+    cluster.wait_for_store_members(3);
     cluster.stop_nodes(&[1, 2, 3]);
     get_text(cluster.site.run_command(removal), true);
     cluster.start_nodes(&[2, 3]);

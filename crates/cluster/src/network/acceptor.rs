@@ -1,8 +1,9 @@
 //! Accepts connections on a node's control and cable addresses, and routes each by its purpose.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +30,9 @@ use crate::own_thread::run_on_own_thread;
 /// Bounds the descriptors that unauthenticated connections can hold. Further ones wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 128;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// By name, the process of each node that has a relay or a group session with this store node.
+type ClientIncarnations = Mutex<BTreeMap<String, Weak<u64>>>;
 
 /// Returns `None` for a cable address that no interface has, as while the machine at the other end is powered off.
 pub async fn bind_listener(node: &NodeConfig, address: SocketAddr) -> Result<Option<TcpListener>> {
@@ -71,11 +75,17 @@ pub async fn run_acceptor(membership: Arc<Membership>, address: SocketAddr, list
 }
 
 pub async fn accept_connections(membership: &Arc<Membership>, address: SocketAddr, listener: &TcpListener) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let (handshakes, client_incarnations) = (Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)), Arc::default());
     while let Ok(permit) = Arc::clone(&handshakes).acquire_owned().await {
         match listener.accept().await {
             Ok((stream, peer_address)) => {
-                let connection = handle_connection(Arc::clone(membership), address, stream, permit);
+                let connection = handle_connection(
+                    Arc::clone(membership),
+                    address,
+                    stream,
+                    permit,
+                    Arc::clone(&client_incarnations),
+                );
                 membership.spawn_task(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer_address, "dropped a connection: {error:#}");
@@ -95,6 +105,7 @@ async fn handle_connection(
     address: SocketAddr,
     stream: TcpStream,
     permit: OwnedSemaphorePermit,
+    client_incarnations: Arc<ClientIncarnations>,
 ) -> Result<()> {
     let mut names = membership.list_known_names();
     let cluster_nodes = membership.config.whole_cluster.as_ref().map_or(&[][..], |cluster| &cluster.nodes);
@@ -135,6 +146,10 @@ async fn handle_connection(
     if let Some(mismatch) = find_client_mismatch(&membership, &hello)? {
         return write_message(&mut stream, &Welcome::Err(mismatch)).await;
     }
+    let _client_process = match register_client_process(&client_incarnations, &hello) {
+        Ok(process) => process,
+        Err(reason) => return write_message(&mut stream, &Welcome::Err(reason)).await,
+    };
     let welcome: Welcome = validate_hello(&membership, address, peer_rank, &hello).map(|()| membership.incarnation);
     write_message(&mut stream, &welcome).await?;
     if let Err(reason) = welcome {
@@ -200,6 +215,22 @@ fn find_client_mismatch(membership: &Membership, hello: &Hello) -> Result<Option
     ensure!(!own.identity.is_empty() && own.identity.len() == hello.identity.len(), "a model is not hashed yet");
     let peer = NodeReport { identity: hello.identity.clone(), ..NodeReport::default() };
     Ok(describe_identity_mismatch((&hello.name, &peer), (&membership.credentials.name, &own)))
+}
+
+/// Refuses a second process of a node, whose sessions would replace those of the first. The first counts until its
+/// connections have dropped the result, which they do within `LEASE_DURATION_NS` of its death.
+fn register_client_process(incarnations: &ClientIncarnations, hello: &Hello) -> Result<Option<Arc<u64>>, String> {
+    if !matches!(hello.purpose, Purpose::StoreRelay | Purpose::GroupSession) {
+        return Ok(None);
+    }
+    let mut incarnations = incarnations.lock().unwrap_or_else(PoisonError::into_inner);
+    let known = incarnations.entry(hello.name.clone()).or_default();
+    let incarnation = known.upgrade().unwrap_or_else(|| Arc::new(hello.incarnation));
+    *known = Arc::downgrade(&incarnation);
+    match *incarnation == hello.incarnation {
+        true => Ok(Some(incarnation)),
+        false => Err(format!("another process named {} is connected to the store; stop one of them", hello.name)),
+    }
 }
 
 /// Returns the reason to refuse a connection that arrived at the listen address `address`.

@@ -108,6 +108,10 @@ impl Membership {
     /// earlier if no group can continue them, and at the latest after `stop_timeout`.
     pub async fn prepare_stop(self: &Arc<Self>, stop_timeout: Duration) {
         let (start, mut membership) = (Instant::now(), self.get_current());
+        if let Some(store) = self.get_store_membership() {
+            tokio::join!(self.wait_for_stop(start, stop_timeout), store.wait_for_stop(start, stop_timeout));
+            return;
+        }
         loop {
             let wait = membership.wait_for_stop(start, stop_timeout);
             membership.get_stop_token().run_until_cancelled(wait).await;
@@ -118,25 +122,38 @@ impl Membership {
         }
     }
 
+    fn are_all_nodes_stopping(&self) -> bool {
+        let formation = &self.lock_state().formation;
+        let mut announcements = (0..self.config.nodes.len()).filter_map(|node| formation.get_announcement(node));
+        announcements.all(|node| node.departure == Some(Departure::Stop))
+    }
+
     async fn wait_for_stop(&self, start: Instant, stop_timeout: Duration) {
         self.announce_departure(&mut self.lock_state(), Some(Departure::Stop));
         let (mut served_at, mut logged_at) = (Instant::now(), Instant::now());
+        let store_client = self.get_store_client();
         loop {
+            // With several groups, the streams of a group that stops continue in the others, unless the store stops.
+            let is_group_stopping = self.are_all_nodes_stopping();
+            let is_store_stopping = store_client.as_ref().map_or(is_group_stopping, |client| {
+                client.store_membership.as_ref().is_some_and(|store| store.are_all_nodes_stopping())
+            });
+            if is_store_stopping {
+                return;
+            }
+            let can_continue_streams = store_client.as_ref().map(|client| client.can_continue_streams());
             {
                 let mut state = self.lock_state();
                 let (formation, now_ns) = (&state.formation, get_monotonic_ns());
-                let mut announcements = (0..state.reports.len()).filter_map(|node| formation.get_announcement(node));
-                if announcements.all(|node| node.departure == Some(Departure::Stop)) {
-                    return;
-                }
                 let is_excluded = formation.find_epoch_without_self().is_some();
                 let is_member = !is_excluded && (state.epoch.is_some() || formation.has_recent_planned_end(now_ns));
                 let expects_all_nodes = self.expects_all_nodes(&state);
-                if is_excluded || is_member || expects_all_nodes {
+                if can_continue_streams.unwrap_or(is_excluded || is_member || expects_all_nodes) {
                     served_at = Instant::now();
                 }
                 let is_handover_possible = !matches!(self.check_handover(&state), Err(HandoverObstacle::Permanent(_)));
                 let awaits_handover = is_member
+                    && !is_group_stopping
                     && (expects_all_nodes || formation.check_group_without(self.rank).is_ok())
                     && is_handover_possible
                     && !self.find_drain_command(&state).is_draining;

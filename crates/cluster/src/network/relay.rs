@@ -20,7 +20,7 @@ const READ_TIMEOUT: Duration = Duration::from_nanos(LEASE_DURATION_NS);
 /// The interval between attempts doubles up to the maximum, and restarts with each epoch.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
-const EXCLUSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const EXCLUSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Part of a message of a `RelayLink`. The default value is a keep-alive.
 #[derive(Default, Serialize, Deserialize)]

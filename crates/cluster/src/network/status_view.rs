@@ -146,6 +146,7 @@ impl Membership {
             pid: report.map(|report| report.pid),
             state: node_state,
             problem: mismatch.or(refusal).or_else(|| state.dial_errors.get(&id).cloned()),
+            is_connected_to_store: report.and_then(|report| report.is_connected_to_store),
             control_address: node.control,
             api_address: node.api,
             control_round_trip_us: state.link_qualities.get(&id).and_then(LinkQuality::get_round_trip_us),

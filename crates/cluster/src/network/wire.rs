@@ -144,6 +144,8 @@ pub struct NodeReport {
     pub drain_start_counter: u64,
     /// The processes that this node has seen draining.
     pub drain_holders: DrainHolders,
+    /// `None` in a single group, and while the node starts.
+    pub is_connected_to_store: Option<bool>,
     pub is_disk_nearly_full: bool,
     /// This node's part of `GroupResources`.
     pub is_disk_exhausted: bool,

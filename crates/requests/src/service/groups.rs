@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::OptionFuture;
+use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -118,13 +119,14 @@ impl RequestService {
     }
 
     /// Runs the group's end of each of `links`, until the scheduler's epoch ends. `drain_states` has the values of
-    /// `GroupDescription::is_draining`.
-    pub async fn compute_for_store(
+    /// `GroupDescription::is_draining`. `confirm_members` completes once every member has answered a new message.
+    pub async fn compute_for_store<F: Future<Output = ()>>(
         &self,
         LeaderScheduler { handle, mut events }: LeaderScheduler,
         description: GroupDescription,
         mut drain_states: watch::Receiver<bool>,
         mut links: UnboundedReceiver<RelayLink>,
+        confirm_members: impl Fn() -> F,
     ) {
         let mut worker = GroupWorker::new(self.shared.lock_node().node.get_settings(), handle, description);
         let Some(recovered_cache) = events.recv().await else { return };
@@ -132,6 +134,8 @@ impl RequestService {
         let mut idle_links = FuturesUnordered::new();
         // With the counter of the store's epoch.
         let mut session = None::<(RelayLink, u64)>;
+        // A deletion counts every member as reached, so the answer to a `Sync` after a purge waits for them all.
+        let (mut pending_syncs, mut has_purged) = (FuturesOrdered::new(), false);
         loop {
             let report = tokio::select! {
                 step_events = events.recv() => match step_events {
@@ -142,6 +146,7 @@ impl RequestService {
                     worker.description.is_draining = *drain_states.borrow_and_update();
                     Some(GroupReport::Draining(worker.description.is_draining))
                 }
+                Some(_) = pending_syncs.next() => worker.handle_command(GroupCommand::Sync),
                 Some(mut link) = links.recv() => {
                     idle_links.push(async move { (receive_session_message(&mut link).await, link) });
                     None
@@ -150,13 +155,20 @@ impl RequestService {
                     Ok(command @ GroupCommand::Open { epoch_counter })
                         if session.as_ref().is_none_or(|&(_, counter)| counter <= epoch_counter) =>
                     {
-                        session = Some((link, epoch_counter));
+                        (session, pending_syncs) = (Some((link, epoch_counter)), FuturesOrdered::new());
                         worker.handle_command(command)
                     }
                     _ => None,
                 },
                 Some(command) = async { Some(receive_session_message(&mut session.as_mut()?.0).await) } => match command {
-                    Ok(command) => worker.handle_command(command),
+                    Ok(GroupCommand::Sync) if has_purged || !pending_syncs.is_empty() => {
+                        pending_syncs.push_back(OptionFuture::from(std::mem::take(&mut has_purged).then(&confirm_members)));
+                        None
+                    }
+                    Ok(command) => {
+                        has_purged |= matches!(command, GroupCommand::Purge(_));
+                        worker.handle_command(command)
+                    }
                     Err(end) => {
                         tracing::warn!("the session with the store's leader ended: {end}");
                         session = None;

@@ -99,7 +99,9 @@ async fn admit_call(state: &ServerState, route: &str, headers: &HeaderMap) -> Re
         NodeMode::Departing if needs_group => {
             Err(ApiError { message: DEPARTURE_MESSAGE.into(), ..RequestError::Unavailable.into() })
         }
-        NodeMode::Relaying if needs_group && route != HEALTH_PATH => Err(RequestError::Unavailable.into()),
+        NodeMode::Relaying if needs_group && (route != HEALTH_PATH || state.group.get_store_client().is_some()) => {
+            Err(RequestError::Unavailable.into())
+        }
         _ => Ok(caller),
     }
 }

@@ -99,6 +99,9 @@ fn check_store(status: &ClusterStatus, findings: &mut Findings) {
         names if names.is_empty() => findings.add_success("store", "it serves with all its nodes"),
         names => findings.add_failure("store", format!("it does not serve on {names}"), fix),
     }
+    for node in status.nodes.iter().filter(|node| node.is_connected_to_store == Some(false)) {
+        findings.add_failure(&node.name, "it cannot reach the store, so it refuses every call", FIX);
+    }
     for group in status.groups.iter().filter(|group| !group.is_computing) {
         findings.add_failure(&group.name, "it has no session with the store", FIX);
     }

@@ -1,6 +1,7 @@
 //! What a node of one of several groups needs from the store: a relay, API keys and, as its group's leader, requests.
 
 mod keys;
+mod readiness;
 mod status;
 
 use std::convert::Infallible;
@@ -24,6 +25,7 @@ use super::relay::run_session;
 use super::tls::{ClientStream, ConnectError, DialRoute};
 use super::wire::Purpose;
 use crate::config::ClusterConfig;
+use crate::formation::ChannelId;
 use crate::store_nodes::StoreNodes;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -153,8 +155,16 @@ impl StoreClient {
                 drain_sender.send_if_modified(|state| std::mem::replace(state, is_draining) != is_draining);
             }
         };
+        let confirm_members = || async move {
+            let peers = members.without(self.group.rank).iter();
+            let echoes = join_all(peers.map(|peer| self.group.measure_echo(ChannelId::for_control(peer), 0))).await;
+            if echoes.contains(&None) {
+                // The closed channel ends the epoch, and with it the session.
+                std::future::pending::<()>().await;
+            }
+        };
         tokio::select! {
-            () = requests.compute_for_store(scheduler, description, drain_states, links) => {}
+            () = requests.compute_for_store(scheduler, description, drain_states, links, confirm_members) => {}
             _ = join_all((0..self.store_config.nodes.len()).map(maintain_link)) => {}
             never = follow_drain => never,
         }

@@ -1,0 +1,136 @@
+//! Restarts and faults of single nodes in a cluster of several groups.
+
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+
+use caldera_cluster::PortReservation;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::site::{TIMEOUT, get_text, wait_until};
+use crate::store_nodes::GroupSite;
+
+pub fn start_cluster(group_count: usize, group_size: usize, store_indexes: &[usize]) -> GroupSite {
+    let mut cluster = GroupSite::install(group_count, group_size, store_indexes);
+    cluster.start_nodes(&Vec::from_iter(0..group_count * group_size));
+    cluster.wait_for_whole_store(0);
+    cluster
+}
+
+fn read_log(cluster: &GroupSite, index: usize) -> String {
+    std::fs::read_to_string(cluster.site.get_path(&format!("ws{index}.log"))).unwrap()
+}
+
+#[test]
+fn restarted_node_is_healthy_only_once_it_has_rejoined_the_store_and_its_group() {
+    let mut cluster = start_cluster(2, 2, &[0, 1, 2]);
+    // The second return has a readmission delay, during which the node relays.
+    for _ in 0..2 {
+        cluster.stop_nodes(&[2]);
+        cluster.save_request(0);
+        cluster.start_nodes(&[2]);
+        wait_until(TIMEOUT, "ws2 is healthy", || cluster.site.is_healthy(2));
+        assert_eq!(cluster.site.get_status(2).store.unwrap().unreached_nodes, [""; 0]);
+    }
+    cluster.stop_nodes(&[2, 3]);
+    cluster.start_nodes(&[3]);
+    wait_until(TIMEOUT, "ws3 relays", || {
+        cluster.site.send_get(3, "/v1/requests").is_ok_and(|response| response.status() == 200)
+    });
+    cluster.save_request(3);
+    assert!(!cluster.site.is_healthy(3));
+}
+
+#[test]
+fn stream_of_a_stopping_group_continues_and_its_store_node_hands_over() {
+    let mut cluster = GroupSite::install(3, 1, &[0, 1, 2]);
+    cluster.start_nodes(&[0, 1]);
+    cluster.site.start_node_with_options(2, " --stop-timeout-s 300");
+    cluster.wait_for_whole_store(0);
+    get_text(cluster.site.run_on_machine(0, "drain --group group-2"), true);
+    let mut stream = cluster.site.open_stream(2, 20, 2000);
+    stream.read_tokens(2).unwrap();
+    cluster.site.send_signal(2, Signal::TERM);
+    cluster.site.finish_stream(stream);
+    wait_until(TIMEOUT, "the store's epoch has ended as planned", || {
+        read_log(&cluster, 0).contains("ws2 (rank 2) handed over")
+    });
+    cluster.site.verify_outputs();
+}
+
+#[test]
+fn deletion_names_a_member_without_a_store_that_has_just_frozen() {
+    let cluster = start_cluster(2, 2, &[0]);
+    let url = cluster.site.get_url(0, &cluster.save_request(0));
+    cluster.site.send_signal(3, Signal::STOP);
+    let reply: Value = cluster.site.http.delete(url).send().unwrap().json().unwrap();
+    assert!(reply["absent_nodes"].as_array().unwrap().contains(&json!("ws3")), "{reply}");
+}
+
+#[test]
+fn doctor_names_a_node_that_cannot_reach_the_store() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    let closed_port = PortReservation::new(0).unwrap();
+    cluster.site.edit_config(3, |config| {
+        config.nodes[0].store_dial = Some(SocketAddr::new(config.nodes[0].control.ip(), closed_port.port));
+    });
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    wait_until(TIMEOUT, "all but ws3 serve", || (0..3).all(|index| cluster.site.is_healthy(index)));
+    let text = get_text(cluster.site.run_on_machine(0, "doctor"), false);
+    assert!(text.lines().any(|line| line.contains("ws3") && line.contains("it cannot reach the store")), "{text}");
+}
+
+#[test]
+fn second_process_of_a_node_is_refused() {
+    let mut cluster = start_cluster(2, 1, &[0]);
+    let first_process = cluster.site.processes[1].take();
+    let ports = [(); 2].map(|()| PortReservation::new(0).unwrap());
+    cluster.site.edit_config(1, |config| {
+        let node = &mut config.nodes[1];
+        node.control.set_port(ports[0].port);
+        node.api.set_port(ports[1].port);
+        node.settings.data_directory = Some(cluster.site.get_path("second"));
+    });
+    cluster.site.processes.push(first_process);
+    cluster.start_nodes(&[1]);
+    wait_until(TIMEOUT, "the second process is refused", || {
+        read_log(&cluster, 1).contains("another process named ws1")
+    });
+    assert!(cluster.site.is_healthy(1) && !read_log(&cluster, 1).contains("the session with the store's leader ended"));
+}
+
+/// Forwards connections to `target` until the receiver is dropped. It gets the dialer's end of each.
+fn start_proxy(target: SocketAddr) -> (SocketAddr, mpsc::Receiver<TcpStream>) {
+    let (listener, (sender, receiver)) = (TcpListener::bind((target.ip(), 0)).unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for dialer in listener.incoming().flatten() {
+            let Ok(acceptor) = TcpStream::connect(target) else { continue };
+            let Ok(()) = sender.send(dialer.try_clone().unwrap()) else { return };
+            for pair in [[&dialer, &acceptor], [&acceptor, &dialer]] {
+                let [mut reader, mut writer] = pair.map(|stream| stream.try_clone().unwrap());
+                std::thread::spawn(move || {
+                    drop((std::io::copy(&mut reader, &mut writer), writer.shutdown(Shutdown::Both)))
+                });
+            }
+        }
+    });
+    (address, receiver)
+}
+
+#[test]
+fn stream_ends_on_a_node_that_is_cut_off_from_the_store_while_its_peer_is_not() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    let (proxy_address, connections) = start_proxy(cluster.site.load_config(0).nodes[0].store.unwrap());
+    cluster.site.edit_config(3, |config| config.nodes[0].store_dial = Some(proxy_address));
+    // The stream would take minutes.
+    (0..4).for_each(|index| cluster.site.edit_config(index, |config| config.settings.link_latency_us = Some(5000.0)));
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    cluster.site.wait_until_serving();
+    let mut stream = cluster.site.open_stream(3, 5, 2000);
+    stream.read_tokens(2).unwrap();
+    let dialers = Vec::from_iter(connections.try_iter());
+    drop(connections);
+    dialers.iter().for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
+    assert_eq!(stream.read_tokens(2000).unwrap_err()["code"], "group_unavailable");
+}
