@@ -323,7 +323,14 @@ async fn open_services(
     }
     spawn_blocking(move || drop(kv_disk_sender.send(KvDisk::open(disk_options))));
     let requests = spawn_blocking(move || RequestService::open(&data_directory, text_model, fingerprint, options));
-    Ok((setup, requests.await??))
+    let requests = requests.await??;
+    if let Some(cluster) = &setup.config.whole_cluster {
+        let ranks = (0..cluster.nodes.len()).filter(|&rank| cluster.nodes[rank].store.is_none());
+        let get_retention =
+            |rank: usize| (cluster.nodes[rank].name.clone(), cluster.get_settings(rank).get_request_retention());
+        requests.set_storeless_nodes(ranks.map(get_retention).collect());
+    }
+    Ok((setup, requests))
 }
 
 /// Reports low disk space to the status and to `/health`. The request store makes its own check for each submission.

@@ -167,6 +167,11 @@ pub(crate) enum Message {
     /// To the leader. It removes the subscribers of a relay session.
     SessionClosed(SessionIndex),
     Groups(ClusterMembers),
+    /// To the leader. The setting of a node without a store.
+    NodeRetention {
+        node_name: String,
+        retention_ms: u64,
+    },
 }
 
 impl Message {

@@ -10,7 +10,7 @@ use crate::api::RequestId;
 use crate::epoch::{ClusterNodes, GroupResources, RequestEpochEnd, StoreState};
 use crate::leader::{EpochIdentity, Leader};
 use crate::message::{LEADER_RANK, Message, ProtocolError};
-use crate::options::ServiceSettings;
+use crate::options::{RevocationProbe, ServiceSettings};
 use crate::record::Update;
 use crate::retention::compute_expiry_interval;
 use crate::store::worker::{ReplyAddress, StoreJob};
@@ -48,6 +48,9 @@ pub(crate) struct RequestNode {
     may_lack_writes: bool,
     /// When the store next looks for expired requests, if the node is then in no epoch.
     next_local_expiry_at: Duration,
+    /// Each leader gets these two.
+    revocation_probe: Option<RevocationProbe>,
+    storeless_node_names: Vec<String>,
     loss_count: u64,
     /// The `loss_count` on which formation relies for the next epoch.
     announced_loss_count: Option<u64>,
@@ -69,6 +72,8 @@ impl RequestNode {
             is_caught_up: false,
             epoch_may_lack_writes: false,
             may_lack_writes: false,
+            revocation_probe: None,
+            storeless_node_names: Vec::new(),
             loss_count: 0,
             announced_loss_count: None,
             failure: None,
@@ -77,6 +82,20 @@ impl RequestNode {
 
     pub fn set_options(&mut self, options: crate::RequestOptions) {
         Arc::make_mut(&mut self.settings).options = options;
+    }
+
+    /// See `RequestService::set_storeless_nodes`.
+    pub fn set_storeless_nodes(&mut self, retentions: BTreeMap<String, Duration>) {
+        let own_retention = &mut Arc::make_mut(&mut self.settings).options.retention;
+        *own_retention = retentions.values().copied().fold(*own_retention, Duration::max);
+        self.storeless_node_names = retentions.into_keys().collect();
+    }
+
+    pub fn set_revocation_probe(&mut self, probe: RevocationProbe) {
+        if let Some(leader) = &mut self.leader {
+            leader.revocation_probe = Some(Arc::clone(&probe));
+        }
+        self.revocation_probe = Some(probe);
     }
 
     pub fn set_time(&mut self, now: Duration) {
@@ -126,6 +145,10 @@ impl RequestNode {
         let settings = Arc::clone(&self.settings);
         self.leader = (rank == LEADER_RANK)
             .then(|| Leader::start(settings, epoch, node_names, cluster_nodes, scheduler, self.now));
+        if let Some(leader) = &mut self.leader {
+            leader.revocation_probe = self.revocation_probe.clone();
+            leader.storeless_node_names = self.storeless_node_names.clone();
+        }
         if self.announced_loss_count.take().is_some_and(|loss_count| loss_count != self.loss_count) {
             self.fail_epoch(RequestEpochEnd::Store("it was found damaged while the epoch formed".into()));
         }
@@ -251,6 +274,9 @@ impl RequestNode {
             }
             Message::SessionClosed(index) => {
                 self.leader.as_mut().ok_or(ProtocolError)?.remove_session_subscribers(source_rank, index);
+            }
+            Message::NodeRetention { node_name, retention_ms } => {
+                self.leader.as_mut().ok_or(ProtocolError)?.set_node_retention(&node_name, retention_ms);
             }
             Message::BarrierReply => self.leader.as_mut().ok_or(ProtocolError)?.handle_barrier_reply()?,
             Message::Store { correlation_id, command: StoreCommand::Image(command @ ImageCommand::Write { .. }) } => {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use caldera_grammar::GrammarCompiler;
 use caldera_text::{DecodingVersion, OutputOptions};
 
+use crate::api::RequestMetadata;
 use crate::record::{Body, Fingerprint};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +57,9 @@ pub(crate) fn contain_panics(detect: impl FnMut(u32, bool) -> bool + Send + 'sta
 
 /// Takes `NewRequest::output_options_json`, and returns `None` if the request has no stop string.
 pub(crate) type StopDetectorFactory = Arc<dyn Fn(&str) -> Option<StopDetector> + Send + Sync>;
+
+/// See `RequestService::set_revocation_probe`.
+pub(crate) type RevocationProbe = Arc<dyn Fn(&RequestMetadata) -> bool + Send + Sync>;
 
 /// With 20 log-probabilities per token, one window has about 50 KiB.
 pub(crate) const WINDOW_TOKEN_COUNT: u32 = 256;

@@ -1,7 +1,7 @@
 //! One retention for the group: the longest of its nodes' settings. See journal/group-retention.md.
 //!
 //! Each epoch saves every member's setting in a marker of that node. So an absent node counts with its last setting,
-//! until a full epoch shows that it was removed.
+//! until a full epoch shows that it was removed. A node without a store reports its setting through its relay.
 //!
 //! Every copy between stores takes these markers first. A store whose copy is interrupted could otherwise expire the
 //! copied requests by an earlier, shorter retention.
@@ -84,16 +84,23 @@ impl NodeRetentions {
         self.0.values().map(|(version, _)| version.epoch_counter).max().unwrap_or(0)
     }
 
+    pub fn has_setting(&self, node_name: &str, retention_ms: u64) -> bool {
+        self.0.get(node_name).is_some_and(|&(_, saved_ms)| saved_ms == Some(retention_ms))
+    }
+
     /// Applies the settings of an epoch's members, and returns the markers to write. An unchanged setting gets a new
-    /// version too, which supersedes an unconfirmed marker on an absent node.
+    /// version too, which supersedes an unconfirmed marker on an absent node. `is_removed` takes each other name.
     pub fn update_markers(
         &mut self,
         member_settings_ms: &BTreeMap<String, u64>,
         counter: u64,
-        is_full: bool,
+        is_removed: impl Fn(&String) -> bool,
     ) -> Vec<Update> {
         member_settings_ms.keys().for_each(|node_name| _ = self.0.entry(node_name.clone()).or_default());
-        let markers = self.0.iter_mut().filter(|(node_name, _)| is_full || member_settings_ms.contains_key(*node_name));
+        let markers = self
+            .0
+            .iter_mut()
+            .filter(|(node_name, _)| member_settings_ms.contains_key(*node_name) || is_removed(node_name));
         Vec::from_iter(markers.map(|(node_name, (version, retention_ms))| {
             *retention_ms = member_settings_ms.get(node_name).copied();
             let marker = Marker::Retention { node_name: node_name.clone(), retention_ms: *retention_ms };

@@ -113,8 +113,13 @@ impl Server {
         };
         let (update_sender, updates) = mpsc::unbounded_channel();
         self.updates = updates;
-        let attachment =
-            tokio::spawn(attach_node(started_node, Arc::clone(&view), Arc::clone(&services), update_sender));
+        let attachment = tokio::spawn(attach_node(
+            started_node,
+            Arc::clone(&self.keys),
+            Arc::clone(&view),
+            Arc::clone(&services),
+            update_sender,
+        ));
         let result = self.serve(view, services, shutdown).await;
         replication.abort();
         attachment.abort();
@@ -125,6 +130,7 @@ impl Server {
 /// Sets `services`, and then sends an update for each new configuration of the node.
 async fn attach_node(
     started_node: oneshot::Receiver<Node>,
+    keys: Arc<KeyRing>,
     view: Arc<NodeView>,
     services: Arc<OnceLock<Services>>,
     updates: mpsc::UnboundedSender<ServerUpdate>,
@@ -132,9 +138,12 @@ async fn attach_node(
     let Ok(node) = started_node.await else { return };
     // This runs while the weights load. Otherwise the first constrained request would wait for it, as would the running
     // ones when this node becomes the leader. Its temporary memory is released before a prompt allocates its buffers.
-    let grammars = node.get_requests().get_grammars();
+    let requests = node.get_requests();
     let _ = spawn_blocking(move || {
-        grammars.build_token_tries();
+        // The ring refers to the request service, so a strong reference would keep both from being dropped.
+        let keys = Arc::downgrade(&keys);
+        requests.set_revocation_probe(move |metadata| keys.upgrade().is_some_and(|keys| keys.is_revoked(metadata)));
+        requests.get_grammars().build_token_tries();
         release_free_memory();
     })
     .await;

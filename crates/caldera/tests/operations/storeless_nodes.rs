@@ -1,5 +1,7 @@
 //! With several groups, a node outside the store's epoch passes the checks of a member.
 
+use std::time::Duration;
+
 use serde_json::json;
 
 use crate::site::{TIMEOUT, create_key, get_status_code, wait_until};
@@ -40,4 +42,26 @@ fn node_without_a_store_drops_a_key_that_the_restored_store_lacks() {
     cluster.start_nodes(&[0]);
     wait_until(TIMEOUT, "the store serves", || get_status_code(&cluster.site, 1, "/v1/requests", &old_key) == 200);
     assert_eq!(get_status_code(&cluster.site, 1, "/v1/requests", &new_key), 401);
+}
+
+#[test]
+fn longer_retention_of_a_node_without_a_store_applies_also_in_its_absence() {
+    let mut cluster = GroupSite::install(2, 1, &[0]);
+    let set_retention = |cluster: &GroupSite, index: usize, retention_s: u64| {
+        cluster.site.edit_config(index, |config| config.settings.request_retention_s = Some(retention_s));
+    };
+    set_retention(&cluster, 0, 1);
+    set_retention(&cluster, 1, 86_400);
+    cluster.start_nodes(&[0, 1]);
+    cluster.site.wait_until_serving();
+    let path = cluster.save_request(1);
+    cluster.stop_nodes(&[0, 1]);
+    cluster.start_nodes(&[0]);
+    cluster.site.wait_until_serving();
+    // Twice the shorter retention.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(cluster.get_status_code(0, &path), 200);
+    set_retention(&cluster, 1, 1);
+    cluster.start_nodes(&[1]);
+    wait_until(TIMEOUT, "the request has expired", || cluster.get_status_code(0, &path) == 404);
 }

@@ -189,7 +189,7 @@ async fn handle_connection(
         }
         Purpose::Slices => answer_slice_request(stream, membership.local.get_slice_service())?,
         Purpose::StoreRelay | Purpose::Relay => {
-            run_on_own_thread("relay-member", answer_relay(stream, get_requests())).await?
+            run_on_own_thread("relay-member", answer_relay(stream, get_requests(), hello)).await?
         }
         Purpose::Configuration => answer_configuration_requests(&membership, stream).await?,
         Purpose::GrantWaiver(waiver) => write_message(&mut stream, &membership.grant_waiver(waiver)).await?,

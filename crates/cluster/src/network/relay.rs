@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
 use super::membership::Membership;
-use super::wire::{FRAGMENT_BYTE_COUNT, Purpose, read_message, write_message};
+use super::wire::{FRAGMENT_BYTE_COUNT, Hello, Purpose, read_message, write_message};
 use crate::formation::{ChannelId, HEARTBEAT_INTERVAL_NS, LEASE_DURATION_NS, Stage};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_nanos(HEARTBEAT_INTERVAL_NS);
@@ -90,9 +90,17 @@ impl Membership {
 }
 
 /// `requests` is `None` until the store is open.
-pub(super) async fn answer_relay(stream: impl AsyncRead + AsyncWrite, requests: Option<RequestService>) -> Result<()> {
+pub(super) async fn answer_relay(
+    stream: impl AsyncRead + AsyncWrite,
+    requests: Option<RequestService>,
+    hello: Hello,
+) -> Result<()> {
     let requests = requests.context("the request store is not open")?;
-    run_session(stream, |link| requests.serve_relay(link)).await.map(drop)
+    let serve_link = async |link| match hello.purpose {
+        Purpose::StoreRelay => requests.serve_storeless_node(link, hello.name, hello.request_retention_s).await,
+        _ => requests.serve_relay(link).await,
+    };
+    run_session(stream, serve_link).await.map(drop)
 }
 
 pub(super) async fn answer_group(stream: impl AsyncRead + AsyncWrite, requests: Option<RequestService>) -> Result<()> {

@@ -107,6 +107,10 @@ impl Leader {
         if self.is_subject_to_drain(&call.call) {
             return self.send_reply(&call, Err(RequestError::Draining));
         }
+        // The call was authenticated before a revocation. Its node answers a retry with 401.
+        if self.revocation_probe.as_ref().is_some_and(|is_revoked| is_revoked(&first_request.metadata)) {
+            return self.send_reply(&call, Err(RequestError::Unavailable));
+        }
         if let Some(rank) = self.full_rank {
             return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
         }

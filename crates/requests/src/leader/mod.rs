@@ -43,7 +43,7 @@ use crate::group_session::GroupSessionId;
 use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
-use crate::options::ServiceSettings;
+use crate::options::{RevocationProbe, ServiceSettings};
 use crate::record::{Phase, Update};
 use crate::retention::{NodeRetentions, compute_expiry_interval};
 use crate::store::{StoreCommand, StoreReply};
@@ -113,6 +113,9 @@ pub(crate) struct Leader {
     pub now: Duration,
     /// Applies to the calls of every node, in addition to their own `Admission`.
     pub is_draining: bool,
+    pub revocation_probe: Option<RevocationProbe>,
+    /// Their retention counts, although they are in no epoch of the store.
+    pub storeless_node_names: Vec<String>,
     resources: GroupResources,
     /// (deadline, last delivered index) of each request whose last stream closed during a drain.
     delayed_interruptions: BTreeMap<RequestId, (Duration, i64)>,
@@ -178,6 +181,8 @@ impl Leader {
             groups: GroupSessions::new(scheduler, now),
             now,
             is_draining: false,
+            revocation_probe: None,
+            storeless_node_names: Vec::new(),
             resources: GroupResources::default(),
             delayed_interruptions: BTreeMap::new(),
             delayed_cancellations: BTreeSet::new(),
@@ -278,6 +283,15 @@ impl Leader {
             if self.epoch.is_full {
                 self.query_store(Pending::ListDeletionMarkers, StoreCommand::ListDeletionMarkers);
             }
+        }
+    }
+
+    /// Saves the setting of a node without a store. Each of its relay sessions repeats it.
+    pub fn set_node_retention(&mut self, node_name: &str, retention_ms: u64) {
+        if self.serving_since.is_some() && !self.retentions.has_setting(node_name, retention_ms) {
+            let settings_ms = BTreeMap::from([(node_name.to_owned(), retention_ms)]);
+            let markers = self.retentions.update_markers(&settings_ms, self.epoch.counter, |_| false);
+            self.start_write(Vec::new(), markers);
         }
     }
 

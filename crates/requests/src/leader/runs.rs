@@ -120,8 +120,9 @@ impl Leader {
             state.count_run();
             state.increment_version(epoch.counter);
         }
+        let is_removed = |name: &String| epoch.is_full && !self.storeless_node_names.contains(name);
         self.formation.markers =
-            self.retentions.update_markers(&self.formation.member_retentions_ms, epoch.counter, epoch.is_full);
+            self.retentions.update_markers(&self.formation.member_retentions_ms, epoch.counter, is_removed);
         self.formation.markers.push(Marker::Epoch { id: epoch.id, parent_ids }.into_update());
         self.start_write(updates, expired_runs);
     }

@@ -24,6 +24,12 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl RequestService {
+    /// While this node leads, it saves no request for which `is_revoked` holds. So a revocation finds every request of its
+    /// key in one listing, however long a call took from its authentication to the leader.
+    pub fn set_revocation_probe(&self, is_revoked: impl Fn(&RequestMetadata) -> bool + Send + Sync + 'static) {
+        self.shared.update_node(|node| node.set_revocation_probe(Arc::new(is_revoked)));
+    }
+
     /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.
     /// Such a submission is looked up instead. It gets `NotFound` only if a later epoch does not have the request.
     async fn call_leader(

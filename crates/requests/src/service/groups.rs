@@ -3,6 +3,7 @@
 //! A group's leader keeps a link to every store node, and the one that leads opens a session on it. So a new leader of
 //! the store needs no handshake.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -20,6 +21,7 @@ use crate::group_session::{
     ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker, SESSION_VERSION,
 };
 use crate::leader::Leader;
+use crate::message::Message;
 use crate::record::encode_value;
 
 /// How often a link checks that another session of its group has not replaced its own.
@@ -72,6 +74,19 @@ impl RequestService {
     /// Reports that the epoch of a separate store has ended without a fault. Call it before `run_epoch` returns.
     pub fn report_planned_end(&self) {
         self.shared.update_node(|node| node.get_leader_mut().map(Leader::disregard_epoch_end));
+    }
+
+    /// Takes the retention of each node without a store, by this node's cluster file. Call it before the first epoch.
+    pub fn set_storeless_nodes(&self, retentions: BTreeMap<String, Duration>) {
+        self.shared.update_node(|node| node.set_storeless_nodes(retentions));
+    }
+
+    /// `serve_relay` for a node without a store, whose own file may have another retention than this node's.
+    pub async fn serve_storeless_node(&self, link: RelayLink, node_name: String, retention_s: u64) -> RelayEnd {
+        let message = Message::NodeRetention { node_name, retention_ms: retention_s.saturating_mul(1000) };
+        let report_retention = async { self.shared.update_node(|node| node.send_to_leader(message)) };
+        // The session opens first, so it ends unless the message reaches its leader.
+        tokio::join!(biased; self.serve_relay(link), report_retention).0
     }
 
     /// Runs the store's end of `link`. It waits until this node leads, and returns at the end of that epoch at the latest.

@@ -138,7 +138,9 @@ impl Shared {
         for (session_id, command) in node.get_leader_mut().map(Leader::take_group_commands).unwrap_or_default() {
             group_senders.get(&session_id).inspect(|sender| groups::send_session_message(sender, &command));
         }
-        *self.leader_load.lock().unwrap_or_else(PoisonError::into_inner) = node.get_leader().and_then(Leader::get_load);
+        // It scans all requests, and only a drain needs it.
+        let load = node.get_leader().filter(|leader| leader.is_draining).and_then(Leader::get_load);
+        *self.leader_load.lock().unwrap_or_else(PoisonError::into_inner) = load;
         if node.failure.is_some() || get_deadline(node) != previous_deadline {
             self.epoch_changed.notify_one();
         }
@@ -375,7 +377,7 @@ impl RequestService {
         read_progress(&self.shared.space_check_counters)
     }
 
-    /// Returns `None` unless this node leads a serving epoch. The caller may hold any lock.
+    /// Returns `None` unless this node leads a serving epoch that drains. The caller may hold any lock.
     pub fn get_leader_load(&self) -> Option<LeaderLoad> {
         *self.shared.leader_load.lock().unwrap_or_else(PoisonError::into_inner)
     }

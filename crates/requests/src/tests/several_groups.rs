@@ -589,3 +589,23 @@ fn planned_end_of_the_store_epoch_neither_fails_a_trial_nor_resets_the_count() {
 fn fault_of_the_store_in_a_control_period_resets_the_count() {
     assert_eq!(end_store_epochs_during_runs(false, Some(false)), RequestStatus::Running);
 }
+
+#[test]
+fn no_leader_saves_a_late_submission_of_a_revoked_key() {
+    let mut cluster = Cluster::start_serving();
+    cluster.store.update_node(0, |node| node.set_revocation_probe(Arc::new(|metadata| metadata.key_generation == 0)));
+    for _ in 0..2 {
+        for (key_generation, expected_error) in [(0, Some(RequestError::Unavailable)), (1, None)] {
+            let mut request = create_request(1, 2);
+            request.metadata.key_generation = key_generation;
+            let call = cluster.store.start_submission(1, request).unwrap();
+            (0..5).for_each(|_| cluster.run_step());
+            assert_eq!(cluster.store.poll_reply(call).unwrap().err(), expected_error);
+            let is_saved = cluster.store.get_snapshot(create_id(cluster.store.submission_count)).is_ok();
+            assert_eq!(is_saved, expected_error.is_none());
+        }
+        cluster.start_store_epoch();
+        cluster.connect_group(0);
+        (0..3).for_each(|_| cluster.run_step());
+    }
+}

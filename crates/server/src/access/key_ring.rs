@@ -1,11 +1,13 @@
 //! The keys that a running node accepts: the union of its key file and of its peers' lists. A node without a store
 //! has exactly the list of the store.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use caldera_cluster::network::{Membership, StoreClient};
+use caldera_requests::{GenerationLimit, RequestMetadata};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +24,8 @@ pub struct KeyRing {
     /// The version that was last seen, and whether it could be read.
     file_version: Mutex<(FileVersion, bool)>,
     keys: watch::Sender<Arc<KeyList>>,
+    /// The latest list that `is_revoked` has used, and its `compute_generation_limits`.
+    generation_limits: Mutex<(Arc<KeyList>, BTreeMap<String, GenerationLimit>)>,
     is_stale: watch::Sender<bool>,
     /// Unset for a server without a node.
     membership: OnceLock<Arc<Membership>>,
@@ -46,6 +50,7 @@ impl KeyRing {
             file,
             file_version: Mutex::new((version, keys.is_some())),
             keys: watch::Sender::new(Arc::new(keys.unwrap_or_default())),
+            generation_limits: Mutex::default(),
             is_stale: watch::Sender::new(false),
             membership: OnceLock::new(),
             store_client: OnceLock::new(),
@@ -149,6 +154,16 @@ impl KeyRing {
         Arc::clone(&self.keys.borrow())
     }
 
+    /// Returns whether `enforce_revocations` would cancel a new request with `metadata`.
+    pub fn is_revoked(&self, metadata: &RequestMetadata) -> bool {
+        let (keys, (known_keys, limits)) =
+            (self.get_keys(), &mut *self.generation_limits.lock().unwrap_or_else(PoisonError::into_inner));
+        if !Arc::ptr_eq(&keys, known_keys) {
+            (*limits, *known_keys) = (keys.compute_generation_limits(), keys);
+        }
+        limits.get(&metadata.key_name).is_some_and(|limit| metadata.key_generation < limit.generation)
+    }
+
     pub fn subscribe_keys(&self) -> watch::Receiver<Arc<KeyList>> {
         self.keys.subscribe()
     }
@@ -205,4 +220,27 @@ impl KeyRing {
 
 fn get_file_version(file: &KeyFile) -> FileVersion {
     file.get_path().metadata().ok().map(|metadata| (metadata.ino(), metadata.len(), metadata.modified().ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn revocation_covers_the_earlier_generations_of_its_owner() {
+        let directory = tempfile::tempdir().unwrap();
+        let (ring, mut keys) = (KeyRing::open(KeyFile::new(directory.path())).unwrap(), KeyList::default());
+        let list_verdicts = |keys: &KeyList| {
+            ring.merge_peer_keys(&keys.to_json());
+            [("alice", 0), ("alice", 1), ("bob", 0)].map(|(name, key_generation)| {
+                ring.is_revoked(&RequestMetadata { key_name: name.into(), key_generation, ..Default::default() })
+            })
+        };
+        keys.create_key("alice", None).unwrap();
+        assert_eq!(list_verdicts(&keys), [false; 3]);
+        keys.revoke_keys("alice").unwrap();
+        assert_eq!(list_verdicts(&keys), [true, true, false]);
+        keys.create_key("alice", None).unwrap();
+        assert_eq!(list_verdicts(&keys), [true, false, false]);
+    }
 }
