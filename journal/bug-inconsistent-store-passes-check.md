@@ -9,7 +9,8 @@ After `cp` over a running node's database, that node kept confirming writes, and
 **Cause.** Each value has a checksum, but nothing compared a row with its parts. A target never verified the parts of an
 image. A replaced file was recognized only by its inode.
 
-**Fix.** Opening a store or an image compares each row's `part_count` with the index of the parts, and a target verifies
+**Fix.** Opening a store or an image compares each row's `part_count` with the index of the parts, and all states with a
+checksum in the metadata. A target verifies
 the whole image before it erases its own store. Before each write and at each commit, the VFS reads a sentinel page that
 every older copy has with other content: the metadata in the database, and the last written page in the write-ahead log.
 

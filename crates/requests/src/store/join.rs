@@ -31,7 +31,7 @@ impl Store<SqliteDatabase> {
             Ok(())
         })?;
         store.database.copy_content(&source.database, part_counts)?;
-        store.metadata.is_merged = source.metadata.is_merged;
+        (store.metadata.is_merged, store.metadata.needs_wal) = (source.metadata.is_merged, false);
         store.execute_command(&StoreCommand::BeginEpoch { counter: source.get_epoch_counter() })?;
         Ok(store)
     }

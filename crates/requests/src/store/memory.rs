@@ -36,7 +36,8 @@ impl MemoryDatabase {
 
 impl Database for MemoryDatabase {
     fn read_metadata(&mut self) -> StoreResult<Metadata> {
-        Ok(self.written.metadata)
+        // Tests edit the rows of a `Disk`.
+        Ok(Metadata { row_checksum: None, ..self.written.metadata })
     }
 
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {

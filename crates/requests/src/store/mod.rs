@@ -95,6 +95,10 @@ pub(crate) struct Metadata {
     pub id_checksum: u64,
     /// This store has been in a serving group of format 5 or later. Neither an image nor a salvage copies it.
     pub is_merged: bool,
+    /// The low half of `Store::compute_digest`. It shows that a row is stale. `None` in format 5 and earlier.
+    pub row_checksum: Option<u64>,
+    /// A process has not closed the store cleanly, so the write-ahead log may have later commits than the database file.
+    pub needs_wal: bool,
 }
 
 /// Writes are visible at once and durable after `commit_transaction`.
@@ -178,7 +182,8 @@ impl<D: Database> Store<D> {
             usage_totals: UsageTotals::default(),
             earliest_times: BTreeMap::new(),
         };
-        let (mut store, mut id_checksum) = (Self { database, metadata, index, is_dirty: false }, 0u64);
+        let (mut store, mut id_checksum, mut row_checksum) =
+            (Self { database, metadata, index, is_dirty: false }, 0u64, 0);
         for bucket in 0..BUCKET_COUNT {
             let rows = store.database.list_bucket(bucket)?;
             store.database.verify_part_counts(bucket, &rows)?;
@@ -186,10 +191,14 @@ impl<D: Database> Store<D> {
                 store.index.add_row(row);
                 id_checksum = id_checksum.wrapping_add(hash_id(row.summary.id));
             }
+            row_checksum ^= store.index.digests[bucket] as u64;
             visit_bucket(&mut store, bucket, &rows)?;
         }
         if id_checksum != metadata.id_checksum {
             return Err(StoreError::Corrupt("the IDs in the table requests do not match their checksum".into()));
+        }
+        if metadata.row_checksum.is_some_and(|checksum| checksum != row_checksum) {
+            return Err(StoreError::Corrupt("the states in the table requests do not match their checksum".into()));
         }
         store.find_requests(None)?;
         Ok(store)
@@ -336,7 +345,11 @@ impl<D: Database> Store<D> {
 
     /// Syncs the effects of all executed commands at once.
     pub fn commit_commands(&mut self) -> StoreResult<()> {
-        if std::mem::take(&mut self.is_dirty) { self.database.commit_transaction(self.metadata) } else { Ok(()) }
+        if !std::mem::take(&mut self.is_dirty) {
+            return Ok(());
+        }
+        self.metadata.row_checksum = Some(self.compute_digest() as u64);
+        self.database.commit_transaction(self.metadata)
     }
 
     fn read_ranges(&mut self, ranges: &[ReadRange]) -> StoreResult<Vec<Update>> {

@@ -5,7 +5,7 @@
 //! | `requests` | A request, a tombstone, or a marker | State, version, token count, end time on the store's clock, own retention, release limit, lookup keys. A tombstone adds a `RequestHeader` |
 //! | `chunks` | Up to 4,000 bytes of a request's body, or of a run of its tokens | The only client text |
 //! | `lookup_keys` | An idempotency key of a request, choice 0 of an expired one, or a condition of a deletion marker | A hash and the request ID |
-//! | `metadata` | The store | The last epoch counter, the clock, and a checksum of all request IDs |
+//! | `metadata` | The store | The last epoch counter, the clock, checksums of all request IDs and states, and whether it needs its write-ahead log |
 //!
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
 //! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.

@@ -7,12 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use super::files::StoreFiles;
+use super::files::{StoreFiles, get_wal_path};
 use super::quarantine::{Quarantine, READ_TIMEOUT};
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::{TokenLog, replay_runs};
 use super::verification::Verification;
-use super::{IMAGE_PART_BYTE_COUNT, ImageCommand, Store, StoreCommand, StoreError, StoreReply, StoreResult};
+use super::{
+    Database, IMAGE_PART_BYTE_COUNT, ImageCommand, Metadata, Store, StoreCommand, StoreError, StoreReply, StoreResult,
+};
 
 /// A crash sets the store's clock back by at most this time, which delays the expiry of its requests.
 const CLOCK_SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -77,6 +79,14 @@ pub fn repair_store(directory: &Path) -> StoreResult<()> {
     StoreWorker::open(StoreFiles::new(directory), Arc::default()).map(drop)
 }
 
+fn close_store(mut store: Store<SqliteDatabase>) -> StoreResult<()> {
+    if store.database.read_metadata()?.needs_wal {
+        (store.metadata.needs_wal, store.is_dirty) = (false, true);
+        store.commit_commands()?;
+    }
+    store.database.close_cleanly()
+}
+
 impl Drop for StoreWorker {
     fn drop(&mut self) {
         // The log's own thread then has nothing left to write.
@@ -88,7 +98,7 @@ impl Drop for StoreWorker {
         {
             tracing::warn!(%error, "cannot save the clock of the request store");
         }
-        if let Some(Err(error)) = self.store.take().map(|store| store.database.close_cleanly()) {
+        if let Some(Err(error)) = self.store.take().map(close_store) {
             tracing::warn!(%error, "cannot checkpoint the write-ahead log of the request store");
         }
     }
@@ -408,13 +418,13 @@ impl StoreWorker {
         }
         self.expected_digests.push(image.compute_digest());
         let Store { database, metadata, index, is_dirty } = image;
-        store.database.close_cleanly()?;
+        close_store(store)?;
         database.close_cleanly()?;
         self.files.install_image(&|| self.record_progress())?;
         tracing::info!("installed the image of another node's request store");
         let database = self.open_database(&self.files.get_database_path())?;
         database.verify_pages()?;
-        Ok(Store { database, metadata, index, is_dirty })
+        Ok(Store { database, metadata: Metadata { needs_wal: true, ..metadata }, index, is_dirty })
     }
 
     /// Returns the image, once its file is synced and verified, and also holds every record and tombstone of `store`.
@@ -442,7 +452,9 @@ impl StoreWorker {
     /// Copies in the records of quarantined files, and of a store of an older format, which stay until the next merge.
     fn open_store(&mut self) -> StoreResult<Store<SqliteDatabase>> {
         self.files.flag_legacy_store()?;
-        let mut database = match self.open_database(&self.files.create_database_file()?) {
+        let path = self.files.create_database_file()?;
+        let has_wal = get_wal_path(&path).try_exists()?;
+        let mut database = match self.open_database(&path) {
             Err(StoreError::UnsupportedFormat { found, supported }) if found < supported => {
                 tracing::info!(from = found, to = supported, "upgrading the format of the request store");
                 self.files.quarantine_database(false)?;
@@ -450,9 +462,14 @@ impl StoreWorker {
             }
             result => result?,
         };
+        // `expected_digests` is exact, once this process has opened the store.
+        if !has_wal && self.expected_digests.is_empty() && database.read_metadata()?.needs_wal {
+            return Err(StoreError::Corrupt("it was not closed cleanly, and its write-ahead log is missing".into()));
+        }
         database.verify_content()?;
         database.find_unerased_records()?;
         let mut store = Store::open(database)?;
+        store.metadata.needs_wal = true;
         if let from @ ..STORE_FORMAT_VERSION = store.database.get_format_version()? {
             tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
             store.upgrade_format(from)?;

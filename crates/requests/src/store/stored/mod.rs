@@ -339,6 +339,10 @@ struct StoredMetadata {
     id_checksum: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     is_merged: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    row_checksum: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    needs_wal: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -60,13 +60,19 @@ fn repeated_deletion_completes_an_interrupted_erasure() {
     for statement in ["DELETE FROM chunks", ""] {
         let directory = tempdir().unwrap();
         execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
-        let connection = sqlite::open_connection(&get_files(directory.path()).get_database_path()).unwrap();
+        let path = get_files(directory.path()).get_database_path();
+        let mut database = sqlite::SqliteDatabase::open(&path, get_files(directory.path()), Arc::default()).unwrap();
+        let metadata = Metadata { row_checksum: None, ..database.read_metadata().unwrap() };
+        database.commit_transaction(metadata).unwrap();
+        drop(database);
+        let connection = sqlite::open_connection(&path).unwrap();
         let row = Row::from_summary(Summary { id: create_id(1), state: State::TOMBSTONE, token_count: 0 });
         connection.execute("UPDATE requests SET data = ?", [stored::encode_row(&row)]).unwrap();
         connection.execute_batch(statement).unwrap();
         drop(connection);
         assert_eq!(find_canaries(directory.path()), [1].into(), "{statement}");
         let mut worker = open_worker(directory.path());
+        assert!(!worker.has_unmerged_loss(), "{statement}");
         execute_command(&mut worker, create_deletion(&[1]));
         assert_eq!(find_canaries(directory.path()), BTreeSet::new(), "{statement}");
     }

@@ -4,6 +4,9 @@ use super::*;
 use crate::store::files::get_wal_path;
 use crate::store::sqlite::PAGE_BYTE_COUNT;
 
+/// The table `requests` has the third page.
+const ROW_PAGE_OFFSETS: std::ops::Range<usize> = 2 * PAGE_BYTE_COUNT..3 * PAGE_BYTE_COUNT;
+
 fn create_completed_record() -> Update {
     let mut record = create_record(create_id(1), create_request(1, 9), COMPLETED, 9);
     record.state.increment_version(1);
@@ -26,10 +29,10 @@ fn create_database_versions() -> [Vec<u8>; 2] {
 
 /// Returns a database that has the row of request 1 without its tokens, and one that has the tokens and an earlier row.
 fn create_inconsistent_databases() -> [Vec<u8>; 2] {
-    // The table `requests` has the third page.
-    const ROW_PAGE_OFFSETS: std::ops::Range<usize> = 2 * PAGE_BYTE_COUNT..3 * PAGE_BYTE_COUNT;
+    // The metadata matches the rows.
+    let offsets = PAGE_BYTE_COUNT..ROW_PAGE_OFFSETS.end;
     let [mut earlier_bytes, mut later_bytes] = create_database_versions();
-    earlier_bytes[ROW_PAGE_OFFSETS].swap_with_slice(&mut later_bytes[ROW_PAGE_OFFSETS]);
+    earlier_bytes[offsets.clone()].swap_with_slice(&mut later_bytes[offsets]);
     [earlier_bytes, later_bytes]
 }
 
@@ -110,4 +113,39 @@ fn store_with_a_destroyed_log_has_a_loss_until_its_next_merge() {
     }
     salvage::run_merge(&mut open_worker(directory.path()), Vec::new());
     assert!(!open_worker(directory.path()).has_unmerged_loss());
+}
+
+#[test]
+fn store_has_a_loss_if_its_log_is_missing_after_a_crash_and_not_after_a_clean_stop() {
+    let source = tempdir().unwrap();
+    let has_loss_without_log = || {
+        let directory = tempdir().unwrap();
+        let [source_path, path] =
+            [&source, &directory].map(|directory| get_files(directory.path()).get_database_path());
+        fs::copy(source_path, path).unwrap();
+        open_worker(directory.path()).has_unmerged_loss()
+    };
+    for first_index in [0, 2] {
+        let mut worker = open_worker(source.path());
+        (first_index..first_index + 2).for_each(|index| drop(execute_command(&mut worker, create_canary_write(index))));
+        assert!(has_loss_without_log());
+        drop(worker);
+        assert!(!has_loss_without_log());
+    }
+}
+
+#[test]
+fn store_with_a_stale_row_that_has_the_same_parts_is_rebuilt_at_start() {
+    let directory = tempdir().unwrap();
+    let path = get_files(directory.path()).get_database_path();
+    let phases = [Phase::Running(CrashHistory::default()), Phase::Failed(RequestError::Cancelled)];
+    let [earlier_bytes, mut bytes] = [0, 1].map(|index| {
+        let mut record = create_record(create_id(1), create_request(1, 9), phases[index].clone(), 2);
+        record.state.increment_version(index as u64 + 1);
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![record]));
+        fs::read(&path).unwrap()
+    });
+    bytes[ROW_PAGE_OFFSETS].copy_from_slice(&earlier_bytes[ROW_PAGE_OFFSETS]);
+    fs::write(path, bytes).unwrap();
+    assert!(open_worker(directory.path()).has_unmerged_loss());
 }
