@@ -1,14 +1,15 @@
 //! `caldera node`: the HTTP server and the node runtime in one process.
 
+use std::io::ErrorKind;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use caldera_cluster::network::Configurator;
 use caldera_cluster::{ClusterConfig, OwnCertificate};
 use caldera_node::{ModelReplaced, Node, NodeOptions};
-use caldera_server::{KeyFile, Server, ServerOptions};
+use caldera_server::{KeyFile, ServeError, Server, ServerOptions};
 use caldera_system::SystemThread;
 use clap::Args;
 use tokio_util::sync::CancellationToken;
@@ -21,6 +22,8 @@ use crate::runtime::{StopSignals, block_on, watch_stop_signals};
 const FORCED_EXIT_DELAY: Duration = Duration::from_secs(5);
 /// Also the value of `packaging/caldera@.service`.
 const DEFAULT_STOP_TIMEOUT_S: u64 = 300;
+const BIND_TIMEOUT: Duration = Duration::from_secs(3);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -63,8 +66,8 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
     KeyFile::new(&config.get_data_directory(rank)).flag_legacy_list()?;
     block_on(async {
         let StopSignals { requested: termination, immediate: immediate_stop } = watch_stop_signals()?;
-        let options = ServerOptions::from_config(&config, rank)?;
-        let (uses_tls, server) = (options.tls.is_some(), Server::bind(options)?);
+        let uses_tls = ServerOptions::from_config(&config, rank)?.tls.is_some();
+        let server = bind_server(&config, rank).await?;
         if uses_tls && let Err(error) = OwnCertificate::new(&config, rank).update_copy() {
             tracing::error!(
                 "cannot keep a copy of the API certificate, so a rebuilt bundle would replace it: {error:#}"
@@ -115,6 +118,25 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
         served?;
         outcome
     })
+}
+
+/// A grammar compiler of a killed predecessor holds a copy of its listener from `fork` until `exec`.
+async fn bind_server(config: &ClusterConfig, rank: usize) -> Result<Server> {
+    let mut deadline = None;
+    loop {
+        match Server::bind(ServerOptions::from_config(config, rank)?) {
+            Err(ServeError::Bind { address, cause })
+                if cause.kind() == ErrorKind::AddrInUse && deadline.is_none_or(|time| Instant::now() < time) =>
+            {
+                deadline.get_or_insert_with(|| {
+                    tracing::warn!("waiting up to {BIND_TIMEOUT:?} until another process releases {address}");
+                    Instant::now() + BIND_TIMEOUT
+                });
+                tokio::time::sleep(BIND_RETRY_INTERVAL).await;
+            }
+            result => return Ok(result?),
+        }
+    }
 }
 
 /// A hung thread may hold a lock that the shutdown needs.

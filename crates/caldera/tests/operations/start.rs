@@ -228,3 +228,15 @@ fn node_with_api_port_0_reports_the_port_that_it_serves() {
     let address = serde_json::from_str::<caldera_cluster::ClusterStatus>(&text).unwrap().nodes[0].api_address;
     assert_eq!(site.http.get(format!("http://{address}/health")).send().unwrap().status(), 200);
 }
+
+#[test]
+fn node_starts_once_a_copy_of_the_previous_api_listener_is_closed() {
+    let mut site = Site::install(1, "mesh", "");
+    let listener = std::net::TcpListener::bind(site.load_config(0).nodes[0].api).unwrap();
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node waits for its API address", || {
+        std::fs::read_to_string(site.get_path("ws0.log")).unwrap().contains("until another process releases")
+    });
+    drop(listener);
+    site.wait_until_serving();
+}
