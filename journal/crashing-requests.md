@@ -46,10 +46,9 @@ and another one completes with the reference's tokens.
 
 ## Pages on disk
 
-Loaded pages count as prefill, but only beyond the furthest saved position. That position only grows and cannot pass the point of the crash, so
-a KV disk delays the failure and cannot prevent it. `crashing_request_fails_although_each_start_loads_pages_from_disk` simulates a crash at the end of the
-tenth page, of all nodes, the leader or a follower. The request fails after 9 crashes if the first start writes all pages, and after 11 to 15 if each
-start writes only one more. In that case the count grows with the pages. The test fails if every load counts as progress.
+Loaded pages count as prefill, but only beyond the furthest saved position. That position is [saved with each chunk](bug-crash-bound-with-slow-kv-disks.md)
+after a stalled epoch, so the pages on disk do not pass it. `crashing_request_fails_although_each_start_loads_pages_from_disk` simulates a crash at the end of the
+tenth page, of all nodes, the leader or a follower, with one or all pages written by each start.
 
 ## The resulting rules
 
@@ -63,7 +62,7 @@ start writes only one more. In that case the count grows with the pages. The tes
    4 consecutive failed trials the request ends with `request_crashed_group`. Any other failure resets that count. A
    request that outlasts its trial gets a longer trial and control period.
 
-Such a request costs 7 crashes if it crashes at once, and about 11 if it crashes in mid-prefill. Unrelated faults fail a
+Such a request costs 7 crashes if it crashes at once, and up to 11 if it crashes in mid-prefill. Unrelated faults fail a
 request only if four in a row miss a control period and hit the trial that follows. For faults at random times, at the
 worst rate, that has a probability below 2 in a million for each sequence of trials. While epochs keep lasting less than
 the control period, suspects run in [every fifth](bug-suspect-waits-for-ever.md).

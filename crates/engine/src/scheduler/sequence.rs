@@ -47,12 +47,14 @@ pub struct Sequence {
     has_started: bool,
     /// No step is planned while such a sequence is running.
     pub needs_permit: bool,
+    /// It started with a permit, so it may crash the group, and the leader saves each position that it reaches.
+    reports_each_position: bool,
     pub logits_processor: LogitsProcessor,
     /// Its tokens follow `token_ids`. Like drafts, they have no valid KV between steps.
     pub lookahead: Lookahead,
     pub drafts: SequenceDrafts,
-    /// When the last `Progress` event was sent, and its cached token count.
-    last_progress: Option<(u64, usize)>,
+    /// When the last `Progress` event was sent, and the cached and computed token counts at that time.
+    last_progress: Option<(u64, usize, usize)>,
     /// `None` until its first token after it started.
     pub last_token_ns: Option<u64>,
     mean_token_interval_ns: f64,
@@ -89,6 +91,7 @@ impl Sequence {
             max_hit_count: usize::MAX,
             has_started: false,
             needs_permit,
+            reports_each_position: needs_permit,
             logits_processor: LogitsProcessor::default(),
             lookahead: Lookahead::default(),
             last_progress: None,
@@ -197,13 +200,16 @@ impl Sequence {
         }
     }
 
-    /// Returns a `Progress` event if the cached token count changed or an interval has passed since the last one.
+    /// Returns a `Progress` event if the cached token count changed or an interval has passed since the last one, and
+    /// with `reports_each_position` after any advance.
     pub fn report_progress(&mut self, now_ns: u64) -> Option<GenerationEvent> {
-        let is_due = self.last_progress.is_none_or(|(time_ns, cached_token_count)| {
-            cached_token_count != self.cached_token_count || now_ns - time_ns >= PROGRESS_INTERVAL_NS
+        let is_due = self.last_progress.is_none_or(|(time_ns, cached_token_count, computed_count)| {
+            cached_token_count != self.cached_token_count
+                || self.reports_each_position && computed_count != self.computed_count
+                || now_ns - time_ns >= PROGRESS_INTERVAL_NS
         });
         is_due.then(|| {
-            self.last_progress = Some((now_ns, self.cached_token_count));
+            self.last_progress = Some((now_ns, self.cached_token_count, self.computed_count));
             GenerationEvent::Progress {
                 id: self.generation.id,
                 cached_token_count: self.cached_token_count.min(self.max_hit_count) as u32,

@@ -24,7 +24,7 @@ pub(super) enum Isolation {
     AwaitingTrial,
     /// A quarantined request that started at this time and has made no progress since.
     Started(Duration),
-    /// Quarantined, with a prefill that has advanced. Each advance is written at once, in case all nodes crash later.
+    /// Its prefill has advanced after a stalled epoch. Each advance is written at once, in case all nodes crash later.
     Advancing,
 }
 

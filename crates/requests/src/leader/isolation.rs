@@ -15,6 +15,7 @@ use super::entry::{Entry, Isolation};
 use super::groups::LOCAL_SESSION_ID;
 use crate::api::{RequestError, RequestId};
 use crate::group_session::GroupCommand;
+use crate::message::Event;
 use crate::record::{CrashHistory, Phase};
 
 const SUSPECT_EPOCH_COUNT: u8 = 3;
@@ -283,21 +284,32 @@ impl Leader {
         self.update_generations();
     }
 
-    /// Prefill beyond the furthest position of any earlier epoch counts as progress, until there is a token.
+    /// Prefill beyond the furthest position since the last token counts as progress.
+    ///
+    /// After a stalled epoch, the scheduler reports each chunk and each advance is written at once. The saved position is
+    /// then next to that of a crash, whatever a later start loads from disk. That crash may have cut off the write of
+    /// the last chunk, so the first report beyond the saved position is no progress yet.
     pub(super) fn record_prefill(&mut self, id: RequestId, processed_token_count: u32) {
         let counter = self.epoch.counter;
         let entry = self.get_entry(id);
-        let history = entry.get_crash_history().filter(|_| entry.tokens.is_empty());
-        if history.is_some_and(|history| processed_token_count > history.prefill_token_count) {
-            let phase = entry.create_phase_without_crashes(processed_token_count);
-            if !entry.is_quarantined() {
-                entry.state.phase = phase;
-                entry.state.increment_version(counter);
-            } else {
-                self.write_phase(id, phase);
-                self.end_quarantine(id);
-                self.get_entry(id).isolation = Isolation::Advancing;
-            }
+        let Some(history) = entry.get_crash_history() else { return };
+        let has_stalled = history.stalled_epoch_count > 0;
+        let position = match entry.last_progress {
+            _ if !has_stalled => processed_token_count,
+            Some(Event::Progress { processed_token_count: previous_count, .. }) => previous_count,
+            _ => 0,
+        };
+        if position.min(processed_token_count) <= history.prefill_token_count {
+            return;
+        }
+        let phase = entry.create_phase_without_crashes(processed_token_count);
+        if has_stalled || entry.is_quarantined() {
+            self.write_phase(id, phase);
+            self.end_quarantine(id);
+            self.get_entry(id).isolation = Isolation::Advancing;
+        } else {
+            entry.state.phase = phase;
+            entry.state.increment_version(counter);
         }
     }
 

@@ -123,6 +123,8 @@ pub struct ScriptedEngine {
     pub port: SchedulerPort,
     /// Each with its number of steps.
     pub generations: Vec<(Generation, u32)>,
+    /// Those that started with a permit. They report each chunk of 8 steps, and the others each second.
+    permit_ids: BTreeSet<GenerationId>,
     /// Each with whether it needs a permit.
     queue: VecDeque<(Generation, bool)>,
     unpermitted_ids: Vec<GenerationId>,
@@ -143,6 +145,7 @@ impl ScriptedEngine {
         Self {
             port,
             generations: Vec::new(),
+            permit_ids: BTreeSet::new(),
             queue: VecDeque::new(),
             unpermitted_ids: Vec::new(),
             max_running_count: usize::MAX,
@@ -189,6 +192,7 @@ impl ScriptedEngine {
             if needs_permit {
                 events.push(GenerationEvent::PermitRequest { id: generation.id });
                 self.unpermitted_ids.push(generation.id);
+                self.permit_ids.insert(generation.id);
             }
             self.port.waiting_set.remove_generation(generation.id);
             self.cached_ids.insert(RequestId(generation.request_tag));
@@ -205,7 +209,9 @@ impl ScriptedEngine {
             let is_on_disk = prompt_length > self.disk.page_count * PAGE_TOKEN_COUNT;
             let disk = if is_on_disk { self.disk } else { ScriptedDisk::default() };
             let loaded_count = disk.count_loaded_tokens(previous_step_count);
-            if *step_count % 40 == 1 || loaded_count > disk.count_loaded_tokens(previous_step_count - 1) {
+            let report_step_count = if self.permit_ids.contains(&id) { 8 } else { 40 };
+            if *step_count % report_step_count == 1 || loaded_count > disk.count_loaded_tokens(previous_step_count - 1)
+            {
                 let processed_token_count = disk.count_processed_tokens(previous_step_count).min(prompt_length);
                 let cached_token_count = index + loaded_count;
                 events.push(GenerationEvent::Progress {

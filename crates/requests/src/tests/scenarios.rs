@@ -427,8 +427,8 @@ fn run_crashing_requests(crashing_count: u32, crash_step_count: u32) -> u32 {
 fn crashing_requests_fail_and_the_others_complete() {
     assert_eq!(run_crashing_requests(1, 1), 7);
     assert_eq!(run_crashing_requests(3, 1), 15);
-    // A crash in mid-prefill takes 3 epochs to be quarantined, 1 to save its furthest position, and then 7 more.
-    assert!(run_crashing_requests(1, 200) <= 12);
+    // A crash in mid-prefill takes 1 more epoch, which saves its furthest position.
+    assert!(run_crashing_requests(1, 200) <= 11);
     assert!(run_crashing_requests(2, 200) <= 24);
 }
 
@@ -470,8 +470,26 @@ fn crashing_request_fails_although_each_start_loads_pages_from_disk() {
             println!(
                 "ranks {crashing_ranks:?}, {load_step_count} steps, {written_page_count} pages: {crash_count} crashes"
             );
-            assert!((7..30).contains(&crash_count));
+            assert!((7..=11).contains(&crash_count));
         }
+    }
+}
+
+#[test]
+fn request_with_tokens_is_not_held_while_its_repeated_prefill_advances() {
+    let mut group = Group::start(3);
+    group.submit_request(1, NewRequest { prompt: vec![1; 2000], ..create_request(1, 500) }).unwrap();
+    group.run_steps(2100);
+    for page_count in 0..8 {
+        group.restart_node(2, None);
+        group.form_epoch();
+        group.engine.as_mut().unwrap().disk = ScriptedDisk { page_count, load_step_count: 1 };
+        group.run_steps(70);
+        let generations = &group.engine.as_ref().unwrap().generations;
+        assert!(
+            matches!(&generations[..], [(generation, _)] if !generation.generated.is_empty()),
+            "restart {page_count}"
+        );
     }
 }
 

@@ -12,13 +12,17 @@ use crate::message::Operation;
 fn create_suspect(group: &mut Group, step_count: u32) -> RequestId {
     let request = NewRequest { prompt: vec![1; step_count as usize], ..create_request(1, 1) };
     let (id, _) = group.submit_request(1, request).unwrap();
-    for _ in 0..3 {
-        group.run_steps(step_count - 5);
+    // The second epoch counts as progress if it passes the first one's last report, so there may be a fourth.
+    for epoch_count in 0..=4 {
+        group.run_steps(5);
+        if group.engine.as_ref().unwrap().started_tags.is_empty() {
+            assert!(epoch_count >= 3, "the request is a suspect after {epoch_count} epochs");
+            return id;
+        }
+        group.run_steps(step_count - 10);
         group.form_epoch();
     }
-    group.run_steps(5);
-    assert!(group.engine.as_ref().unwrap().started_tags.is_empty());
-    id
+    panic!("the request is no suspect after 4 epochs");
 }
 
 #[test]

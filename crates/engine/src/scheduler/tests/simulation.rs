@@ -82,6 +82,8 @@ pub struct Record {
     pub token_times_ns: Vec<u64>,
     pub cached_token_count: u32,
     pub restored_token_count: u32,
+    /// Of each `Progress` event.
+    pub processed_token_counts: Vec<u32>,
     pub failure: Option<Refusal>,
     pub is_finished: bool,
     pub is_cancelled: bool,
@@ -361,8 +363,9 @@ impl Simulation {
 
     fn record_event(&mut self, event: GenerationEvent) {
         match event {
-            GenerationEvent::Progress { id, cached_token_count, restored_token_count, .. } => {
+            GenerationEvent::Progress { id, cached_token_count, restored_token_count, processed_token_count } => {
                 let record = self.records.get_mut(&id).unwrap();
+                record.processed_token_counts.push(processed_token_count);
                 (record.cached_token_count, record.restored_token_count) = (cached_token_count, restored_token_count);
             }
             GenerationEvent::Token { id, index, token_id, finish, .. } => {

@@ -212,3 +212,14 @@ fn a_permit_is_requested_once_and_only_when_the_request_can_start() {
     simulation.run_until_idle();
     assert!(simulation.records[&1].is_finished);
 }
+
+#[test]
+fn a_prompt_that_starts_with_a_permit_reports_the_position_of_each_chunk() {
+    let mut simulation = Simulation::new(200, SchedulerOptions { max_prefill_row_count: 64, ..disable_speculation() });
+    let generation = create_generation(0, 0, &create_prompt(0, 641), 1);
+    simulation.register_generation(&generation);
+    simulation.scheduler.handle_command(SchedulerCommand::StartWithPermit(generation));
+    simulation.scheduler.handle_command(SchedulerCommand::PermitStart(0));
+    simulation.run_until_idle();
+    assert_eq!(simulation.records[&0].processed_token_counts, Vec::from_iter((0..=640).step_by(64)));
+}
