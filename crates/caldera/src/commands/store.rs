@@ -28,7 +28,8 @@ const EXCLUDED_DIRECTORY_PREFIX: &str = "not-imported-";
 pub enum StoreCommand {
     /// List the requests in a data directory that the group refuses, and with --yes, let its node join with them
     ///
-    /// Nothing else is imported: no API key, setting, certificate or slice. Without --yes, it exits with 1.
+    /// Nothing else is imported: no deletion, expiry, API key, setting, certificate or slice. Without --yes, it leaves
+    /// the store unchanged, and exits with 1.
     Import {
         /// The data directory of a stopped node
         directory: PathBuf,
@@ -58,8 +59,8 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
         directory.display()
     );
     let _lock = lock_directory(&directory)?;
-    let mut store = OfflineStore::open(&directory, retention)?;
-    let listings = store.list_requests()?;
+    let read_requests = if yes { OfflineStore::extract_requests } else { OfflineStore::review_requests };
+    let listings = read_requests(&directory, retention)?;
     print!("{}", format_listings(&listings));
     ensure!(
         yes,
@@ -77,7 +78,7 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
     // The store has merged with no epoch of this group.
     replace_file(&directory.join(MERGED_EPOCH_FILE_NAME), "0", 0o600)?;
     remove_authority_ids(&directory)?;
-    store.permit_merge()?;
+    OfflineStore::permit_merge(&directory)?;
     println!(
         "Start the node, and the group merges these {} request(s). The node gets the group's API keys.",
         listings.len()

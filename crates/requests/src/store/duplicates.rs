@@ -36,14 +36,19 @@ impl<D: Database> Store<D> {
             // Format 3 saved each later choice in a write of its own.
             marker_ids.extend(state.released_count.is_none().then(|| compute_retry_marker_id(&id.0)));
             if let Some(key) = &body.request.idempotency {
-                let (binding_limit, bindings) =
-                    (body.get_binding_counter(&state), self.list_key_bindings(&key.key_hash)?);
-                for &(binding_counter, _, other_id) in bindings.iter().filter(|binding| binding.2 != id) {
-                    // Epoch counters on stale disks do not order a request and its retry. But a request of format 3 or
-                    // earlier may be unacknowledged, and must not take its acknowledged retry with it.
-                    let is_same_call = state.released_count.is_some()
-                        && self.database.read_body(other_id)?.request.idempotency.as_ref() == Some(key);
-                    ids.extend((is_same_call || binding_counter < binding_limit).then_some(other_id));
+                let binding_limit = (body.get_binding_counter(&state), body.order);
+                let bindings = self.list_key_bindings(&key.key_hash)?;
+                for &(binding_counter, order, other_id) in bindings.iter().filter(|binding| binding.2 != id) {
+                    let is_superseded = (binding_counter, order) < binding_limit;
+                    let is_duplicate = if self.database.read_body(other_id)?.request.idempotency.as_ref() == Some(key) {
+                        // Epoch counters on stale disks do not order a request and its retry. But a request of format 3
+                        // or earlier may be unacknowledged, and must not take its acknowledged retry with it.
+                        is_superseded || state.released_count.is_some()
+                    } else {
+                        // Another body is another call, which a later format saves only to acknowledge it.
+                        is_superseded && self.read_state(other_id)?.released_count.is_none()
+                    };
+                    ids.extend(is_duplicate.then_some(other_id));
                 }
                 // The marker must not select another request that the group has.
                 marker_ids.extend((bindings.len() == 1).then(|| compute_retry_marker_id(&key.body_hash)));

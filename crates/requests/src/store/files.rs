@@ -12,6 +12,7 @@ use caldera_system::{is_unreadable_block, overwrite_blocks};
 use super::StoreError;
 use crate::options::RequestOptions;
 
+const FILE_PREFIX: &str = "requests.";
 const DATABASE_NAME: &str = "requests.sqlite3";
 const RESERVE_NAME: &str = "requests.reserve";
 const CORRUPT_PREFIX: &str = "requests.corrupt-";
@@ -323,11 +324,46 @@ impl StoreFiles {
         self.finish_erasures(record_progress)
     }
 
+    /// Copies every file of the store except the reserve into `target_directory`, with zeros for each unreadable block.
+    pub fn copy_files(&self, target_directory: &Path) -> io::Result<()> {
+        for path in self.list_files(&[FILE_PREFIX])? {
+            if let Some(name) = path.file_name().filter(|&name| name != RESERVE_NAME && path.is_file()) {
+                let (source, mut target) = (File::open(&path)?, open_private_file(&target_directory.join(name))?);
+                io::copy(&mut DamagedFileReader::new(&source, source.metadata()?.len()), &mut target)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the database and every quarantined one with the database of `source`. No connection may be open.
+    pub fn replace_databases(&self, source: &Self) -> io::Result<()> {
+        if get_wal_path(&source.get_database_path()).metadata().is_ok_and(|metadata| metadata.len() > 0) {
+            return Err(io::Error::other(
+                "the write-ahead log of the new store is not empty; check the free disk space",
+            ));
+        }
+        self.remove_image(&|| {})?;
+        fs::rename(source.get_database_path(), self.get_image_path())?;
+        self.install_image(&|| {})?;
+        self.list_quarantined_databases()?.iter().try_for_each(|path| self.erase_database(path, &|| {}))
+    }
+
+    /// Overwrites and unlinks every file of the store, and removes its directory, which has no other file.
+    pub fn erase_directory(&self) -> io::Result<()> {
+        self.release_reserve();
+        self.erase_files(FILE_PREFIX, &|| {})?;
+        fs::remove_dir_all(&self.directory)
+    }
+
     /// Overwrites and unlinks the files that `erase_database` has renamed, also in an earlier process.
     fn finish_erasures(&self, record_progress: &dyn Fn()) -> io::Result<()> {
+        self.erase_files(&format!("{IMAGE_NAME}-"), record_progress)
+    }
+
+    fn erase_files(&self, prefix: &str, record_progress: &dyn Fn()) -> io::Result<()> {
         const CHUNK_BYTE_COUNT: u64 = 64 << 10;
         const SYNC_BYTE_COUNT: u64 = 16 << 20;
-        for path in self.list_files(&[&format!("{IMAGE_NAME}-")])? {
+        for path in self.list_files(&[prefix])? {
             let file = open_private_file(&path)?;
             let byte_count = file.metadata()?.len();
             for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {

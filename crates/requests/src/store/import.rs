@@ -1,5 +1,7 @@
 //! Reads the store of a stopped node, and joins two such stores as a merge does for those of running ones.
 
+use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,7 +12,10 @@ use super::worker::{StoreCounters, StoreWorker};
 use super::{BUCKET_COUNT, ReadRange, StoreCommand, StoreError, StoreReply, StoreResult};
 use crate::catch_up::list_missing_ranges;
 use crate::listing::RequestListing;
-use crate::record::{Summary, Update};
+use crate::record::{Body, State, Summary, Update, Version};
+
+/// A subdirectory of the data directory, for a temporary store.
+const TEMPORARY_DIRECTORY_NAME: &str = "requests.import";
 
 /// A store that no other process uses.
 pub struct OfflineStore {
@@ -31,25 +36,66 @@ impl OfflineStore {
         self.counters.is_upgrade_complete.load(Ordering::Relaxed)
     }
 
-    /// Returns the saved requests, the newest first.
-    pub fn list_requests(&mut self) -> StoreResult<Vec<RequestListing>> {
+    /// Returns the saved requests in `directory`, the newest first. It reads a copy, since `open` upgrades a store.
+    pub fn review_requests(directory: &Path, retention: Duration) -> StoreResult<Vec<RequestListing>> {
+        use_temporary_store(directory, |copy| {
+            StoreFiles::new(directory).copy_files(&copy.directory)?;
+            Self::open(&copy.directory, retention)?.visit_requests(|_| Ok(()))
+        })
+    }
+
+    /// Replaces the store in `directory` with one that has only the requests of `review_requests`, and returns those.
+    /// A merge then adds them to a group, and erases or supersedes nothing: the store has no tombstone and no marker.
+    pub fn extract_requests(directory: &Path, retention: Duration) -> StoreResult<Vec<RequestListing>> {
+        use_temporary_store(directory, |target_files| {
+            let (mut source, mut target) =
+                (Self::open(directory, retention)?, Self::open(&target_files.directory, retention)?);
+            source.complete_records()?;
+            let listings = source.visit_requests(|records| {
+                let command = StoreCommand::Write(records.into_iter().map(reset_epoch_counters).collect());
+                target.worker.execute_batch(&[command]).map(drop)
+            })?;
+            let files = source.files.clone();
+            drop((source, target));
+            files.replace_databases(target_files)?;
+            Ok(listings)
+        })
+    }
+
+    /// Makes `is_unmerged_legacy_store` false for `directory`, so that any group merges its store.
+    pub fn permit_merge(directory: &Path) -> StoreResult<()> {
+        Ok(StoreFiles::new(directory).clear_legacy_flag()?)
+    }
+
+    /// Moves the token logs into the store. Fails if an unreadable block may hide a record.
+    fn complete_records(&mut self) -> StoreResult<()> {
+        self.worker.execute_batch(&[StoreCommand::BeginEpoch { counter: self.worker.get_epoch_counter() }])?;
+        let message = "the source has an unreadable block and may be the only copy; try again, or for `caldera up`, start \
+                       once with the previous --ranks";
+        self.worker.quarantine.require_readable_files().map_err(|_| StoreError::Io(message.into()))
+    }
+
+    /// Passes the records that have content to `visit_batch`, and returns their listings, the newest first.
+    fn visit_requests(
+        &mut self,
+        mut visit_batch: impl FnMut(Vec<Update>) -> StoreResult<()>,
+    ) -> StoreResult<Vec<RequestListing>> {
         let create_listing = |record: &Update| {
             Some(RequestListing::new(record.id, record.body.as_ref()?, &record.state, record.get_end_index()))
         };
         let mut listings = Vec::new();
         for bucket in 0..BUCKET_COUNT {
-            let mut ranges = list_missing_ranges(Vec::new(), self.list_summaries(bucket)?);
+            let mut summaries = self.list_summaries(bucket)?;
+            summaries.retain(|summary| !summary.state.is_erased());
+            let mut ranges = list_missing_ranges(Vec::new(), summaries);
             while !ranges.is_empty() {
-                listings.extend(self.read_next_records(&mut ranges)?.iter().filter_map(create_listing));
+                let records = self.read_next_records(&mut ranges)?;
+                listings.extend(records.iter().filter_map(create_listing));
+                visit_batch(records)?;
             }
         }
         listings.sort_by_key(|listing| std::cmp::Reverse(listing.order));
         Ok(listings)
-    }
-
-    /// Makes `is_unmerged_legacy_store` false, so that any group merges this store.
-    pub fn permit_merge(&self) -> StoreResult<()> {
-        Ok(self.files.clear_legacy_flag()?)
     }
 
     fn list_summaries(&mut self, bucket: usize) -> StoreResult<Vec<Summary>> {
@@ -67,19 +113,36 @@ impl OfflineStore {
     }
 }
 
+/// Calls `use_files` with an empty subdirectory of `directory`, which it erases afterwards, and also before after a crash.
+fn use_temporary_store<T>(directory: &Path, use_files: impl FnOnce(&StoreFiles) -> StoreResult<T>) -> StoreResult<T> {
+    let files = StoreFiles::new(&directory.join(TEMPORARY_DIRECTORY_NAME));
+    if files.directory.try_exists()? {
+        files.erase_directory()?;
+    }
+    fs::DirBuilder::new().mode(0o700).create(&files.directory)?;
+    let result = use_files(&files);
+    files.erase_directory()?;
+    result
+}
+
+/// Puts `record` in epoch 0, since another installation's epoch counters say nothing about the group's. So the group's own
+/// copy of the request prevails, and so does its own request with the same idempotency key.
+fn reset_epoch_counters(record: Update) -> Update {
+    let reset_body = |body: &Arc<Body>| {
+        // This keeps the order among the imported requests.
+        let sequence = (body.get_binding_counter(&record.state) << 32).wrapping_add(body.order.sequence);
+        Arc::new(Body { request: Arc::clone(&body.request), order: Version { epoch_counter: 0, sequence }, ..**body })
+    };
+    let body = record.body.as_ref().map(reset_body);
+    Update { body, state: State { version: Version::default(), retry_epoch_counter: 0, ..record.state }, ..record }
+}
+
 /// Adds what the store in `source_directory` has to the one in `target_directory`. See `OfflineStore::open`.
 pub fn import_store(source_directory: &Path, target_directory: &Path, retention: Duration) -> StoreResult<()> {
     let mut source = OfflineStore::open(source_directory, retention)?;
     let mut target = OfflineStore::open(target_directory, retention)?;
-    // This also moves the token logs into the stores.
-    let begin = [StoreCommand::BeginEpoch { counter: source.worker.get_epoch_counter() }];
-    source.worker.execute_batch(&begin)?;
-    if source.worker.quarantine.require_readable_files().is_err() {
-        let message = "the source has an unreadable block and may be the only copy; try again, or start once with the \
-                       previous --ranks";
-        return Err(StoreError::Io(message.into()));
-    }
-    target.worker.execute_batch(&begin)?;
+    source.complete_records()?;
+    target.worker.execute_batch(&[StoreCommand::BeginEpoch { counter: source.worker.get_epoch_counter() }])?;
     for bucket in 0..BUCKET_COUNT {
         let mut ranges = list_missing_ranges(target.list_summaries(bucket)?, source.list_summaries(bucket)?);
         while !ranges.is_empty() {
@@ -87,5 +150,5 @@ pub fn import_store(source_directory: &Path, target_directory: &Path, retention:
         }
     }
     // A larger group may use the source again.
-    source.permit_merge()
+    OfflineStore::permit_merge(source_directory)
 }
