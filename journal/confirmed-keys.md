@@ -79,7 +79,7 @@ By reading, routes other than the status routes and the pages' files answer 503 
 `keys create` and `keys revoke` exit with 1 if no group confirms the change within 5 s; repeat the command on a node that
 serves. All nodes together can confirm it while they load. While all are stopped, both commands work on a machine that
 has every data directory, as with `caldera up`. Any other machine creates no key. It saves a revocation, which takes
-effect when its node connects, but one by name exits with 1, since another node may have a newer key. So does one in a
+effect when its node connects, but exits with 1, since another node may serve at a new address, or have a newer key. So does one by name in a
 [reduced group](../docs/guarantees.md#reduced-groups) that cannot prove its disks current; repeat it when the absent node has
 rejoined.
 

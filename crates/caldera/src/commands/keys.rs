@@ -73,7 +73,7 @@ enum KeysCommand {
     Grant(ScopeArguments),
     /// Undo `grant` for new requests
     Withdraw(ScopeArguments),
-    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 if a running node may still accept such a key, or a stopped one may have another
+    /// Revoke one key, or all keys of an owner, permanently. Exits with 1 if a node may still accept such a key, or a stopped one may have another
     Revoke { id_or_owner: String },
 }
 
@@ -114,7 +114,7 @@ impl fmt::Display for Scope {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(match self {
             Self::Group { .. } => "on every node of the group",
-            Self::Machine => "on this machine, and on each other node once the two are connected. No node is running",
+            Self::Machine => "in the data directory of every node. No node is running",
         })
     }
 }
@@ -239,15 +239,10 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
     save_revocation()?;
     // The node may receive further keys of the owner meanwhile.
     let result = wait_for_confirmation(client, |digest| Ok(save_revocation()?.contains(&digest))).await;
-    // A stopped node on another machine may have further keys of an owner, but an ID names one key.
+    // An absent node may have further keys of an owner, but an ID names one key.
     let has_id = |keys: KeyList| keys.list_records().any(|(id, _)| id.eq_ignore_ascii_case(id_or_owner.trim()));
     let is_key_id = files.iter().any(|file| file.read().is_ok_and(has_id));
-    let has_all_keys = has_every_list(client, files) || is_key_id;
-    let check_scope = |scope| {
-        ensure!(matches!(scope, Scope::Group { .. }) || has_all_keys, "no node is running");
-        Ok(scope)
-    };
-    let scope = result.and_then(check_scope).context(
+    let scope = result.and_then(|scope| check_running_group(client, files, scope).map(|()| scope)).context(
         "the revocation is saved on this machine, but no group has confirmed it, so other nodes may still accept the \
          key; repeat this command on a node that serves",
     )?;
@@ -349,8 +344,12 @@ fn update_matching_lists(
     if digests.is_empty() { Err(KeyError::NotFound) } else { Ok(digests) }
 }
 
+/// A refused connection does not show that another machine's node has stopped: its address may have changed.
 fn check_running_group(client: &OperatorClient, files: &[KeyFile], scope: Scope) -> Result<()> {
-    ensure!(matches!(scope, Scope::Group { .. }) || has_every_list(client, files), "no node is running");
+    ensure!(
+        matches!(scope, Scope::Group { .. }) || has_every_list(client, files),
+        "no node is running at the addresses in this machine's cluster file"
+    );
     Ok(())
 }
 

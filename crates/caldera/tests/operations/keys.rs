@@ -143,9 +143,10 @@ fn revocation_in_a_stopped_group_succeeds_only_with_the_lists_of_all_nodes() {
     let keys = [0, 1].map(|index| get_key_file(&site, index).update(|keys| keys.create_key("alice", None)).unwrap());
     assert!(get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), false).contains("no node is running"));
     let id = get_key_file(&site, 0).read().unwrap().list_records().next().unwrap().0.to_owned();
-    assert!(
-        get_text(site.run_on_machine(0, &format!("keys revoke {id} --name ws0")), true).contains("No node is running")
-    );
+    // The other node may serve at an address that this machine has missed.
+    let message = get_text(site.run_on_machine(0, &format!("keys revoke {id} --name ws0")), false);
+    assert!(message.contains("the revocation is saved on this machine"));
+    assert!(get_text(site.run_on_machine(0, &format!("keys revoke {id}")), true).contains("No node is running"));
     get_text(site.run_on_machine(0, "keys revoke alice"), true);
     assert!((0..2).all(|index| get_key_file(&site, index).read().unwrap().find_active_record(&keys[index]).is_none()));
 }
@@ -250,7 +251,8 @@ fn revocation_in_a_stopped_group_cancels_requests_although_another_machine_creat
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
 
     std::fs::write(get_key_file(&site, 0).get_path(), stale_keys.to_json()).unwrap();
-    get_text(site.run_on_machine(0, &format!("keys revoke {old_id} --name ws0")), true);
+    let message = get_text(site.run_on_machine(0, &format!("keys revoke {old_id} --name ws0")), false);
+    assert!(message.contains("the revocation is saved on this machine"));
     for index in 0..2 {
         get_text(site.run_on_machine(index, &format!("keys create alice --name ws{index}")), false);
     }

@@ -118,14 +118,16 @@ impl SavedConfiguration {
     }
 }
 
-/// Like `ClusterConfig::load`, but returns what the nodes on this machine run.
+/// Like `ClusterConfig::load`, but returns what the nodes on this machine run. Fails if none of them can run, as on a
+/// fenced machine, whose file no longer describes the group.
 pub fn load_applied_config(path: &Path) -> Result<ClusterConfig> {
     let file = ClusterConfig::load(path)?;
     let resolve_node = |rank: usize| {
         let saved = SavedConfiguration::load_copies(&file, rank).ok()?;
-        Some((saved.record.version, saved.complete_config(saved.select_config(&file).ok()?, &file, rank).ok()?))
+        let config = saved.select_config(&file).and_then(|config| saved.complete_config(config, &file, rank));
+        Some((saved.record.version, config))
     };
     let local_ranks = (0..file.nodes.len()).rev().filter(|&rank| file.has_node_key(rank));
-    let latest = local_ranks.filter_map(resolve_node).max_by_key(|&(version, _)| version);
-    Ok(latest.map_or(file, |(_, config)| config))
+    let latest = local_ranks.filter_map(resolve_node).max_by_key(|(version, config)| (config.is_ok(), *version));
+    latest.map_or(Ok(file), |(_, config)| config)
 }
