@@ -1,5 +1,6 @@
 //! Divides a cluster file with several groups into one configuration for each group, and one for the store.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -97,10 +98,17 @@ impl ClusterConfig {
 
     /// Puts the store on the nodes of `choose_store_ranks`, each with the port after that of its control address.
     /// A group that grows must keep `max_missing_nodes` + 1 of its stores, so a setting above 1 adds nodes.
+    ///
+    /// In the first group, it prefers the oldest machines, since one from `--add` or `--replace`, which has an `id`, may
+    /// never have run.
     pub fn assign_store_addresses(&mut self) {
-        let groups = Vec::from_iter(self.nodes.iter().map(NodeConfig::get_group_name));
-        for rank in choose_enough_store_ranks(&groups, 2 * self.get_max_missing_count().max(1) + 1) {
-            let NodeConfig { control, store, .. } = &mut self.nodes[rank];
+        let is_in_first_group = |rank: &usize| self.nodes[*rank].get_group_name() == self.nodes[0].get_group_name();
+        let (mut ranks, other_ranks): (Vec<_>, Vec<_>) = (0..self.nodes.len()).partition(is_in_first_group);
+        ranks.sort_by_key(|&rank| Reverse(self.nodes[rank].id.map(|_| rank)));
+        ranks.extend(other_ranks);
+        let groups = Vec::from_iter(ranks.iter().map(|&rank| self.nodes[rank].get_group_name()));
+        for index in choose_enough_store_ranks(&groups, 2 * self.get_max_missing_count().max(1) + 1) {
+            let NodeConfig { control, store, .. } = &mut self.nodes[ranks[index]];
             *store = Some(SocketAddr::new(control.ip(), control.port().wrapping_add(1)));
         }
     }
