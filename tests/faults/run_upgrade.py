@@ -219,7 +219,7 @@ def run_upgrade(arguments: argparse.Namespace, site: Site) -> list[str]:
     )
     assert running_count > len(streams) // 2, f"only {running_count} requests were running at the upgrade"
     data_directory, copy_directory = site.directory / "data", site.directory / "copy"
-    shutil.copytree(data_directory / "ws1", copy_directory, ignore=shutil.ignore_patterns("cache", "slices"))
+    shutil.copytree(data_directory, copy_directory, ignore=shutil.ignore_patterns("cache", "kv-pages", "slices"))
 
     site.binary = arguments.binary.resolve()
     site.start_nodes(RANKS)
@@ -232,8 +232,12 @@ def run_upgrade(arguments: argparse.Namespace, site: Site) -> list[str]:
     upgrade.check_requests("after a restart")
 
     site.stop_nodes(RANKS, signal.SIGTERM)
-    shutil.rmtree(data_directory)
-    shutil.copytree(copy_directory, data_directory / "ws1")
+    for path in list(data_directory.glob("*/*")):
+        if not path.is_dir():
+            path.unlink()
+        elif path.name != "slices":
+            shutil.rmtree(path)
+    shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)
     site.binary = arguments.old_binary.resolve()
     site.start_nodes(RANKS)
     site.wait_until_serving()
