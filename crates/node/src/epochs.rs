@@ -1,5 +1,6 @@
 //! Runs the rank and the request service in each epoch that membership forms.
 
+mod kv_expiry;
 mod merged_epoch;
 
 use std::sync::Arc;
@@ -98,7 +99,9 @@ impl EpochRunner {
                     }
                 }
             };
-            let Some(Some(session)) = stopped.run_until_cancelled(self.copy_store_until(next_session)).await else {
+            let Some(Some(session)) =
+                stopped.run_until_cancelled(self.wait_outside_epoch(rank_thread, next_session)).await
+            else {
                 return Ok(());
             };
             let start = Instant::now();
@@ -119,7 +122,7 @@ impl EpochRunner {
                     std::future::pending::<()>().await;
                 }
             };
-            stopped.run_until_cancelled(self.copy_store_until(repair)).await;
+            stopped.run_until_cancelled(self.wait_outside_epoch(rank_thread, repair)).await;
             retry_delay = match start.elapsed() < SHORT_EPOCH_DURATION {
                 true => (retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY),
                 false => Duration::ZERO,

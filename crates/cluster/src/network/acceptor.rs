@@ -19,7 +19,7 @@ use super::relay::{answer_group, answer_relay};
 use super::saved_requests::{answer_action, answer_usage};
 use super::slice_peers::answer_slice_request;
 use super::status_view::describe_identity_mismatch;
-use super::store_client::answer_key_queries;
+use super::store_client::{answer_erasure_query, answer_key_queries};
 use super::store_copy::answer_store_copy;
 use super::tls::{HANDSHAKE_TIMEOUT, get_peer_id, unwrap_server_tls};
 use super::wire::{Hello, NodeReport, Purpose, Welcome, write_message};
@@ -174,6 +174,7 @@ async fn handle_connection(
             write_message(&mut stream, &status).await?
         }
         Purpose::QueryApiKeys => answer_key_queries(&membership, stream).await?,
+        Purpose::ListErased => answer_erasure_query(stream, get_requests()).await?,
         Purpose::GroupSession => run_on_own_thread("group-session", answer_group(stream, get_requests())).await?,
         Purpose::SetDraining(command) => {
             write_message(&mut stream, &membership.handle_drain_command(command).await).await?
@@ -243,7 +244,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
         }
         Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
         Purpose::Slices | Purpose::Configuration | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
-        Purpose::StoreRelay | Purpose::QueryApiKeys | Purpose::GroupSession => return Ok(()),
+        Purpose::StoreRelay | Purpose::QueryApiKeys | Purpose::GroupSession | Purpose::ListErased => return Ok(()),
         Purpose::Channel(kind) => kind,
         Purpose::Data | Purpose::Probe => ChannelKind::Cable,
     };

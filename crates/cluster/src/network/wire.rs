@@ -76,6 +76,8 @@ pub enum Purpose {
     QueryApiKeys,
     /// From a group's leader. It continues like `Relay`.
     GroupSession,
+    /// Continues as `store_client::erasures` defines.
+    ListErased,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.

@@ -105,6 +105,10 @@ impl DiskTier {
         self.disk.iter().for_each(KvDisk::clear_pages);
     }
 
+    pub fn release_request(&self, request_tag: RequestTag) {
+        self.disk.iter().for_each(|disk| disk.release_request(request_tag));
+    }
+
     /// Gives a replaced disk, or one that missed the last plan, the pages that have survived in memory.
     pub fn restore_pages(&mut self, table: &PageTable, recovered_pages: &[RecoveredPage]) {
         self.unsaved_hashes.clear();

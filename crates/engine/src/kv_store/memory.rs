@@ -8,7 +8,7 @@ use super::page_table::PageTable;
 use super::prefaulter::KvPrefaulter;
 use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
 use crate::error::{EpochError, LoadError};
-use crate::protocol::{PageId, PageOperation, RecoveredPage, StateGroupId, StepPlan};
+use crate::protocol::{PageId, PageOperation, RecoveredPage, RequestTag, StateGroupId, StepPlan};
 
 pub struct KvMemory {
     states: LayerStates,
@@ -69,6 +69,14 @@ impl KvMemory {
 
     pub fn apply_operation(&mut self, operation: PageOperation, now_ns: u64) {
         self.table.apply_operation(operation, self.states.get_kv_cache_mut(), now_ns);
+    }
+
+    pub fn erase_requests(&mut self, request_tags: &[RequestTag]) {
+        self.table.erase_requests(request_tags, self.states.get_kv_cache_mut());
+    }
+
+    pub fn erase_unsealed_pages(&mut self) {
+        self.table.erase_unsealed_pages(self.states.get_kv_cache_mut());
     }
 
     pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage]) {

@@ -7,6 +7,8 @@ pub mod page_table;
 mod prefaulter;
 mod transfer;
 
+use std::collections::BTreeSet;
+
 use caldera_collective::Communicator;
 use caldera_model::{LayerStates, ModelShard};
 use caldera_system::{ThreadPool, get_monotonic_ns};
@@ -22,7 +24,9 @@ use crate::context::{EpochGroup, RankContext};
 use crate::error::{EpochError, LoadError};
 use crate::kv_disk::KvDisk;
 use crate::monitor::RankMonitor;
-use crate::protocol::{DiskReport, EpochStart, KvInventory, PageId, PageTransfer, StepPlan, TransferOutcome};
+use crate::protocol::{
+    DiskReport, EpochStart, KvInventory, PageId, PageTransfer, RequestTag, StepPlan, TransferOutcome,
+};
 
 pub struct KvStore {
     memory: KvMemory,
@@ -69,6 +73,24 @@ impl KvStore {
     pub fn discard_all_pages(&mut self) {
         self.has_diverged = true;
         self.disk.clear_pages();
+    }
+
+    /// Call it between epochs. Returns the requests that retain a page in memory or on disk.
+    pub fn list_request_tags(&mut self) -> Vec<RequestTag> {
+        let KvInventory { sealed_pages, disk, .. } = self.take_inventory();
+        let memory_tags = sealed_pages.into_iter().flat_map(|page| page.request_tags);
+        Vec::from_iter(BTreeSet::from_iter(memory_tags.chain(disk.into_iter().flat_map(|disk| disk.request_tags))))
+    }
+
+    /// Call it between epochs. Erases the sealed pages that no other request contains, in memory and on disk.
+    pub fn erase_requests(&mut self, request_tags: &[RequestTag]) {
+        self.memory.erase_requests(request_tags);
+        request_tags.iter().for_each(|&request_tag| self.disk.release_request(request_tag));
+    }
+
+    /// Call it between epochs.
+    pub fn erase_unsealed_pages(&mut self) {
+        self.memory.erase_unsealed_pages();
     }
 
     pub fn get_states(&self) -> &LayerStates {

@@ -1,13 +1,13 @@
 //! A rank's replica of the block manager's sealed pages. It outlives the epoch, and the next leader recovers from it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
-use caldera_system::NodeId;
+use caldera_system::{NodeId, NodeSet};
 
 use crate::block_manager::RetentionIndex;
 use crate::protocol::{
-    PageHash, PageId, PageIdentity, PageOperation, PageTail, PlannedSegment, RecoveredPage, ReportedPage,
+    PageHash, PageId, PageIdentity, PageOperation, PageTail, PlannedSegment, RecoveredPage, ReportedPage, RequestTag,
 };
 
 /// The memory that a `PageTable` describes.
@@ -164,6 +164,37 @@ impl PageTable {
                 }
             }
         }
+    }
+
+    /// Releases the requests, and evicts and overwrites each sealed page that no other request contains.
+    pub fn erase_requests(&mut self, request_tags: &[RequestTag], memory: &mut impl PageMemory) {
+        request_tags.iter().for_each(|&request_tag| drop(self.retention.remove_request(request_tag)));
+        let sealed_pages = Vec::from_iter(self.pages_by_hash.values().copied());
+        let mut retained_pages = HashSet::new();
+        for &page in sealed_pages.iter().filter(|&&page| self.retention.list_requests(page).next().is_some()) {
+            let mut next_page = Some(page);
+            while let Some(page) = next_page.filter(|&page| retained_pages.insert(page)) {
+                next_page = self.get_identity(page).and_then(|identity| self.find_page(&identity.parent_hash?));
+            }
+        }
+        for page in sealed_pages.into_iter().filter(|page| !retained_pages.contains(page)) {
+            self.apply_operation(PageOperation::Evict { page, parent: None }, memory, 0);
+            self.erase_page(page, memory);
+        }
+    }
+
+    /// Overwrites the free pages and the tails, whose requests the table does not know.
+    pub fn erase_unsealed_pages(&mut self, memory: &mut impl PageMemory) {
+        for page in 0..self.pages.len() as PageId {
+            if !self.pages[page as usize].is_present {
+                self.erase_page(page, memory);
+            }
+        }
+    }
+
+    fn erase_page(&mut self, page: PageId, memory: &mut impl PageMemory) {
+        let nodes = NodeSet::from_iter([self.node]);
+        self.apply_operation(PageOperation::Erase { page, first_token: 0, nodes }, memory, 0);
     }
 
     pub fn list_sealed_pages(&self, now_ns: u64) -> Vec<ReportedPage> {

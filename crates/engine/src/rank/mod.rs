@@ -7,6 +7,7 @@ mod benchmark;
 mod epoch;
 mod follower_loop;
 mod leader_loop;
+mod local_erasure;
 mod model_runner;
 mod outcome;
 mod row_sampler;

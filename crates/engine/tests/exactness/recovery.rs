@@ -184,6 +184,30 @@ fn erasing_stale_slots_keeps_the_kv_of_running_and_cached_requests() {
     }
 }
 
+/// Only the second round erases on every rank. The shared pages keep their other request.
+#[test]
+fn erasure_between_epochs_removes_only_the_pages_of_its_requests() {
+    let model = TestModel::generate("tiny");
+    let [expired, first_user] = [1, 2].map(|id| create_generation(id, 150, 5));
+    let last_user = Generation { id: 3, request_tag: [3; 16], ..first_user.clone() };
+    let mut group = Group::load_mesh(&model);
+    for rank_count in [1, group.get_rank_count()] {
+        group.run_generations(&[expired.clone(), first_user.clone()]);
+        group.run_generations(std::slice::from_ref(&last_user));
+        for rank in &mut group.ranks[..rank_count] {
+            rank.erase_requests(&[expired.request_tag, first_user.request_tag]);
+            rank.erase_unsealed_pages();
+            assert_eq!(rank.list_request_tags(), [last_user.request_tag]);
+        }
+        let generations = [expired.clone(), last_user.clone()];
+        let streams = group.run_generations(&generations);
+        assert_expected_tokens(&streams, &model.list_expected_tokens(&generations));
+        if rank_count > 1 {
+            assert_eq!([streams[0].cached_token_count, streams[1].cached_token_count], [0, 128]);
+        }
+    }
+}
+
 /// The epoch may have ended while the previous leader was purging.
 #[test]
 fn a_new_leader_purges_the_pages_that_no_other_request_contains() {

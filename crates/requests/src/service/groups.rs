@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{RelayEnd, RelayLink, RequestService, Shared};
+use crate::api::RequestId;
 use crate::epoch::LeaderScheduler;
 use crate::group_session::{
     ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker, SESSION_VERSION,
@@ -23,6 +24,7 @@ use crate::group_session::{
 use crate::leader::Leader;
 use crate::message::Message;
 use crate::record::encode_value;
+use crate::store::{StoreCommand, StoreError, StoreReply};
 
 /// How often a link checks that another session of its group has not replaced its own.
 const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -67,6 +69,13 @@ impl Drop for GroupSessionGuard<'_> {
 }
 
 impl RequestService {
+    /// Returns those of `ids` that this node's store has erased or never had. A node in no group purges their KV.
+    pub async fn list_erased_ids(&self, ids: Vec<RequestId>) -> Result<Vec<RequestId>, StoreError> {
+        let reply = self.execute_store_command(StoreCommand::ListErased(ids)).await?;
+        let StoreReply::Ids(erased_ids) = reply else { unreachable!("ListErased returns Ids") };
+        Ok(erased_ids)
+    }
+
     pub fn get_cluster_members(&self) -> ClusterMembers {
         self.shared.router.get_cluster_members()
     }

@@ -1,5 +1,6 @@
 //! What a node of one of several groups needs from the store: a relay, API keys and, as its group's leader, requests.
 
+mod erasures;
 mod keys;
 mod readiness;
 mod status;
@@ -17,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+pub(super) use self::erasures::answer_erasure_query;
 use self::keys::KeyRounds;
 pub(super) use self::keys::answer_key_queries;
 pub use self::status::add_other_groups;
