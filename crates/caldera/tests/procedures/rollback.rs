@@ -1,0 +1,66 @@
+//! The copy and the rollback of "Upgrading" in docs/operations.md. One binary plays both releases.
+
+use super::*;
+
+/// Takes the copies, saves one more request, and rolls back. Checks that only that request is gone.
+fn check_rollback(site: &mut Site, earlier_id: &str) {
+    let indexes = 0..site.processes.len();
+    let get_paths =
+        |site: &Site, index: usize| ["data", "copies"].map(|name| site.get_path(&format!("{name}/ws{index}")));
+    get_text(site.run_on_machine(1, "drain"), true);
+    stop_nodes(site);
+    for [directory, copy] in indexes.clone().map(|index| get_paths(site, index)) {
+        copy_directory(&directory, &copy, &["cache", "kv-pages", "slices"]);
+    }
+    start_nodes(site, indexes.clone());
+    site.wait_until_serving();
+    let later_id = complete_request(site, 1, "later", 6);
+
+    stop_nodes(site);
+    for [directory, copy] in indexes.clone().map(|index| get_paths(site, index)) {
+        remove_entries(&directory, |name| name != "slices");
+        copy_directory(&copy, &directory, &[]);
+    }
+    start_nodes(site, indexes);
+    site.wait_until_serving();
+    assert_eq!([earlier_id, &later_id].map(|id| get_request_status_code(site, 0, id)), [200, 404]);
+}
+
+#[test]
+fn rollback_keeps_a_request_that_an_absent_node_lacks() {
+    let mut site = Site::start(3, "mesh", "max_missing_nodes = 1");
+    site.stop_node(0, Signal::INT);
+    let id = complete_request(&site, 1, "earlier", 5);
+    check_rollback(&mut site, &id);
+}
+
+#[test]
+fn rollback_keeps_the_requests_of_several_groups() {
+    let mut site = Site::install(3, "mesh", "");
+    let (store_indexes, _store_port) = add_group(&site, 3..4);
+    assert!(!store_indexes.contains(&0));
+    start_nodes(&mut site, 0..4);
+    site.wait_until_serving();
+    let id = complete_request(&site, 0, "earlier", 5);
+    check_rollback(&mut site, &id);
+}
+
+#[test]
+fn rollback_keeps_a_model_that_exists_only_as_slices() {
+    let mut site = Site::install(3, "mesh", "");
+    let source_path = site.get_path("source.gguf");
+    fs::rename(site.get_path("model.gguf"), &source_path).unwrap();
+    (0..3)
+        .for_each(|index| site.edit_config(index, |config| config.nodes[1].settings.model = Some(source_path.clone())));
+    start_nodes(&mut site, 0..3);
+    site.wait_until_serving();
+    wait_until(TIMEOUT, "every node has its slices", || {
+        site.get_status(0).nodes.iter().all(|node| node.slices.as_ref().is_some_and(|slices| slices.is_complete()))
+    });
+    let id = complete_request(&site, 0, "earlier", 5);
+    stop_nodes(&mut site);
+    fs::remove_file(source_path).unwrap();
+    start_nodes(&mut site, 0..3);
+    site.wait_until_serving();
+    check_rollback(&mut site, &id);
+}
