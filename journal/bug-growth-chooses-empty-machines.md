@@ -12,8 +12,7 @@ formation saw a first start.
 their record, so the [check of the store's nodes](../docs/groups.md#changing-the-stores-nodes) applies. The manual's last step
 now compares the requests and keys.
 
-**Remains.** The store can still start empty if its addresses are moved to such machines by hand, or if no original machine is left
-and the first ones in the file have just been replaced. Only that comparison guards those cases.
+A store of only added, empty machines also waits, with `Obstacle::OnlyAddedMachines`.
 
 **A related find** needed no further change. With `max_missing_nodes = 2`, four old nodes outside the store confirmed a deletion,
 which the last step erased. The store now keeps `max_missing_nodes` + 1 old nodes, so every old group includes one.
