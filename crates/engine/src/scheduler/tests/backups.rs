@@ -6,7 +6,7 @@ use caldera_system::NodeSet;
 use super::disks::Disks;
 use super::simulation::*;
 use crate::block_manager::BlockManager;
-use crate::protocol::DiskReport;
+use crate::protocol::{DiskReport, FileChange, PageLocator};
 
 /// Begins an epoch in which node 0 has the only copy of one KV head of one page.
 fn begin_epoch_with_pending_backup() -> Simulation {
@@ -49,4 +49,25 @@ fn backups_of_an_abandoned_step_are_planned_again() {
     assert_eq!(plan_backups(blocks, 11), (0, true));
     report_congestion(blocks, false);
     assert_eq!(plan_backups(blocks, 12), (1, true));
+}
+
+#[test]
+#[should_panic(expected = "the backup was dropped")]
+fn known_issue_page_that_leaves_memory_beside_a_slow_disk_gets_its_backup() {
+    let blocks = &mut begin_epoch_with_pending_backup().scheduler.workload.blocks;
+    let locator = PageLocator::from_hash(&blocks.list_sealed_pages()[0].1);
+    for (node, group_id) in [(0, 0), (2, 1), (3, 1)] {
+        let changes = vec![FileChange { locator, group_id, is_stored: true }];
+        blocks.apply_disk_reports(&[(node, DiskReport { changes, ..DiskReport::default() })]);
+    }
+    report_congestion(blocks, true);
+    let prompt = create_prompt(1, 40 * PAGE_TOKEN_COUNT);
+    blocks.add_sequence(&create_generation(1, 0, &prompt, 1), &prompt);
+    blocks.reserve_pages(1, 40);
+    blocks.allocate_slots(1, prompt.len());
+    blocks.remove_sequence(1, &prompt);
+    assert!(blocks.list_sealed_pages().is_empty());
+    assert_eq!(plan_backups(blocks, 10), (0, true));
+    report_congestion(blocks, false);
+    assert!(plan_backups(blocks, 11).1, "the backup was dropped, although node 0 has the page on its disk");
 }
