@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use caldera_sampling::MASK_STACK_SIZE;
 use caldera_text::ArgumentTable;
@@ -29,6 +30,9 @@ const MAX_CPU_TIME_S: u64 = 4;
 /// The argument with which the running executable calls `serve_compilation`.
 static CHILD_ARGUMENT: OnceLock<&str> = OnceLock::new();
 
+/// At most `MAX_MEMORY_BYTE_COUNT`, and it includes the stack too.
+static NODE_MEMORY_BYTE_COUNT: AtomicU64 = AtomicU64::new(MAX_MEMORY_BYTE_COUNT);
+
 #[derive(Serialize, Deserialize)]
 pub struct CompiledGrammar {
     pub source: String,
@@ -44,10 +48,17 @@ pub fn isolate_compilations(argument: &'static str) {
     CHILD_ARGUMENT.get_or_init(|| argument);
 }
 
+/// Makes each later compilation that needs a heap of over `byte_count` fail with `GrammarError::MemoryLimit`.
+pub fn limit_compiler_memory(byte_count: usize) {
+    NODE_MEMORY_BYTE_COUNT.store(MAX_MEMORY_BYTE_COUNT.min((STACK_SIZE + byte_count) as u64), Ordering::Relaxed);
+}
+
 /// Limits the current process, reads one input from standard input, and writes the result to standard output.
 pub fn serve_compilation() -> io::Result<()> {
+    let mut limit_bytes = [0; size_of::<u64>()];
+    io::stdin().read_exact(&mut limit_bytes)?;
     // macOS does not apply this limit to mapped memory.
-    let memory_limit = cfg!(target_os = "linux").then_some((Resource::Data, MAX_MEMORY_BYTE_COUNT));
+    let memory_limit = cfg!(target_os = "linux").then_some((Resource::Data, u64::from_le_bytes(limit_bytes)));
     for (resource, value) in memory_limit.into_iter().chain([(Resource::Cpu, MAX_CPU_TIME_S)]) {
         let maximum = getrlimit(resource).maximum;
         setrlimit(resource, Rlimit { current: Some(value.min(maximum.unwrap_or(value))), maximum })?;
@@ -62,20 +73,32 @@ pub fn serve_compilation() -> io::Result<()> {
 
 /// The outer error is the node's fault, and the inner one the schema's.
 pub fn compile_grammar(input: &GrammarInput) -> Result<SchemaResult<CompiledGrammar>, GrammarError> {
+    let memory_byte_count = NODE_MEMORY_BYTE_COUNT.load(Ordering::Relaxed);
     match CHILD_ARGUMENT.get() {
-        Some(argument) => compile_in_child(input, argument),
+        Some(argument) => compile_in_child(input, argument, memory_byte_count),
         None => compile_on_thread(input),
     }
-    .map_err(|error| GrammarError::CompilerUnavailable(error.to_string()))
+    .map_err(|error| match error.kind() {
+        io::ErrorKind::FileTooLarge => {
+            GrammarError::MemoryLimit { mib_count: (memory_byte_count - STACK_SIZE as u64) >> 20 }
+        }
+        _ => GrammarError::CompilerUnavailable(error.to_string()),
+    })
 }
 
-fn compile_in_child(input: &GrammarInput, argument: &str) -> io::Result<SchemaResult<CompiledGrammar>> {
+/// An error of the kind `FileTooLarge` says that the child has exceeded a `memory_byte_count` below the maximum.
+fn compile_in_child(
+    input: &GrammarInput,
+    argument: &str,
+    memory_byte_count: u64,
+) -> io::Result<SchemaResult<CompiledGrammar>> {
     // This link still names the running executable after an upgrade has replaced its file.
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let mut command = Command::new(program);
     // The child's messages may quote the schema.
     command.arg0("caldera").arg(argument).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-    let (input, mut child) = (serde_json::to_vec(input)?, command.spawn()?);
+    let (input, mut child) =
+        ([&memory_byte_count.to_le_bytes()[..], &serde_json::to_vec(input)?].concat(), command.spawn()?);
     // If the child exits before it has read everything, its status says why.
     let _ = child.stdin.take().expect("standard input is a pipe").write_all(&input);
     let mut output = Vec::new();
@@ -88,6 +111,10 @@ fn compile_in_child(input: &GrammarInput, argument: &str) -> io::Result<SchemaRe
     // Rust aborts after a failed allocation or a stack overflow.
     let (status, limit_signals) = (status?, [Signal::XCPU, Signal::ABORT, Signal::SEGV].map(Signal::as_raw));
     match status.signal() {
+        // `TOO_COMPLEX` can select another grammar, so the output would depend on the node's `memory_limit`.
+        Some(signal) if signal == Signal::ABORT.as_raw() && memory_byte_count < MAX_MEMORY_BYTE_COUNT => {
+            Err(io::ErrorKind::FileTooLarge.into())
+        }
         Some(signal) if limit_signals.contains(&signal) => Ok(Err(TOO_COMPLEX.into())),
         _ => Err(io::Error::other(status.to_string())),
     }

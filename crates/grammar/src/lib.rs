@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::compilation::{CompiledGrammar, compile_grammar};
-pub use crate::compilation::{isolate_compilations, serve_compilation};
+pub use crate::compilation::{isolate_compilations, limit_compiler_memory, serve_compilation};
 use crate::lark::GrammarInput;
 use crate::matcher::GrammarConstraint;
 use crate::parser::create_factory;
@@ -133,6 +133,8 @@ pub enum GrammarError {
     UnknownTool,
     #[error("the process that compiles schemas failed: {0}")]
     CompilerUnavailable(String),
+    #[error("compiling the schemas needs more than the {mib_count} MiB that the memory_limit of this node allows")]
+    MemoryLimit { mib_count: u64 },
 }
 
 /// Saved with a request, as JSON.

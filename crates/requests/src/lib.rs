@@ -11,6 +11,7 @@ mod group_session;
 mod leader;
 mod listing;
 mod marker;
+mod memory_limits;
 mod merge;
 mod message;
 mod node;
@@ -32,6 +33,7 @@ pub use listing::{
     ActionResult, GenerationLimit, RequestAction, RequestFilter, RequestListing, apply_action,
     apply_action_to_all_matches, execute_action, hash_label_value,
 };
+pub use memory_limits::CallMemoryLimits;
 pub use options::RequestOptions;
 pub use service::{RelayEnd, RelayLink, RequestService};
 pub use store::StoreError;

@@ -208,6 +208,9 @@ impl From<TextError> for ApiError {
             TextError::TemplateUnavailable(_) | TextError::TemplateFailed(_) | TextError::AmbiguousSwitch { .. } => {
                 "chat_template_error"
             }
+            TextError::TextTooLarge { .. } => {
+                return Self::new(StatusCode::PAYLOAD_TOO_LARGE, "call_too_large", error.to_string());
+            }
             _ => "invalid_parameter",
         };
         Self::invalid_body(code, error.to_string()).with_parameter(error.get_parameter())

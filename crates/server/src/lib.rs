@@ -10,6 +10,7 @@ mod delivery;
 mod error;
 mod http;
 mod limits;
+mod memory;
 mod monitoring;
 mod node;
 mod options;

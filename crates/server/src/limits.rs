@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 pub const MAX_BODY_BYTE_COUNT: usize = 16 << 20;
-/// Bounds the sum of the request bodies that one node is receiving or parsing.
-pub const MAX_BUFFERED_BYTE_COUNT: usize = 16 * MAX_BODY_BYTE_COUNT;
-/// Bounds the sum of the large results that one node holds for the clients of one API key until they are read.
-pub const MAX_UNSENT_BYTE_COUNT: usize = 256 << 20;
+/// Bounds the request bodies, open streams and unread results that one node holds for one owner.
+pub const MAX_OWNER_BUFFER_BYTE_COUNT: usize = 192 << 20;
 /// Bounds what all choices of one call save. Nodes exchange that as one message, on the threads that send heartbeats.
 pub const MAX_SAVED_BYTE_COUNT: usize = 48 << 20;
 /// A larger body is parsed and tokenized at low priority.

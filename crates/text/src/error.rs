@@ -34,6 +34,8 @@ pub enum TextError {
     AmbiguousSwitch { parameter: String, switch: &'static str },
     #[error("the tokenizer cannot encode the text")]
     EncodingFailed,
+    #[error("the text has {byte_count} bytes, and the memory_limit of this node allows tokenizing {max_byte_count}")]
+    TextTooLarge { byte_count: usize, max_byte_count: usize },
 }
 
 impl TextError {
@@ -46,7 +48,7 @@ impl TextError {
         match self {
             Self::InvalidParameter { parameter, .. } | Self::AmbiguousSwitch { parameter, .. } => parameter,
             Self::TemplateUnavailable(_) | Self::TemplateFailed(_) => "messages",
-            Self::EncodingFailed => "prompt",
+            Self::EncodingFailed | Self::TextTooLarge { .. } => "prompt",
         }
     }
 }

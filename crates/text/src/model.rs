@@ -171,6 +171,11 @@ impl TextModel {
         Ok(self.ensure_prefix(self.tokenizer.encode_raw(text)?, adds_special_tokens))
     }
 
+    /// Makes each later encoding of a text of over `max_byte_count` fail with `TextError::TextTooLarge`.
+    pub fn limit_text_size(&self, max_byte_count: usize) {
+        self.tokenizer.max_text_byte_count.store(max_byte_count, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Validates a conversation, renders it with the generation prompt, and encodes it.
     pub fn encode_chat(&self, input: &ChatInput) -> Result<ChatPrompt, TextError> {
         let template = self.tool_template.as_ref().filter(|_| !input.tools.is_empty()).unwrap_or(&self.chat_template);

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use aho_corasick::{AhoCorasick, MatchKind};
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,7 @@ pub(crate) struct Tokenizer {
     /// By pattern index of `alias_matcher`.
     normalized_spellings: Vec<String>,
     escaper: Escaper,
+    pub(crate) max_text_byte_count: AtomicUsize,
 }
 
 pub(crate) fn describe_failure(cause: impl ToString) -> TextLoadError {
@@ -108,6 +110,7 @@ impl Tokenizer {
             escaper: Escaper::new(spellings).map_err(describe_failure)?,
             control_aliases,
             encoder,
+            max_text_byte_count: usize::MAX.into(),
         })
     }
 
@@ -126,6 +129,10 @@ impl Tokenizer {
     }
 
     fn encode_segments(&self, text: &str, append_segment: fn(&str, &mut String)) -> Result<Vec<u32>, TextError> {
+        let max_byte_count = self.max_text_byte_count.load(Ordering::Relaxed);
+        if text.len() > max_byte_count {
+            return Err(TextError::TextTooLarge { byte_count: text.len(), max_byte_count });
+        }
         let mut input = String::with_capacity(text.len());
         let mut offset = 0;
         for found in self.control_matcher.find_iter(text) {

@@ -1,5 +1,7 @@
 //! Nodes under a `memory_limit` that the largest steps would exceed.
 
+mod calls;
+
 use std::ops::Range;
 
 use caldera_cluster::ByteSize;
@@ -203,16 +205,4 @@ fn node_stays_within_the_least_limit_that_its_measurement_accepts() {
     site.wait_until_serving();
     score_prompts(&site);
     assert_peak_within_limit(&site, 1, memory_limit);
-}
-
-#[test]
-#[should_panic(expected = "ws0 used")]
-fn known_issue_tokenizing_a_large_body_stays_within_the_memory_limit() {
-    let memory_limit = ByteSize::mib(180);
-    let site = Site::start(1, "mesh", &format!("memory_limit = {}\nkv_disk = 0", memory_limit.0));
-    assert!(read_peak_memory(&site, 0) <= memory_limit);
-    let body = json!({"prompt": "a b ".repeat(1 << 20)});
-    let status = site.http.post(site.get_url(0, "/tokenize")).json(&body).send().unwrap().status();
-    assert!([200, 413].contains(&status.as_u16()), "{status}");
-    assert_peak_within_limit(&site, 0, memory_limit);
 }

@@ -7,6 +7,7 @@ use super::Leader;
 use super::entry::Entry;
 use crate::api::{RequestError, RequestId, Token};
 use crate::epoch::GroupResources;
+use crate::memory_limits::CallMemoryLimits;
 
 /// The entry, the sequence, the stream and its connection.
 const FIXED_BYTE_COUNT: usize = 96 << 10;
@@ -46,7 +47,8 @@ impl Leader {
     /// Checks that the requests `ids` of one owner fit beside the running ones. A lone request always does, since it
     /// would otherwise be refused at every retry.
     pub(super) fn check_request_memory(&self, ids: &[RequestId]) -> Result<(), RequestError> {
-        let Some(budget_byte_count) = self.resources.request_byte_count else { return Ok(()) };
+        let Some(planned_byte_count) = self.resources.request_byte_count else { return Ok(()) };
+        let budget_byte_count = CallMemoryLimits::new(planned_byte_count).request_byte_count;
         let owner = self.entries[&ids[0]].body.request.owner;
         let (mut own_byte_count, mut other_byte_count, mut request_count) = (0, 0, 0);
         for entry in self.entries.values().filter(|entry| entry.state.is_running() || ids.contains(&entry.id)) {

@@ -6,4 +6,3 @@ pub(crate) mod presentation;
 pub(crate) mod resume;
 pub(crate) mod source;
 pub(crate) mod stream;
-pub(crate) mod unsent_results;

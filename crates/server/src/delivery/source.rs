@@ -15,6 +15,7 @@ use crate::delivery::output::{CallSpreader, Output, OutputSummary, OutputToken, 
 use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
 use crate::http::routes::ServerState;
+use crate::memory::BufferCharge;
 use crate::monitoring::trace::{CallStart, CallTrace};
 
 /// The replay of a long request is always ready, so it lets other tasks run after this many tokens.
@@ -125,6 +126,8 @@ pub struct OutputSource {
     reader: Option<Box<Reader>>,
     /// After a drop, a task reads the remaining events. The request then keeps running, and gets its log line when it ends.
     pub continues_in_background: bool,
+    /// Covers `request`, and the events that repeat its settings. All choices of a call share it.
+    pub charge: Arc<BufferCharge>,
 }
 
 impl OutputSource {
@@ -133,6 +136,7 @@ impl OutputSource {
         caller: &Caller,
         start: CallStart,
         stream: RequestStream,
+        charge: Arc<BufferCharge>,
     ) -> Result<Self, ApiError> {
         let mut request = RequestView::new(&state.get_services()?.text, &stream.info)?;
         // Only `previous_response_id` reads the conversation, so no open stream keeps a copy.
@@ -147,7 +151,7 @@ impl OutputSource {
             trace: CallTrace::new(Arc::clone(state), start, &request, stream.is_new),
             unyielded_count: 0,
         };
-        Ok(Self { request, reader: Some(Box::new(reader)), continues_in_background: false })
+        Ok(Self { request, reader: Some(Box::new(reader)), continues_in_background: false, charge })
     }
 
     /// Returns `None` after `Finished` or `Failed`. Cancel-safe.
@@ -177,8 +181,8 @@ impl Drop for OutputSource {
     fn drop(&mut self) {
         let reader = self.reader.take().filter(|_| self.continues_in_background);
         if let (Some(reader), Ok(runtime)) = (reader, tokio::runtime::Handle::try_current()) {
-            let mut source =
-                Self { request: Arc::clone(&self.request), reader: Some(reader), continues_in_background: false };
+            let (request, charge) = (Arc::clone(&self.request), Arc::clone(&self.charge));
+            let mut source = Self { request, reader: Some(reader), continues_in_background: false, charge };
             runtime.spawn(async move { while source.receive_event().await.is_some() {} });
         }
     }

@@ -29,6 +29,7 @@ use crate::delivery::resume::EventId;
 use crate::delivery::source::{OutputEvent, OutputSource};
 use crate::error::create_id_headers;
 use crate::http::routes::ServerState;
+use crate::memory::BufferCharge;
 use crate::parse::Endpoint;
 
 /// The event ID after which an `EventSource` has nothing left to receive.
@@ -272,6 +273,7 @@ fn write_frame(text: &mut String, SseEvent { name, data }: &SseEvent, event_id: 
 /// `sources` has one element for each choice.
 pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, options: StreamOptions) -> Response {
     let id_headers = create_id_headers(sources[0].request.id);
+    let charge = Arc::clone(&sources[0].charge);
     let choice_ids: Arc<[_]> = sources.iter().map(|source| source.request.id).collect();
     let (is_chat, mut previous_start) = (sources[0].request.presentation.endpoint == Endpoint::ChatCompletions, None);
     let encode_source = |source| {
@@ -293,8 +295,9 @@ pub fn respond_with_events(state: Arc<ServerState>, sources: Vec<OutputSource>, 
         last_event_id: EventId { token_index, later_event_count: 0 },
         last_write_time: Instant::now(),
     };
-    let body = stream::unfold(Box::new(writer), async |mut writer| {
-        Some((Ok::<_, Infallible>(writer.write_next().await?), writer))
+    let body = stream::unfold((Box::new(writer), charge), async |(mut writer, charge)| {
+        let text = writer.write_next().await?;
+        Some((Ok::<_, Infallible>(BufferCharge::attach_to_bytes(Arc::clone(&charge), text.into())), (writer, charge)))
     });
     let headers = [(CONTENT_TYPE.as_str(), "text/event-stream"), UNBUFFERED_HEADER];
     (headers, id_headers, Body::from_stream(body)).into_response()

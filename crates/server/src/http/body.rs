@@ -1,26 +1,28 @@
 //! Receives request bodies within the limits on size, memory and time.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::error::ApiError;
 use crate::http::headers::{expects_continue, is_body_encoded};
 use crate::limits::{BODY_TIMEOUT, MAX_BODY_BYTE_COUNT, MAX_SMALL_BODY_BYTE_COUNT};
+use crate::memory::{BufferCharge, estimate_value_bytes};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The body, and its parsed form.
+const TEXT_COPY_COUNT: usize = 2;
+/// Covers `MAX_VALUE_COUNT` values, and with the size of the body, a `prompt` of token IDs.
+const MAX_VALUE_BYTE_COUNT: usize = 24 << 20;
 
 /// Holds its share of the node's budget until it is dropped.
-#[derive(Default)]
 pub struct BufferedBody {
     bytes: Vec<u8>,
-    permit: Option<OwnedSemaphorePermit>,
+    charge: BufferCharge,
 }
 
 impl BufferedBody {
@@ -32,45 +34,42 @@ impl BufferedBody {
         self.bytes.len() <= MAX_SMALL_BODY_BYTE_COUNT
     }
 
-    async fn fill(&mut self, body: &mut Body, budget: &Arc<Semaphore>) -> Result<(), ApiError> {
+    /// Returns the memory of the parsed body.
+    pub fn estimate_parsed_bytes(&self) -> usize {
+        self.bytes.len() + estimate_value_bytes(&self.bytes).min(MAX_VALUE_BYTE_COUNT)
+    }
+
+    async fn fill(&mut self, body: &mut Body) -> Result<(), ApiError> {
         while let Some(frame) = body.frame().await {
             let frame =
                 frame.map_err(|_| ApiError::invalid_body("incomplete_body", "the body is incomplete".into()))?;
-            self.bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-            check_byte_count(self.bytes.len() as u64)?;
-            // Small bodies are exempt, so that large ones cannot lock them out. The connection limit bounds them.
-            if !self.is_small() {
-                self.reserve_bytes(budget)?;
-            }
+            let data = frame.into_data().unwrap_or_default();
+            let byte_count = self.bytes.len() + data.len();
+            check_byte_count(byte_count as u64)?;
+            self.charge.grow_to(byte_count).map_err(|error| error.into_body_error())?;
+            self.bytes.extend_from_slice(&data);
         }
-        Ok(())
-    }
-
-    fn reserve_bytes(&mut self, budget: &Arc<Semaphore>) -> Result<(), ApiError> {
-        let missing_count = self.bytes.len() - self.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        let permit = Arc::clone(budget).try_acquire_many_owned(missing_count as u32).map_err(|_| {
-            ApiError::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "too_many_bodies",
-                "this node is reading too many large requests",
-            )
-        })?;
-        match &mut self.permit {
-            Some(held_permit) => held_permit.merge(permit),
-            None => self.permit = Some(permit),
+        // Small bodies are exempt, so that large ones cannot lock them out. The connection limit bounds them.
+        if !self.is_small() {
+            self.charge
+                .grow_to(self.bytes.len() + self.estimate_parsed_bytes())
+                .map_err(|error| error.into_body_error())?;
         }
         Ok(())
     }
 }
 
-/// `budget` has one permit for each byte.
-pub async fn read_body(mut request: Request, budget: &Arc<Semaphore>) -> Result<BufferedBody, ApiError> {
-    if let Err(error) = check_headers(&request) {
+/// `charge` grows to cover the body and its parsed form.
+pub async fn read_body(mut request: Request, mut charge: BufferCharge) -> Result<BufferedBody, ApiError> {
+    // A body with a known length is refused before its upload, so that concurrent uploads do not all fail halfway.
+    let byte_count = request.body().size_hint().lower().min(MAX_BODY_BYTE_COUNT as u64) as usize;
+    let charge_body = |()| charge.grow_to(TEXT_COPY_COUNT * byte_count).map_err(|error| error.into_body_error());
+    if let Err(error) = check_headers(&request).and_then(charge_body) {
         discard_request(request);
         return Err(error);
     }
-    let mut buffered = BufferedBody::default();
-    let error = match timeout(BODY_TIMEOUT, buffered.fill(request.body_mut(), budget)).await {
+    let mut buffered = BufferedBody { bytes: Vec::with_capacity(byte_count), charge };
+    let error = match timeout(BODY_TIMEOUT, buffered.fill(request.body_mut())).await {
         Ok(Ok(())) => return Ok(buffered),
         Ok(Err(error)) => error,
         Err(_) => {

@@ -1,30 +1,30 @@
 //! The router, the state that its handlers share, and the handlers of the status.
 
 use std::io;
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
-use caldera_requests::{Admission, RequestError, RequestId, RequestSnapshot};
+use caldera_grammar::limit_compiler_memory;
+use caldera_requests::{Admission, CallMemoryLimits, RequestError, RequestId, RequestSnapshot};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::access::guard::guard_request;
 use crate::access::{AccessPolicy, Caller};
 use crate::delivery::output::Output;
 use crate::delivery::resume::{RESPONSE_ROUTE, STREAM_ROUTE};
-use crate::delivery::unsent_results::{ResultAccount, UnsentResults};
 use crate::error::{ApiError, REQUEST_ID_HEADER, create_id_headers};
 use crate::http::body::discard_request;
 use crate::http::pages;
-use crate::limits::{MAX_BODY_BYTE_COUNT, MAX_BUFFERED_BYTE_COUNT, MAX_UNSENT_BYTE_COUNT};
+use crate::memory::{BufferCharge, CallMemory, MemoryAccount};
 use crate::monitoring::metrics::{self, HttpMetrics};
 use crate::parse::Endpoint;
 use crate::records::listing::{delete_requests, list_requests};
@@ -36,14 +36,10 @@ use crate::submission::workers::{FairWorkerPool, Priority, WorkerPool};
 use crate::{GroupView, KeyRing, NodeMode, ServerOptions, Services};
 
 pub const HEALTH_PATH: &str = "/health";
-/// Bounds the whole outputs that `GET` holds in memory before they are rendered.
-const SNAPSHOT_SLOT_COUNT: usize = 16;
 /// With two, one very large prompt does not hold up every other document.
 const LOW_PRIORITY_THREAD_COUNT: usize = 2;
 /// A longer output is rendered at low priority.
 const MAX_SMALL_TOKEN_COUNT: usize = 2048;
-/// Bodies and unread results each get at most this fraction of the memory for requests.
-const REQUEST_MEMORY_PER_BUFFERED_BYTE: usize = 8;
 
 /// What a call uses from its start to its end. A new configuration creates a new one.
 pub struct ServerState {
@@ -68,10 +64,9 @@ impl std::ops::Deref for ServerState {
 pub struct ServerResources {
     pub group: Arc<dyn GroupView>,
     pub metrics: HttpMetrics,
-    pub body_budget: Arc<Semaphore>,
-    pub snapshot_slots: Semaphore,
-    unsent_results: UnsentResults,
-    buffer_limits: Once,
+    /// Applies until the node has planned its memory.
+    initial_memory: CallMemory,
+    planned_memory: OnceLock<CallMemory>,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     /// For calls that compile a grammar, which can take seconds.
@@ -91,7 +86,6 @@ impl ServerState {
         let resources = ServerResources {
             group,
             metrics: HttpMetrics::default(),
-            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTE_COUNT)),
             small_job_workers: WorkerPool::new("api-small-jobs", 1, Priority::Normal)?,
             large_job_workers: WorkerPool::new("api-large-jobs", LOW_PRIORITY_THREAD_COUNT, Priority::Low)?,
             grammar_workers: FairWorkerPool::new(WorkerPool::new(
@@ -99,9 +93,8 @@ impl ServerState {
                 LOW_PRIORITY_THREAD_COUNT,
                 Priority::Low,
             )?),
-            snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT),
-            unsent_results: UnsentResults::new(MAX_UNSENT_BYTE_COUNT),
-            buffer_limits: Once::new(),
+            initial_memory: CallMemory::new(CallMemoryLimits::new(usize::MAX)),
+            planned_memory: OnceLock::new(),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         };
         Ok(Self::with_resources(Arc::new(resources), options, AccessPolicy::new(options, keys)?, services))
@@ -133,18 +126,21 @@ impl ServerState {
         }
     }
 
-    /// Lowers the limits on buffered bodies and results, once the node has planned its memory.
+    /// Lowers the limits on the memory of calls, once the node has planned its memory.
     pub fn apply_buffer_limits(&self) {
-        if !self.buffer_limits.is_completed()
-            && let Some(byte_count) =
-                self.group.get_request_memory().map(|count| count / REQUEST_MEMORY_PER_BUFFERED_BYTE)
+        if self.planned_memory.get().is_none()
+            && let Some(byte_count) = self.group.get_request_memory()
         {
-            self.buffer_limits.call_once(|| {
-                self.body_budget
-                    .forget_permits(MAX_BUFFERED_BYTE_COUNT.saturating_sub(byte_count.max(MAX_BODY_BYTE_COUNT)));
-                self.unsent_results.lower_limit(byte_count);
-            });
+            let memory = self.planned_memory.get_or_init(|| CallMemory::new(CallMemoryLimits::new(byte_count)));
+            limit_compiler_memory(memory.limits.compiler_byte_count);
         }
+        if let Some(Services { text, context_length, .. }) = self.services.get() {
+            text.limit_text_size(self.get_memory().compute_text_limit(*context_length));
+        }
+    }
+
+    pub fn get_memory(&self) -> &CallMemory {
+        self.planned_memory.get().unwrap_or(&self.initial_memory)
     }
 
     pub fn get_services(&self) -> Result<&Services, ApiError> {
@@ -170,19 +166,16 @@ impl ServerState {
     pub async fn run_grammar_job<T: Send + 'static>(
         &self,
         owner: caldera_requests::Owner,
-        body_byte_count: usize,
         job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let services = Arc::clone(&self.services);
-        self.grammar_workers
-            .run_job(owner, body_byte_count, move || job(services.get().ok_or(RequestError::Unavailable)?))
-            .await
+        self.grammar_workers.run_job(owner, move || job(services.get().ok_or(RequestError::Unavailable)?)).await
     }
 
     /// Runs `render` on a worker thread, and responds with its result.
     pub async fn render_output(
         &self,
-        account: ResultAccount,
+        account: MemoryAccount,
         id: RequestId,
         token_count: usize,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
@@ -196,19 +189,25 @@ impl ServerState {
     /// Like `run_job`, for a response whose size depends on saved requests.
     pub async fn render_json(
         &self,
-        account: ResultAccount,
+        account: MemoryAccount,
         is_small: bool,
         render: impl FnOnce(&Services) -> Result<Box<RawValue>, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let json: Box<str> = self.run_job(is_small, render).await?.into();
-        let length_header = [(CONTENT_LENGTH, json.len())];
-        let body = self.unsent_results.create_body(account, json.into())?;
+        let buffers = Arc::clone(&self.get_memory().buffers);
+        // The worker charges the result before it renders the next one.
+        let render_bytes = move |services: &Services| {
+            let json: Box<str> = render(services)?.into();
+            let charge = buffers.charge_bytes(&account, json.len()).map_err(|error| error.into_result_error())?;
+            Ok(BufferCharge::attach_to_bytes(charge.into(), json.into_boxed_bytes().into()))
+        };
+        let bytes = self.run_job(is_small, render_bytes).await?;
+        let (length_header, body) = ([(CONTENT_LENGTH, bytes.len())], Body::from(bytes));
         Ok(([(CONTENT_TYPE, "application/json")], length_header, body).into_response())
     }
 
     pub async fn render_snapshot(
         &self,
-        account: ResultAccount,
+        account: MemoryAccount,
         snapshot: RequestSnapshot,
         render: fn(&Output) -> Box<RawValue>,
     ) -> Result<Response, ApiError> {

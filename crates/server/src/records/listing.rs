@@ -5,7 +5,8 @@ use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use caldera_requests::{
-    ActionResult, RequestAction, RequestFilter, RequestId, RequestListing, apply_action, apply_action_to_all_matches,
+    ActionResult, Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action,
+    apply_action_to_all_matches,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -13,10 +14,10 @@ use serde_json::{Value, json};
 
 use crate::access::Caller;
 use crate::codec::encode_json;
-use crate::delivery::unsent_results::ResultAccount;
 use crate::error::ApiError;
 use crate::http::routes::SharedState;
 use crate::limits::MAX_SMALL_BODY_BYTE_COUNT;
+use crate::memory::MemoryAccount;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -27,7 +28,8 @@ type AdmissionOrder = (u64, u64);
 pub struct Selection {
     /// Selects the caller's requests that have each `metadata[NAME]=VALUE`.
     filter: RequestFilter,
-    account: ResultAccount,
+    owner: Owner,
+    account: MemoryAccount,
     other_parameters: Vec<(String, String)>,
 }
 
@@ -49,8 +51,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
                 None => other_parameters.push((name, value)),
             }
         }
-        let account = ResultAccount { key_name: Caller::from_parts(parts)?.get_key_name(), owner };
-        Ok(Self { filter, account, other_parameters })
+        let account = MemoryAccount::new(Caller::from_parts(parts)?, owner);
+        Ok(Self { filter, owner, account, other_parameters })
     }
 }
 
@@ -77,7 +79,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
             let (order, id) = parse_cursor(&cursor).ok_or_else(create_cursor_error)?;
             let order = match order {
                 Some(order) => order,
-                None => backend.find_order(selection.account.owner, id).await?.ok_or_else(create_cursor_error)?,
+                None => backend.find_order(selection.owner, id).await?.ok_or_else(create_cursor_error)?,
             };
             // Requests from unrelated disks can have equal orders, and are then listed by ID.
             listings.partition_point(|listing| (listing.order, id) >= (order, listing.id))

@@ -23,10 +23,10 @@ use crate::delivery::presentation::RequestView;
 use crate::delivery::resume::{Parameters, parse_index_resume, parse_response_resume};
 use crate::delivery::source::{OutputEvent, OutputSource};
 use crate::delivery::stream::{StreamOptions, respond_with_events};
-use crate::delivery::unsent_results::ResultAccount;
 use crate::error::ApiError;
 use crate::http::headers::accepts_event_stream;
 use crate::http::routes::{ServerState, SharedState};
+use crate::memory::{MemoryAccount, estimate_rendering_bytes};
 use crate::monitoring::trace::CallStart;
 
 /// The request that a path names.
@@ -54,13 +54,7 @@ impl RequestPath {
     async fn render_snapshot(&self, state: &Arc<ServerState>, snapshot: RequestSnapshot) -> Result<Response, ApiError> {
         let render_response = |output: &Output| render_result(std::slice::from_ref(output));
         let render: fn(&Output) -> Box<RawValue> = if self.is_response { render_response } else { render_request };
-        state
-            .render_snapshot(
-                ResultAccount { key_name: self.caller.get_key_name(), owner: self.owner },
-                snapshot,
-                render,
-            )
-            .await
+        state.render_snapshot(MemoryAccount::new(&self.caller, self.owner), snapshot, render).await
     }
 
     async fn open_stream(
@@ -81,13 +75,14 @@ impl RequestPath {
     ) -> Result<OutputSource, ApiError> {
         let (start, backend) = (CallStart::new(headers), &state.get_services()?.backend);
         let stream = backend.open_stream(self.owner, self.id, token_index, state.get_admission()).await?;
+        let account = MemoryAccount::new(&self.caller, self.owner);
+        let charge = state.get_memory().charge_streams(&account, std::slice::from_ref(&stream))?;
         self.caller.attribute_resumed_request(&**backend, self.owner, self.id).await;
-        OutputSource::new(state, &self.caller, start, stream)
+        OutputSource::new(state, &self.caller, start, stream, charge)
     }
 
     async fn find_resume_point(&self, state: &ServerState, sequence_number: u64) -> Result<ResumePoint, ApiError> {
-        let _permit = state.snapshot_slots.acquire().await;
-        let snapshot = state.get_services()?.backend.get_request(self.owner, self.id).await?;
+        let (snapshot, _permit) = state.load_snapshot(self.owner, self.id, estimate_rendering_bytes).await?;
         let job =
             move |services: &Services| locate_event(&Output::from_snapshot(&services.text, snapshot)?, sequence_number);
         state.run_job(false, job).await
@@ -185,8 +180,8 @@ pub async fn get_response(
 }
 
 pub async fn get_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {
-    let _permit = state.snapshot_slots.acquire().await;
-    target.render_snapshot(&state, state.get_services()?.backend.get_request(target.owner, target.id).await?).await
+    let (snapshot, _permit) = state.load_snapshot(target.owner, target.id, estimate_rendering_bytes).await?;
+    target.render_snapshot(&state, snapshot).await
 }
 
 pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {
@@ -202,7 +197,8 @@ pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> R
             result = backend.get_request(target.owner, listing.id).await;
         }
     }
-    target.render_snapshot(&state, result?).await
+    let (snapshot, _permit) = state.admit_snapshot(target.owner, result?, estimate_rendering_bytes).await?;
+    target.render_snapshot(&state, snapshot).await
 }
 
 pub async fn delete_request(State(state): SharedState, target: RequestPath) -> Result<Json<Value>, ApiError> {

@@ -15,6 +15,7 @@ use crate::codec::render_reply_message;
 use crate::delivery::output::TokenDecoder;
 use crate::delivery::presentation::RequestView;
 use crate::http::routes::ServerState;
+use crate::memory::{BufferCharge, MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE};
 use crate::parse::Prompt;
 use crate::submission::prepare::encode_prompt;
 
@@ -28,18 +29,26 @@ pub struct PendingConversation {
     pub prompt_token_ids: Vec<u32>,
 }
 
-/// Returns `stream` with the same events. Its end starts the prefill.
+/// Returns `stream` with the same events. Its end starts the prefill, if the budget has room for `conversation` until then.
+/// `parsed_byte_count` is the memory of its messages and tools.
 pub fn prefill_after_reply(
     state: &Arc<ServerState>,
+    account: &MemoryAccount,
     conversation: PendingConversation,
+    parsed_byte_count: usize,
     stream: RequestStream,
 ) -> RequestStream {
-    let (mut job, mut tokens) = (Some((Arc::clone(state), conversation, stream.info.clone())), Vec::new());
+    let byte_count = parsed_byte_count
+        + size_of_val(&conversation.prompt_token_ids[..])
+        + stream.info.presentation.len()
+        + stream.info.output_options_json.len();
+    let Some(charge) = state.get_memory().buffers.charge_optional_bytes(account, byte_count) else { return stream };
+    let (mut job, mut tokens) = (Some((Arc::clone(state), conversation, stream.info.clone(), charge)), Vec::new());
     let events = stream.events.inspect(move |event| match event {
         StreamEvent::Token { token, .. } => tokens.push(Token { id: token.id, logprobs: None, finish: token.finish }),
         StreamEvent::Finished { .. } => {
-            if let Some((state, conversation, info)) = job.take() {
-                tokio::spawn(request_prefill(state, conversation, info, std::mem::take(&mut tokens)));
+            if let Some((state, conversation, info, charge)) = job.take() {
+                tokio::spawn(request_prefill(state, conversation, info, std::mem::take(&mut tokens), charge));
             }
         }
         _ => {}
@@ -53,9 +62,12 @@ async fn request_prefill(
     conversation: PendingConversation,
     info: RequestInfo,
     tokens: Vec<Token>,
+    _charge: BufferCharge,
 ) {
     let Ok(services) = state.get_services() else { return };
     let (owner, id) = (conversation.owner, info.id);
+    let byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * size_of_val(&conversation.prompt_token_ids[..]);
+    let _permit = state.get_memory().work.acquire_bytes(owner, byte_count).await;
     let encode = move |services: &Services| Ok(encode_next_turn(&services.text, conversation, &info, &tokens));
     if let Ok(Some(token_ids)) = state.run_job(false, encode).await {
         let _ = services.backend.prefill_tokens(owner, id, token_ids).await;

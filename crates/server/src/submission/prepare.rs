@@ -15,6 +15,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::delivery::presentation::{ChoicePosition, Presentation, PromptEcho};
 use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
+use crate::memory::estimate_stream_bytes;
 use crate::parse::{CompletionRequest, Endpoint, Prompt};
 use crate::submission::choices::derive_choice_key;
 use crate::submission::compaction::{
@@ -55,6 +56,8 @@ pub struct PreparedCall {
     pub choices: Vec<(RequestId, NewRequest)>,
     /// `Some` for an interactive chat.
     pub conversation: Option<PendingConversation>,
+    /// The memory that the streams of all choices keep.
+    pub stream_byte_count: usize,
 }
 
 #[derive(Clone)]
@@ -166,6 +169,9 @@ impl CompletionRequest {
                 GrammarError::Schema(_) => ("unsupported_schema", endpoint.get_schema_parameter()),
                 GrammarError::ToolSchema(_) => ("unsupported_schema", "tools"),
                 GrammarError::UnknownTool => ("invalid_parameter", "tool_choice"),
+                GrammarError::MemoryLimit { .. } => {
+                    return ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "call_too_large", error.to_string());
+                }
                 GrammarError::CompilerUnavailable(_) => {
                     return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "compiler_unavailable", error.to_string());
                 }
@@ -308,7 +314,9 @@ pub fn prepare_call(
     let create_conversation =
         |prompt| PendingConversation { owner, prompt, prompt_token_ids: choices[0].1.prompt.clone() };
     let conversation = parsed.prompts.pop().filter(has_next_turn).map(create_conversation);
-    Ok(PreparedCall { choices, conversation })
+    let estimate_stream =
+        |(_, request): &(_, NewRequest)| estimate_stream_bytes(&request.presentation, &request.output_options_json);
+    Ok(PreparedCall { stream_byte_count: choices.iter().map(estimate_stream).sum(), choices, conversation })
 }
 
 /// Counts the members of `request` that no small limit bounds.

@@ -18,11 +18,14 @@ use crate::delivery::late_result::{respond_with_result, select_header_delay};
 use crate::delivery::output::Output;
 use crate::delivery::source::OutputSource;
 use crate::delivery::stream::{StreamOptions, respond_with_events};
-use crate::delivery::unsent_results::ResultAccount;
 use crate::error::ApiError;
 use crate::http::body::read_body;
 use crate::http::headers::prefers_async_response;
 use crate::http::routes::{ServerState, SharedState};
+use crate::limits::MAX_SAVED_BYTE_COUNT;
+use crate::memory::{
+    MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE, WorkPermit, estimate_rendering_bytes, estimate_value_bytes,
+};
 use crate::monitoring::trace::CallStart;
 use crate::parse::{CompletionRequest, Delivery, Endpoint, OMITTED_TOOLS_HEADER, parse_request};
 use crate::submission::choices::{join_choices, submit_choices};
@@ -53,7 +56,8 @@ async fn submit_and_respond(
     omitted_tools: &mut Option<HeaderValue>,
 ) -> Result<Response, ApiError> {
     let (start, headers) = (CallStart::new(request.headers()), request.headers().clone());
-    let body = read_body(request, &state.body_budget).await?;
+    let (memory, account) = (state.get_memory(), MemoryAccount::from_headers(&caller, &headers));
+    let body = read_body(request, memory.buffers.create_empty_charge(&account)).await?;
     let (owner, idempotency_key) = (caller.get_owner(&headers)?, get_identifier(&headers, "Idempotency-Key")?);
     state.check_readiness(idempotency_key.is_some())?;
     let is_small = body.is_small();
@@ -82,9 +86,14 @@ async fn submit_and_respond(
     }
     let preparation = async {
         let parsed = parsed?;
-        let history = load_history(&state, owner, &parsed).await?;
-        let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
         let body_byte_count = body.get_bytes().len();
+        // Each choice has a copy of the prompt, and another in transit.
+        let copied_byte_count = (2 * size_of::<u32>() * body_byte_count * choice_count).min(2 * MAX_SAVED_BYTE_COUNT);
+        let work_byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * body_byte_count + copied_byte_count;
+        let History { messages: history, parsed_byte_count, permit } =
+            load_history(&state, owner, &parsed, work_byte_count).await?;
+        let parsed_byte_count = parsed_byte_count + body.estimate_parsed_bytes();
+        let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
         let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
         let submission = Submission {
             endpoint,
@@ -105,34 +114,46 @@ async fn submit_and_respond(
         };
         let prepare = move |services: &_| {
             let _body = body;
-            prepare_call(services, submission, CompletionRequest { is_background, ..parsed })
+            let call = prepare_call(services, submission, CompletionRequest { is_background, ..parsed })?;
+            Ok((call, parsed_byte_count, permit))
         };
         if needs_compilation {
-            state.run_grammar_job(owner, body_byte_count, prepare).await
+            state.run_grammar_job(owner, prepare).await
         } else {
             state.run_job(is_small, prepare).await
         }
     };
-    let (mut streams, conversation) = match (preparation.await, idempotency) {
-        (Ok(PreparedCall { choices, conversation }), _) => (submit_choices(&state, choices).await?, conversation),
+    // `charge` is `None` for a call without `stream`, since the leader's admission covers a new request.
+    let (mut streams, conversation, charge, permit) = match (preparation.await, idempotency) {
+        (Ok((PreparedCall { choices, conversation, stream_byte_count }, parsed_byte_count, permit)), _) => {
+            let charge = is_streamed.then(|| memory.buffers.charge_bytes(&account, stream_byte_count).map(Arc::new));
+            let charge = charge.transpose().map_err(|error| error.into_body_error())?;
+            (submit_choices(&state, choices).await?, conversation.zip(Some(parsed_byte_count)), charge, Some(permit))
+        }
         (Err(error), None) => return Err(error),
         // An earlier attempt may have been saved while the parser, template, limits or previous response still allowed it.
         (Err(error), Some(idempotency)) => {
-            (join_choices(&state, owner, idempotency, choice_count).await?.ok_or(error)?, None)
+            (join_choices(&state, owner, idempotency, choice_count).await?.ok_or(error)?, None, None, None)
         }
     };
-    let (first_info, is_new) = (streams[0].info.clone(), streams[0].is_new);
+    let (first_id, is_new) = (streams[0].info.id, streams[0].is_new);
+    let charge = match charge {
+        Some(charge) => charge,
+        None if is_new => memory.buffers.create_empty_charge(&account).into(),
+        None => memory.charge_streams(&account, &streams).map_err(|error| error.with_position(first_id, -1))?,
+    };
     if !is_new {
-        caller.attribute_resumed_request(&*state.get_services()?.backend, owner, first_info.id).await;
+        caller.attribute_resumed_request(&*state.get_services()?.backend, owner, first_id).await;
     }
-    if let Some(conversation) = conversation.filter(|_| !responds_early) {
-        let stream = prefill_after_reply(&state, conversation, streams.remove(0));
+    let new_info = (is_new && responds_early).then(|| streams[0].info.clone());
+    if let Some((conversation, parsed_byte_count)) = conversation.filter(|_| !responds_early) {
+        let stream = prefill_after_reply(&state, &account, conversation, parsed_byte_count, streams.remove(0));
         streams.insert(0, stream);
     }
     let create_source = |stream: RequestStream| {
         // A request that outlives its call keeps a reader, which writes its log line.
         let continues_in_background = responds_early || is_background && stream.is_new;
-        let mut source = OutputSource::new(&state, &caller, start.clone(), stream)?;
+        let mut source = OutputSource::new(&state, &caller, start.clone(), stream, Arc::clone(&charge))?;
         source.continues_in_background = continues_in_background;
         Ok(source)
     };
@@ -140,8 +161,8 @@ async fn submit_and_respond(
     if is_streamed {
         return Ok(respond_with_events(state, sources, StreamOptions::from_headers(&headers)));
     }
-    let account = ResultAccount { key_name: caller.get_key_name(), owner };
     if !responds_early {
+        drop(permit);
         let (header_delay, keep_alive_interval) = (
             select_header_delay(&headers, state.max_header_delay).saturating_sub(start.get_elapsed_time()),
             state.keep_alive_interval,
@@ -154,20 +175,20 @@ async fn submit_and_respond(
                 extract_summary(&outputs[0])?;
             }
             let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
-            state.render_output(account, first_info.id, token_count, move |_| Ok(render_result(&outputs))).await
+            state.render_output(account, first_id, token_count, move |_| Ok(render_result(&outputs))).await
         };
-        return respond_with_result(endpoint, first_info.id, header_delay, keep_alive_interval, result).await;
+        return respond_with_result(endpoint, first_id, header_delay, keep_alive_interval, result).await;
     }
-    let snapshot = match is_new {
-        true => RequestSnapshot {
-            info: first_info,
+    let snapshot = match new_info {
+        Some(info) => RequestSnapshot {
+            info,
             status: RequestStatus::Running,
             token_count: 0,
             tokens: Vec::new(),
             cached_token_count: 0,
             may_have_lost_tokens: false,
         },
-        false => state.get_services()?.backend.run_in_background(owner, first_info.id).await?,
+        None => state.get_services()?.backend.run_in_background(owner, first_id).await?,
     };
     match is_accepted {
         true => {
@@ -177,22 +198,38 @@ async fn submit_and_respond(
     }
 }
 
-/// Returns the conversation of `previous_response_id` with its reply, or no messages.
+pub struct History {
+    pub messages: Vec<Value>,
+    /// The memory of `messages`.
+    pub parsed_byte_count: usize,
+    /// For tokenizing the whole call.
+    pub permit: WorkPermit,
+}
+
+/// Returns the conversation of `previous_response_id` with its reply, or no messages. It first waits for the memory to
+/// tokenize those, plus `work_byte_count`.
 pub async fn load_history(
     state: &Arc<ServerState>,
     owner: Owner,
     request: &CompletionRequest,
-) -> Result<Vec<Value>, ApiError> {
+    work_byte_count: usize,
+) -> Result<History, ApiError> {
     let Some(id) = request.responses_parameters.as_ref().and_then(|parameters| parameters.previous_id) else {
-        return Ok(Vec::new());
+        let permit = state.get_memory().work.acquire_bytes(owner, work_byte_count).await;
+        return Ok(History { messages: Vec::new(), parsed_byte_count: 0, permit });
     };
     let create_error =
         |code, message: &str| ApiError::invalid_body(code, message.into()).with_parameter("previous_response_id");
     let not_found = create_error("previous_response_not_found", "no stored response has this ID; it may have expired");
-    let snapshot = match state.get_services()?.backend.get_request(owner, id).await {
-        Err(RequestError::NotFound) => return Err(not_found),
+    let estimate_bytes = |snapshot: &RequestSnapshot| {
+        let tokenizer_byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * snapshot.info.presentation.len();
+        work_byte_count + tokenizer_byte_count + estimate_rendering_bytes(snapshot)
+    };
+    let (snapshot, permit) = match state.load_snapshot(owner, id, estimate_bytes).await {
+        Err(error) if error.code == RequestError::NotFound.get_code() => return Err(not_found),
         result => result?,
     };
+    let parsed_byte_count = snapshot.info.presentation.len() + estimate_value_bytes(&snapshot.info.presentation);
     if snapshot.status.is_generating() {
         return Err(create_error("invalid_parameter", "the previous response is still in progress"));
     }
@@ -210,5 +247,5 @@ pub async fn load_history(
         messages.push(reply);
         Ok(messages)
     };
-    state.run_job(false, read_history).await
+    Ok(History { messages: state.run_job(false, read_history).await?, parsed_byte_count, permit })
 }

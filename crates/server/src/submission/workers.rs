@@ -4,17 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
-use axum::http::StatusCode;
 use caldera_requests::Owner;
 use caldera_system::lower_thread_priority;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::sync::{Mutex, oneshot};
 
 use crate::error::ApiError;
-use crate::limits::MAX_BUFFERED_BYTE_COUNT;
-
-/// The bodies of queued jobs count against the node's budget, so one owner may queue only a part of it.
-const MAX_OWNER_BYTE_COUNT: usize = MAX_BUFFERED_BYTE_COUNT / 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -62,12 +57,7 @@ impl WorkerPool {
 /// A pool in which each owner has at most one job at a time, so that owners take turns however many jobs they queue.
 pub struct FairWorkerPool {
     workers: WorkerPool,
-    owner_queues: Mutex<BTreeMap<[u8; 32], Weak<OwnerQueue>>>,
-}
-
-struct OwnerQueue {
-    lock: Arc<Mutex<()>>,
-    free_bytes: Semaphore,
+    owner_queues: Mutex<BTreeMap<[u8; 32], Weak<Mutex<()>>>>,
 }
 
 impl FairWorkerPool {
@@ -78,21 +68,14 @@ impl FairWorkerPool {
     pub async fn run_job<T: Send + 'static>(
         &self,
         owner: Owner,
-        body_byte_count: usize,
         job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let mut owner_queues = self.owner_queues.lock().await;
         owner_queues.retain(|_, lock| lock.strong_count() > 0);
-        let create_queue =
-            || Arc::new(OwnerQueue { lock: Arc::default(), free_bytes: Semaphore::new(MAX_OWNER_BYTE_COUNT) });
-        let queue = owner_queues.get(&owner.0).and_then(Weak::upgrade).unwrap_or_else(create_queue);
+        let queue = owner_queues.get(&owner.0).and_then(Weak::upgrade).unwrap_or_default();
         owner_queues.insert(owner.0, Arc::downgrade(&queue));
         drop(owner_queues);
-        let _permit = queue.free_bytes.try_acquire_many(body_byte_count as u32).map_err(|_| {
-            let message = "too many large requests of this owner wait for the compilation of their schemas";
-            ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too_many_bodies", message)
-        })?;
-        let guard = (Arc::clone(&queue.lock).lock_owned().await, Arc::clone(&queue));
+        let guard = queue.lock_owned().await;
         // The job holds the guard, since it continues after its client has left.
         let guarded_job = move || {
             let _guard = guard;
@@ -124,23 +107,10 @@ mod tests {
         for _ in 0..3 {
             let (sender, receiver) = std::sync::mpsc::channel::<()>();
             senders.push(sender);
-            let job = pool.run_job(Owner([0; 32]), 1, move || Ok(receiver.recv()));
+            let job = pool.run_job(Owner([0; 32]), move || Ok(receiver.recv()));
             assert!(timeout(Duration::from_millis(50), job).await.is_err());
         }
-        assert_eq!(
-            timeout(Duration::from_secs(30), pool.run_job(Owner([1; 32]), 1, || Ok(7))).await.unwrap().unwrap(),
-            7
-        );
-    }
-
-    #[tokio::test]
-    async fn an_owner_queues_only_a_part_of_the_body_budget() {
-        let pool = FairWorkerPool::new(WorkerPool::new("test", 2, Priority::Normal).unwrap());
-        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
-        let mut job = Box::pin(pool.run_job(Owner([0; 32]), MAX_OWNER_BYTE_COUNT, move || Ok(receiver.recv())));
-        assert!(timeout(Duration::from_millis(50), &mut job).await.is_err());
-        let result = timeout(Duration::from_secs(30), pool.run_job(Owner([0; 32]), 1, || Ok(()))).await;
-        assert_eq!(result.unwrap().unwrap_err().code, "too_many_bodies");
+        assert_eq!(timeout(Duration::from_secs(30), pool.run_job(Owner([1; 32]), || Ok(7))).await.unwrap().unwrap(), 7);
     }
 
     #[cfg(target_os = "linux")]

@@ -1,0 +1,136 @@
+//! Large or concurrent calls within the limits of the API, on nodes with a tight `memory_limit`.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use caldera_cluster::ByteSize;
+use reqwest::blocking::{RequestBuilder, Response};
+use serde_json::{Value, json};
+
+use crate::faults::SLOW_LINKS;
+use crate::memory::read_peak_memory;
+use crate::site::*;
+
+const MEMORY_LIMIT: ByteSize = ByteSize::mib(240);
+const RESPONSES_PATH: &str = "/v1/responses";
+
+fn start_site(node_count: usize, settings: &str) -> Site {
+    Site::start(node_count, "mesh", &format!("memory_limit = {}\nkv_disk = 0\n{settings}", MEMORY_LIMIT.0))
+}
+
+fn assert_peak_within_limit(site: &Site) {
+    let peak = read_peak_memory(site, 0);
+    println!("the peak is {peak}");
+    assert!(peak <= MEMORY_LIMIT, "the node used {peak} of {MEMORY_LIMIT}");
+}
+
+fn build_post(site: &Site, path: &str, body: &Value) -> RequestBuilder {
+    site.http.post(site.get_url(0, path)).json(body)
+}
+
+fn fetch_json(request: RequestBuilder) -> Value {
+    request.send().unwrap().error_for_status().unwrap().json().unwrap()
+}
+
+/// Returns the statuses of `requests`, each of which has its own thread and may wait for all others.
+fn send_concurrently(requests: impl Iterator<Item = RequestBuilder>) -> Vec<u16> {
+    let send_request = |request: RequestBuilder| {
+        std::thread::spawn(|| request.timeout(10 * TIMEOUT).send().unwrap().status().as_u16())
+    };
+    Vec::from_iter(requests.map(send_request)).into_iter().map(|thread| thread.join().unwrap()).collect()
+}
+
+/// Returns the path of a new response whose settings have `byte_count`.
+fn save_large_response(site: &Site, byte_count: usize) -> String {
+    let format = json!({"type": "text", "description": "d".repeat(byte_count)});
+    let body = json!({"input": "Hello", "max_output_tokens": 1, "text": {"format": format}});
+    format!("{RESPONSES_PATH}/{}", fetch_json(build_post(site, RESPONSES_PATH, &body))["id"].as_str().unwrap())
+}
+
+#[test]
+fn unread_streams_are_refused_before_the_memory_limit() {
+    let site = start_site(1, "");
+    let path = save_large_response(&site, 4 << 20) + "?stream=true";
+    let responses = Vec::from_iter((0..40).map(|_| site.send_get(0, &path).unwrap()));
+    assert_peak_within_limit(&site);
+    assert_eq!([&responses[0], &responses[39]].map(Response::status), [200, 503]);
+    drop(responses);
+    wait_until(TIMEOUT, "the closed streams release their memory", || site.send_get(0, &path).unwrap().status() == 200);
+}
+
+#[test]
+fn open_chats_keep_their_bodies_only_within_the_memory_limit() {
+    let site = start_site(2, SLOW_LINKS);
+    let message = json!({"role": "user", "content": "Hello", "metadata": {"attachment": "x".repeat(2 << 20)}});
+    let body = json!({"messages": [message], "stream": true, "ignore_eos": true}).to_string();
+    let open_chat = |_| {
+        let request = site.http.post(site.get_url(0, "/v1/chat/completions")).header("idempotency-key", "draft");
+        request
+            .header("content-type", "application/json")
+            .body(body.clone())
+            .send()
+            .unwrap()
+            .error_for_status()
+            .unwrap()
+    };
+    let _responses = Vec::from_iter((0..120).map(open_chat));
+    assert_peak_within_limit(&site);
+}
+
+#[test]
+fn concurrent_follow_ups_wait_for_the_memory_of_their_conversation() {
+    let site = start_site(1, "");
+    let input = json!([
+        {"role": "user", "content": "Question"},
+        {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "r".repeat(4 << 20)}]},
+        {"role": "assistant", "content": "Answer"},
+        {"role": "user", "content": "Next question"},
+    ]);
+    let id =
+        fetch_json(build_post(&site, RESPONSES_PATH, &json!({"input": input, "max_output_tokens": 1})))["id"].take();
+    let body = json!({"input": "Why?", "previous_response_id": id, "max_output_tokens": 1, "store": false});
+    let paths = [RESPONSES_PATH, "/v1/responses/input_tokens"].repeat(30);
+    assert_eq!(send_concurrently(paths.iter().map(|path| build_post(&site, path, &body))), [200; 60]);
+    assert_peak_within_limit(&site);
+}
+
+#[test]
+fn text_or_schema_that_exceeds_the_memory_limit_is_refused() {
+    let site = start_site(1, "");
+    let build_tokenization = |count| build_post(&site, "/tokenize", &json!({"prompt": "a b ".repeat(count)}));
+    let build_chat = |value_count: u64| {
+        let values =
+            Vec::from_iter((0..value_count).map(|index| format!("{:x}", index.wrapping_mul(0x9E37_79B9_7F4A_7C15))));
+        let format = json!({"type": "json_schema", "json_schema": {"name": "reply", "schema": {"enum": values}}});
+        let body =
+            json!({"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1, "response_format": format});
+        build_post(&site, "/v1/chat/completions", &body)
+    };
+    for request in [build_tokenization(2 << 20), build_chat(50_000)] {
+        let response = request.send().unwrap();
+        assert_peak_within_limit(&site);
+        assert_eq!(response.status(), 413);
+        assert!(response.text().unwrap().contains("memory_limit"));
+    }
+    assert_eq!(send_concurrently([build_tokenization(60_000), build_chat(1000)].into_iter()), [200; 2]);
+}
+
+#[test]
+fn stalled_uploads_of_one_owner_leave_memory_for_the_documents_of_another() {
+    for settings in [String::new(), format!("memory_limit = {}", MEMORY_LIMIT.0)] {
+        let site = Site::start(1, "mesh", &settings);
+        let [uploader_key, other_key] = ["uploader", "other"].map(|name| create_key(&site, 0, name));
+        let (address, bytes) = (site.load_config(0).nodes[0].api, vec![b' '; (16 << 20) - 1]);
+        let start_upload = |_| {
+            let mut socket = TcpStream::connect(address).unwrap();
+            let headers =
+                format!("Host: {address}\r\nAuthorization: Bearer {uploader_key}\r\nContent-Length: {}", 16 << 20);
+            write!(socket, "POST /v1/completions HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+            socket.write_all(&bytes).unwrap();
+            socket
+        };
+        let _sockets = Vec::from_iter((0..17).map(start_upload));
+        let request = build_post(&site, "/tokenize", &json!({"prompt": "a b ".repeat(50_000)}));
+        assert_eq!(request.bearer_auth(other_key).send().unwrap().status(), 200);
+    }
+}

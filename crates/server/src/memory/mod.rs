@@ -1,0 +1,139 @@
+//! Keeps the calls of all clients within the memory that the node has planned for them.
+//!
+//! What a client can hold for as long as it likes is charged to `BufferBudget`, which refuses. What the server releases at
+//! its own pace is charged to `WorkBudget`, which waits. The factors are measured in journal/bug-calls-exceed-memory-limit.md.
+
+mod buffers;
+mod work;
+
+use std::sync::Arc;
+
+use axum::http::HeaderMap;
+use caldera_requests::{CallMemoryLimits, Owner, RequestId, RequestSnapshot, RequestStream};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
+
+pub use self::buffers::{BufferBudget, BufferCharge};
+pub use self::work::{WorkBudget, WorkPermit};
+use crate::access::Caller;
+use crate::error::ApiError;
+use crate::http::routes::ServerState;
+
+/// The peak of the tokenizer, for text that has one token per byte.
+pub const TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE: usize = 48;
+const PARSED_VALUE_BYTE_COUNT: usize = 100;
+/// A snapshot, its parsed form, the result's JSON values, and their encoding.
+const SNAPSHOT_COPY_COUNT: usize = 5;
+/// Of a decoded and rendered token, and of each of its alternatives.
+const RENDERED_TOKEN_BYTE_COUNT: usize = 256;
+/// A stream keeps the saved settings, and up to three events that repeat them.
+const STREAM_COPY_COUNT: usize = 4;
+/// Bounds the snapshots that are loaded before their size is known.
+const SNAPSHOT_SLOT_COUNT: usize = 16;
+/// Prose has 4 to 5 bytes per token, so a node with any limit tokenizes a whole context.
+const MIN_TEXT_BYTE_COUNT_PER_TOKEN: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct MemoryAccount {
+    pub key_name: String,
+    pub owner_hash: [u8; 32],
+}
+
+impl MemoryAccount {
+    pub fn new(caller: &Caller, owner: Owner) -> Self {
+        Self { key_name: caller.get_key_name(), owner_hash: owner.0 }
+    }
+
+    /// The calls of a gateway that name no user share one account.
+    pub fn from_headers(caller: &Caller, headers: &HeaderMap) -> Self {
+        Self::new(caller, caller.get_owner(headers).unwrap_or(Owner([0; 32])))
+    }
+}
+
+pub struct CallMemory {
+    pub limits: CallMemoryLimits,
+    pub buffers: Arc<BufferBudget>,
+    pub work: WorkBudget,
+    snapshot_slots: Semaphore,
+}
+
+impl CallMemory {
+    pub fn new(limits: CallMemoryLimits) -> Self {
+        let (buffers, work) = (BufferBudget::new(limits.buffer_byte_count), WorkBudget::new(limits.work_byte_count));
+        Self { limits, buffers, work, snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT) }
+    }
+
+    /// Returns the size of the largest text that the node tokenizes. Such a call has the whole work budget, and as much again.
+    pub fn compute_text_limit(&self, context_length: usize) -> usize {
+        (2 * self.limits.work_byte_count / TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE)
+            .max(MIN_TEXT_BYTE_COUNT_PER_TOKEN * context_length)
+    }
+
+    /// For `streams` of saved requests, which the caller drops after an error.
+    pub fn charge_streams(
+        &self,
+        account: &MemoryAccount,
+        streams: &[RequestStream],
+    ) -> Result<Arc<BufferCharge>, ApiError> {
+        let estimate_stream = |RequestStream { info, .. }: &RequestStream| {
+            estimate_stream_bytes(&info.presentation, &info.output_options_json)
+        };
+        let charge = self.buffers.charge_bytes(account, streams.iter().map(estimate_stream).sum());
+        charge.map(Arc::new).map_err(|error| error.into_result_error())
+    }
+}
+
+impl ServerState {
+    /// Returns a saved request once the work budget has `estimate_bytes` of it.
+    pub async fn load_snapshot(
+        &self,
+        owner: Owner,
+        id: RequestId,
+        estimate_bytes: impl FnOnce(&RequestSnapshot) -> usize,
+    ) -> Result<(RequestSnapshot, WorkPermit), ApiError> {
+        let slot = self.get_memory().snapshot_slots.acquire().await;
+        let snapshot = self.get_services()?.backend.get_request(owner, id).await?;
+        drop(slot);
+        self.admit_snapshot(owner, snapshot, estimate_bytes).await
+    }
+
+    /// `load_snapshot` for a request that the caller has. After a wait, it returns a newer snapshot.
+    pub async fn admit_snapshot(
+        &self,
+        owner: Owner,
+        snapshot: RequestSnapshot,
+        estimate_bytes: impl FnOnce(&RequestSnapshot) -> usize,
+    ) -> Result<(RequestSnapshot, WorkPermit), ApiError> {
+        let id = snapshot.info.id;
+        let reload = async { Ok(self.get_services()?.backend.get_request(owner, id).await?) };
+        self.get_memory().work.admit_value(owner, snapshot, estimate_bytes, reload).await
+    }
+}
+
+/// Returns an upper bound on what the values of `json` take when it is parsed, apart from their text.
+pub fn estimate_value_bytes(json: &[u8]) -> usize {
+    PARSED_VALUE_BYTE_COUNT * memchr::memchr_iter(b',', json).count()
+}
+
+/// Returns the memory that rendering `snapshot` takes.
+pub fn estimate_rendering_bytes(RequestSnapshot { info, tokens, .. }: &RequestSnapshot) -> usize {
+    let alternative_count: usize =
+        tokens.iter().flat_map(|token| &token.logprobs).map(|value| value.top_logprobs.len()).sum();
+    let text_byte_count = info.presentation.len() + info.output_options_json.len();
+    SNAPSHOT_COPY_COUNT * (text_byte_count + estimate_value_bytes(&info.presentation))
+        + RENDERED_TOKEN_BYTE_COUNT * (tokens.len() + alternative_count)
+}
+
+/// Returns the memory that an open stream of one request keeps, which excludes its stored conversation.
+pub fn estimate_stream_bytes(presentation: &[u8], output_options_json: &str) -> usize {
+    #[derive(Deserialize)]
+    struct StoredConversation<'a> {
+        #[serde(borrow)]
+        history: Option<&'a RawValue>,
+    }
+    let history = serde_json::from_slice(presentation).ok().and_then(|stored: StoredConversation| stored.history);
+    let estimate_json = |json: &[u8]| STREAM_COPY_COUNT * json.len() + estimate_value_bytes(json);
+    estimate_json(presentation) + estimate_json(output_options_json.as_bytes())
+        - history.map_or(0, |json| estimate_json(json.get().as_bytes()))
+}
