@@ -240,7 +240,9 @@ impl ClusterConfig {
     }
 
     pub fn create_group_rules(&self) -> GroupRules {
-        GroupRules::new(self.nodes.len(), &self.list_cable_ranks(), self.get_max_missing_count())
+        let mut rules = GroupRules::new(self.nodes.len(), &self.list_cable_ranks(), self.get_max_missing_count());
+        rules.holds_stores = self.whole_cluster.is_none() || self.is_store();
+        rules
     }
 
     pub fn list_work_shares(&self) -> Vec<usize> {

@@ -165,6 +165,8 @@ pub struct StoreStatus {
     pub is_draining: bool,
     /// A store node whose disk is too full for new requests.
     pub full_node: Option<String>,
+    /// Of the largest group that the store's leader knows.
+    pub kv_token_capacity: Option<usize>,
     /// Why the store refuses the reporting node, or what keeps it from serving.
     #[serde(default)]
     pub problem: Option<String>,
@@ -209,8 +211,11 @@ impl ClusterStatus {
         })
     }
 
-    /// Returns the tokens that the smallest known KV memory holds.
+    /// Returns the tokens that the smallest known KV memory holds, or with several groups those of the largest group.
     pub fn find_kv_token_capacity(&self) -> Option<usize> {
+        if let Some(capacity) = self.store.as_ref().and_then(|store| store.kv_token_capacity) {
+            return Some(capacity);
+        }
         let rank_counts = self.nodes.iter().filter_map(|node| Some(node.statistics.as_ref()?.kv_page_count));
         let page_counts = rank_counts.chain(self.scheduler.as_ref().map(|scheduler| scheduler.kv_page_count));
         page_counts

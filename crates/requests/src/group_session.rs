@@ -24,6 +24,8 @@ pub struct GroupDescription {
     pub node_names: Vec<String>,
     /// It is assigned requests only while no other group can compute them.
     pub is_draining: bool,
+    /// The groups in its cluster file.
+    pub group_count: usize,
 }
 
 /// What the store's leader tells every node. It is empty if the store shares the epochs of a single group.
@@ -33,6 +35,8 @@ pub struct ClusterMembers {
     pub store_node_names: Vec<String>,
     /// Those that have a session.
     pub groups: Vec<GroupDescription>,
+    /// Of the largest group that has had a session in this epoch.
+    pub kv_token_capacity: Option<usize>,
 }
 
 /// From the store's leader.
@@ -66,7 +70,14 @@ pub(crate) enum GroupCommand {
 /// From a group's leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum GroupReport {
-    Opened { group: GroupDescription, fingerprint: Fingerprint, limits: GroupLimits, cached_ids: Vec<RequestId> },
+    Opened {
+        group: GroupDescription,
+        fingerprint: Fingerprint,
+        limits: GroupLimits,
+        cached_ids: Vec<RequestId>,
+        /// The assignments with which its previous session ended.
+        previous_ids: Vec<RequestId>,
+    },
     Events(Vec<GenerationEvent>),
     Synced,
     Draining(bool),
@@ -145,19 +156,30 @@ pub(crate) struct GroupWorker {
     cached_ids: BTreeSet<RequestId>,
     /// By the scheduler's ID. Two leaders can use the same assignment ID, and events can follow a cancellation.
     assignment_ids: BTreeMap<GenerationId, GenerationId>,
-    /// The inverse of `assignment_ids`.
-    generation_ids: BTreeMap<GenerationId, GenerationId>,
+    /// The inverse of `assignment_ids`, with the request of each.
+    generation_ids: BTreeMap<GenerationId, (GenerationId, RequestId)>,
+    /// See `GroupReport::Opened`. They are kept until a session becomes ready.
+    previous_ids: Vec<RequestId>,
     last_generation_id: GenerationId,
 }
 
 impl GroupWorker {
     pub fn new(settings: Arc<ServiceSettings>, scheduler: SchedulerHandle, description: GroupDescription) -> Self {
-        let (cached_ids, assignment_ids, generation_ids) = Default::default();
-        Self { settings, scheduler, description, cached_ids, assignment_ids, generation_ids, last_generation_id: 0 }
+        let (cached_ids, assignment_ids, generation_ids, previous_ids) = Default::default();
+        Self {
+            settings,
+            scheduler,
+            description,
+            cached_ids,
+            assignment_ids,
+            generation_ids,
+            previous_ids,
+            last_generation_id: 0,
+        }
     }
 
     pub fn end_session(&mut self) {
-        self.generation_ids.clear();
+        self.previous_ids.extend(std::mem::take(&mut self.generation_ids).into_values().map(|(_, id)| id));
         std::mem::take(&mut self.assignment_ids).into_keys().for_each(|id| self.scheduler.cancel(id));
     }
 
@@ -172,6 +194,7 @@ impl GroupWorker {
                     fingerprint: self.settings.fingerprint,
                     limits: *self.scheduler.get_limits(),
                     cached_ids: self.cached_ids.iter().copied().collect(),
+                    previous_ids: self.previous_ids.clone(),
                 });
             }
             GroupCommand::Sync => return Some(GroupReport::Synced),
@@ -180,14 +203,17 @@ impl GroupWorker {
                 self.last_generation_id += 1;
                 let assignment_id = std::mem::replace(id, self.last_generation_id);
                 self.assignment_ids.extend(has_events.then_some((*id, assignment_id)));
-                self.generation_ids.extend(has_events.then_some((assignment_id, *id)));
+                self.generation_ids.extend(has_events.then_some((assignment_id, (*id, *request_id))));
             }
-            GroupCommand::PermitStart(id) => *id = *self.generation_ids.get(id)?,
+            GroupCommand::PermitStart(id) => *id = self.generation_ids.get(id)?.0,
             GroupCommand::Cancel(id) => {
-                *id = self.generation_ids.remove(id)?;
+                *id = self.generation_ids.remove(id)?.0;
                 self.assignment_ids.remove(id);
             }
-            GroupCommand::Purge(ids) => ids.iter().for_each(|id| _ = self.cached_ids.remove(id)),
+            GroupCommand::Purge(ids) => {
+                self.previous_ids.clear();
+                ids.iter().for_each(|id| _ = self.cached_ids.remove(id));
+            }
         }
         command.apply_to_scheduler(&self.scheduler, &self.settings);
         None

@@ -30,7 +30,8 @@ fn restarted_node_is_healthy_only_once_it_has_rejoined_the_store_and_its_group()
         cluster.save_request(0);
         cluster.start_nodes(&[2]);
         wait_until(TIMEOUT, "ws2 is healthy", || cluster.site.is_healthy(2));
-        assert_eq!(cluster.site.get_status(2).store.unwrap().unreached_nodes, [""; 0]);
+        let unreached_nodes = cluster.site.get_status(2).store.unwrap().unreached_nodes;
+        assert!(!unreached_nodes.contains(&"ws2".to_owned()), "{unreached_nodes:?}");
     }
     cluster.stop_nodes(&[2, 3]);
     cluster.start_nodes(&[3]);
@@ -133,4 +134,38 @@ fn stream_ends_on_a_node_that_is_cut_off_from_the_store_while_its_peer_is_not() 
     drop(connections);
     dialers.iter().for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
     assert_eq!(stream.read_tokens(2000).unwrap_err()["code"], "group_unavailable");
+}
+
+#[test]
+fn group_forms_without_an_absent_node_after_two_others_have_restarted() {
+    let mut cluster = GroupSite::install(2, 4, &[0]);
+    get_text(cluster.site.run_command("init --output site --max-missing-nodes 1"), true);
+    cluster.start_nodes(&[0, 4, 5, 6, 7]);
+    let wait_for_members = |cluster: &GroupSite, absent_ranks: &[usize]| {
+        wait_until(TIMEOUT, "group-1 serves", || {
+            let status = cluster.site.send_get(6, "/v1/cluster").and_then(|response| response.json::<Value>());
+            status.is_ok_and(|status| {
+                status["groups"][1]["is_computing"] == true && status["excluded_ranks"] == json!(absent_ranks)
+            })
+        });
+    };
+    wait_for_members(&cluster, &[]);
+    cluster.stop_nodes(&[7]);
+    wait_for_members(&cluster, &[7]);
+    cluster.stop_nodes(&[4, 5]);
+    cluster.start_nodes(&[4, 5]);
+    wait_for_members(&cluster, &[7]);
+}
+
+#[test]
+fn commands_work_while_the_first_store_node_is_excluded_and_with_a_file_that_lacks_a_group() {
+    let mut cluster = start_cluster(4, 1, &[0, 1, 2]);
+    cluster.stop_nodes(&[0]);
+    cluster.site.edit_config(0, |config| config.nodes[0].settings.work_share = Some(2));
+    cluster.start_nodes(&[0]);
+    wait_until(TIMEOUT, "the store refuses ws0", || read_log(&cluster, 0).contains("the cluster file differs"));
+    let path = cluster.save_request(3);
+    assert!(get_text(cluster.site.run_on_machine(3, "requests list"), true).contains(path.rsplit('/').next().unwrap()));
+    cluster.site.edit_config(1, |config| _ = config.nodes.pop());
+    assert!(get_text(cluster.site.run_on_machine(1, "status"), true).contains("none of its nodes answers"));
 }

@@ -17,6 +17,8 @@ pub struct GroupRules {
     /// By node, the nodes to which it has a cable.
     neighbors: Vec<NodeSet>,
     pub store_quorum: StoreQuorum,
+    /// False for one of several groups. It holds only what can be recomputed, so every process is caught up.
+    pub holds_stores: bool,
 }
 
 /// Why a member list cannot form an epoch.
@@ -56,7 +58,11 @@ impl GroupRules {
             neighbors[a].insert(b);
             neighbors[b].insert(a);
         }
-        Self { neighbors, store_quorum: StoreQuorum { nodes: NodeSet::from_count(node_count), max_missing_count } }
+        Self {
+            neighbors,
+            store_quorum: StoreQuorum { nodes: NodeSet::from_count(node_count), max_missing_count },
+            holds_stores: true,
+        }
     }
 
     pub fn get_all_nodes(&self) -> NodeSet {

@@ -537,7 +537,10 @@ impl Formation {
     }
 
     fn is_peer_superseded(&self, peer: NodeId) -> bool {
-        self.get_announcement(peer).is_some_and(|announcement| self.known_processes.is_superseded(peer, announcement))
+        self.rules.holds_stores
+            && self
+                .get_announcement(peer)
+                .is_some_and(|announcement| self.known_processes.is_superseded(peer, announcement))
     }
 
     fn find_connected_peers(&self, now_ns: u64) -> NodeSet {

@@ -23,7 +23,7 @@ use super::wire::{NodeReport, Purpose, read_message};
 use crate::config::ClusterConfig;
 use crate::formation::{ChannelId, Waiver};
 use crate::resources::{get_available_disk, get_available_memory, get_core_count};
-use crate::status::ClusterStatus;
+use crate::status::{ClusterStatus, GroupState};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each cable of the node.
@@ -145,7 +145,7 @@ impl OperatorClient {
 
     /// Returns the affected requests, without their labels. It needs a serving group.
     pub async fn apply_request_action(&self, action: RequestAction, filter: &RequestFilter) -> Result<ActionResult> {
-        let rank = self.config.get_rank(&self.get_any_status().await?.reporting_node)?;
+        let rank = self.find_serving_rank().await?;
         let mut stream = self.connect_to_node(rank, Purpose::SavedRequests).await?;
         let listings = send_query(&mut stream, &(action, filter)).await?;
         Ok(ActionResult { listings, absent_node_names: read_message(&mut stream).await? })
@@ -153,8 +153,27 @@ impl OperatorClient {
 
     /// It needs a serving group.
     pub async fn list_usage(&self, filter: &UsageFilter) -> Result<Vec<Usage>> {
-        let rank = self.config.get_rank(&self.get_any_status().await?.reporting_node)?;
+        let rank = self.find_serving_rank().await?;
         send_query(&mut self.connect_to_node(rank, Purpose::Usage).await?, filter).await
+    }
+
+    /// Prefers this machine's node. If no node serves, it returns one that answers, whose refusal names the cause.
+    async fn find_serving_rank(&self) -> Result<usize> {
+        let first_status = self.get_any_status().await?;
+        let first_rank = self.config.get_rank(&first_status.reporting_node)?;
+        if first_status.state != GroupState::Forming {
+            return Ok(first_rank);
+        }
+        let check_rank = async |rank| {
+            self.get_status(rank)
+                .await
+                .ok()
+                .filter(|status| status.state != GroupState::Forming)
+                .map(|_| rank)
+                .ok_or(())
+        };
+        let checks = (0..self.config.nodes.len()).map(|rank| Box::pin(check_rank(rank)));
+        Ok(futures_util::future::select_ok(checks).await.map_or(first_rank, |(rank, _)| rank))
     }
 
     async fn send_request<T: DeserializeOwned>(

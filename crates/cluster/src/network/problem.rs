@@ -174,7 +174,9 @@ impl Membership {
 
     fn describe_failover_command(&self, absent_nodes: NodeSet) -> String {
         let options = absent_nodes.iter().map(|node| format!(" --without {}", self.config.nodes[node].name));
-        format!("caldera failover{}", options.collect::<String>())
+        let is_group = !self.config.create_group_rules().holds_stores;
+        let group_option = is_group.then(|| format!(" --group {}", self.config.nodes[0].get_group_name()));
+        format!("caldera failover{}", group_option.into_iter().chain(options).collect::<String>())
     }
 
     fn describe_new_machines(&self, nodes: NodeSet) -> String {

@@ -77,6 +77,9 @@ impl Leader {
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {
+        if self.awaits_any_group() {
+            return self.groups.absences.held_submissions.push(call);
+        }
         let Some(&Idempotency { key_hash, .. }) = call.call.operation.get_idempotency() else {
             return self.create_requests(call);
         };

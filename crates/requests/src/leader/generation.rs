@@ -89,6 +89,8 @@ impl Leader {
         for (may_run, _, id) in changes {
             if !may_run {
                 self.stop_generation(id);
+            } else if self.awaits_previous_group(id) {
+                self.groups.absences.has_waiting_request = true;
             } else if let Ok(session_id) = self.choose_group(&[id], false) {
                 self.start_generation(id, session_id);
             }

@@ -1,11 +1,14 @@
 //! The leader's end of the group sessions, and the choice of a group for each request. See journal/several-groups.md.
 
+mod absence;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use caldera_engine::{GenerationId, Refusal, SchedulerHandle, SchedulerPort, create_scheduler};
 
+use self::absence::Absences;
 use super::entry::Isolation;
 use super::prefix_index::{PrefixIndex, hash_prompt_blocks};
 use super::{Leader, Pending};
@@ -72,12 +75,18 @@ pub(super) struct GroupSessions {
     outbox: Vec<(GroupSessionId, GroupCommand)>,
     /// The start of the epoch, or the latest time at which the set of ready sessions changed.
     changed_at: Duration,
+    pub absences: Absences,
 }
 
 impl GroupSessions {
     pub fn new(local_scheduler: Option<SchedulerHandle>, now: Duration) -> Self {
         let local_session = local_scheduler.map(|scheduler| (LOCAL_SESSION_ID, GroupSession::new(scheduler, None)));
-        Self { sessions: local_session.into_iter().collect(), outbox: Vec::new(), changed_at: now }
+        Self {
+            sessions: local_session.into_iter().collect(),
+            outbox: Vec::new(),
+            changed_at: now,
+            absences: Absences::default(),
+        }
     }
 
     /// Returns `None` while no group can compute.
@@ -85,13 +94,9 @@ impl GroupSessions {
         self.sessions.values().any(|session| session.is_ready).then_some(self.changed_at)
     }
 
-    /// Returns that of the largest group. While there is none, no request counts as too long.
+    /// Returns that of the largest group with a session, or 0. See also `get_absent_kv_capacity`.
     pub fn get_kv_token_capacity(&self) -> usize {
-        self.sessions
-            .values()
-            .map(|session| session.scheduler.get_limits().kv_token_capacity)
-            .max()
-            .unwrap_or(usize::MAX)
+        self.sessions.values().map(|session| session.scheduler.get_limits().kv_token_capacity).max().unwrap_or(0)
     }
 
     /// The generation has left the queue.
@@ -147,14 +152,23 @@ impl Leader {
         report: GroupReport,
     ) -> Result<(), ProtocolError> {
         match (report, self.groups.sessions.get_mut(&session_id)) {
-            (GroupReport::Opened { group, fingerprint, limits, cached_ids }, None)
+            (GroupReport::Opened { group, fingerprint, limits, cached_ids, previous_ids }, None)
                 if fingerprint == self.settings.fingerprint =>
             {
-                let has_same_name =
-                    |session: &GroupSession| session.remote.iter().any(|(other, _)| other.name == group.name);
+                let has_same_name = |session: &GroupSession| session.get_name() == Some(&group.name);
                 if let Some((&previous_id, _)) = self.groups.sessions.iter().find(|(_, session)| has_same_name(session))
                 {
                     self.close_group_session(previous_id);
+                }
+                let absences = &mut self.groups.absences;
+                absences.group_count = group.group_count;
+                absences.kv_token_capacities.insert(group.name.clone(), limits.kv_token_capacity);
+                // A request that has moved meanwhile keeps its new group.
+                for id in previous_ids
+                    .into_iter()
+                    .filter(|id| self.entries.get(id).is_none_or(|entry| entry.generation_id.is_none()))
+                {
+                    absences.previous_groups.entry(id).or_insert_with(|| group.name.clone());
                 }
                 let (scheduler, port) = create_scheduler(limits, drop);
                 self.groups.sessions.insert(session_id, GroupSession::new(scheduler, Some((group, port))));
@@ -182,10 +196,14 @@ impl Leader {
     pub fn close_group_session(&mut self, session_id: GroupSessionId) {
         let Some(session) = self.groups.sessions.remove(&session_id) else { return };
         if session.is_ready {
-            self.groups.changed_at = self.now;
+            (self.groups.changed_at, self.groups.absences.started_at) = (self.now, self.now);
             let assignments = self.generations.values().filter(|assignment| assignment.session_id == session_id);
             let ids = Vec::from_iter(assignments.map(|assignment| assignment.request_id));
             ids.iter().for_each(|&id| self.stop_generation(id));
+            self.groups
+                .absences
+                .previous_groups
+                .extend(ids.iter().filter_map(|&id| Some((id, session.get_name()?.clone()))));
             if self.serving_since.is_some() {
                 self.assess_lost_requests(ids);
             }
@@ -231,6 +249,7 @@ impl Leader {
             self.broadcast_message(&Message::Groups(ClusterMembers {
                 store_node_names: self.node_names.clone(),
                 groups,
+                kv_token_capacity: self.groups.absences.kv_token_capacities.values().copied().max(),
             }));
         }
     }
@@ -299,6 +318,7 @@ impl Leader {
             let kv_token_capacity = session.scheduler.get_limits().kv_token_capacity;
             self.end_shortages(kv_token_capacity);
             self.handle_group_change();
+            self.continue_held_submissions();
         }
     }
 
@@ -324,9 +344,11 @@ impl Leader {
             let entry = &self.entries[&ids[0]];
             let (length, block_hashes) =
                 (entry.body.request.prompt.len() + entry.tokens.len(), hash_prompt_blocks(&entry.body.request));
+            let previous_group = self.groups.absences.previous_groups.get(&entry.id);
             candidates.sort_by_cached_key(|(_, session)| {
                 let cost = session.load + length - session.prefixes.count_cached_tokens(&block_hashes);
-                (session.scheduler.get_limits().check_kv_capacity(length).is_err(), session.is_draining(), cost)
+                let lacks_room = session.scheduler.get_limits().check_kv_capacity(length).is_err();
+                (lacks_room, session.is_draining(), session.get_name() != previous_group, cost)
             });
             let allows_draining = candidates[0].1.is_draining();
             candidates.retain(|(_, session)| allows_draining || !session.is_draining());
@@ -347,6 +369,8 @@ impl Leader {
                 Err(refusal) => first_refusal = first_refusal.or(Some(refusal)),
             }
         }
+        let may_fit_absent_group = |refusal: &mut Refusal| matches!(*refusal, Refusal::KvCapacityExceeded { token_count, .. } if token_count <= self.groups.get_absent_kv_capacity());
+        first_refusal.take_if(may_fit_absent_group);
         Err(first_refusal.map_or(RequestError::Unavailable, RequestError::Refused))
     }
 
@@ -375,6 +399,7 @@ impl Leader {
 
     pub(super) fn assign_generation(&mut self, request_id: RequestId, id: GenerationId, session_id: GroupSessionId) {
         let entry = &self.entries[&request_id];
+        self.groups.absences.previous_groups.remove(&request_id);
         let session = self.groups.sessions.get_mut(&session_id).expect("choose_group returns an open session");
         let mut remaining_prefill_count = entry.body.request.prompt.len();
         if let Some((_, port)) = &session.remote {

@@ -253,7 +253,9 @@ impl Leader {
 
     /// Returns when `handle_timeout` is due.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let is_idle = self.entries.is_empty() && self.delayed_cancellations.is_empty();
+        let is_idle = self.entries.is_empty()
+            && self.delayed_cancellations.is_empty()
+            && self.groups.absences.held_submissions.is_empty();
         let deadline = if is_idle { self.next_expiry_at } else { self.next_backup_at };
         self.serving_since.map(|_| deadline.min(self.token_sync.get_deadline().unwrap_or(deadline)))
     }
@@ -268,6 +270,8 @@ impl Leader {
         self.continue_delayed_cancellations();
         self.advance_trials();
         self.interrupt_overdue_requests();
+        self.assign_waiting_requests();
+        self.continue_held_submissions();
         self.end_streams_without_group();
         self.answer_cancel_calls();
         self.save_tokens_if_due();

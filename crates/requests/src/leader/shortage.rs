@@ -2,12 +2,14 @@
 //!
 //! The memory may return with the next epoch, so a shortage is never a final state. The request waits as it would during
 //! an outage, and then becomes interrupted. Its streams end with the refusal, and a resume continues it once it fits.
-//! A cancellation that has lost tokens to generate again stays pending in the same way, and each formation retries it.
+//! A cancellation that has lost tokens to generate again stays pending in the same way, and each formation or group that
+//! returns retries it.
 
 use caldera_engine::Refusal;
 
 use super::Leader;
 use super::entry::Entry;
+use super::groups::LOCAL_SESSION_ID;
 use crate::api::{RequestError, RequestId};
 use crate::record::Phase;
 
@@ -16,7 +18,8 @@ impl Leader {
     /// the refusal that `entry` keeps from the scheduler.
     pub(super) fn check_kv_capacity(&self, entry: &Entry) -> Option<Refusal> {
         let length = entry.body.request.prompt.len() + entry.tokens.len();
-        let (token_count, kv_token_capacity) = (length + 1, self.groups.get_kv_token_capacity());
+        let token_count = length + 1;
+        let kv_token_capacity = self.groups.get_kv_token_capacity().max(self.groups.get_absent_kv_capacity());
         (token_count > kv_token_capacity)
             .then_some(Refusal::KvCapacityExceeded { token_count, kv_token_capacity })
             .or_else(|| entry.shortage_refusal.clone())
@@ -24,7 +27,10 @@ impl Leader {
 
     /// Returns whether the group lacks the memory for the lost tokens of an interrupted request that is being cancelled.
     pub(super) fn is_cancellation_blocked(&self, entry: &Entry) -> bool {
-        self.is_cancellation_pending(entry) && self.check_kv_capacity(entry).is_some()
+        // One of several groups may return with more memory in this epoch, so `end_shortages` must learn of the request.
+        self.has_group_session(LOCAL_SESSION_ID)
+            && self.is_cancellation_pending(entry)
+            && self.check_kv_capacity(entry).is_some()
     }
 
     /// The scheduler has dropped the request for lack of KV memory.
@@ -35,17 +41,20 @@ impl Leader {
             return self.update_generations();
         }
         let (now, kv_token_capacity) = (self.now, self.groups.get_kv_token_capacity());
-        let grace_period = self.settings.options.grace_period;
+        let (grace_period, absent_capacity) =
+            (self.settings.options.grace_period, self.groups.get_absent_kv_capacity());
         let entry = self.get_entry(id);
         entry.shortage_refusal = Some(refusal);
-        // Only a request that an earlier group has held shows that more memory exists.
-        let had_more_memory = entry.body.request.prompt.len() + entry.tokens.len() > kv_token_capacity;
-        entry.shortage_deadline = Some(if had_more_memory { now.saturating_add(grace_period) } else { now });
+        // A request that an earlier group has held also shows that more memory exists.
+        let length = entry.body.request.prompt.len() + entry.tokens.len();
+        let may_get_more_memory = length > kv_token_capacity || length < absent_capacity;
+        entry.shortage_deadline = Some(if may_get_more_memory { now.saturating_add(grace_period) } else { now });
         self.interrupt_overdue_requests();
     }
 
     /// Does for a group that has started to compute what a new epoch does for a single one.
     pub(super) fn end_shortages(&mut self, kv_token_capacity: usize) {
+        self.delayed_cancellations.append(&mut self.groups.absences.blocked_cancellation_ids);
         for entry in self.entries.values_mut() {
             if entry.body.request.prompt.len() + entry.tokens.len() < kv_token_capacity {
                 (entry.shortage_deadline, entry.shortage_refusal) = (None, None);
@@ -67,6 +76,9 @@ impl Leader {
                 true => Phase::Failed(RequestError::Cancelled),
                 false => Phase::Interrupted { last_delivered_index },
             };
+            if entry.state.is_cancelling && !entry.is_ready_to_cancel() {
+                self.groups.absences.blocked_cancellation_ids.insert(id);
+            }
             self.write_phase(id, phase);
         }
     }

@@ -1,11 +1,13 @@
 //! Random schedules of the production store together with the production workers of three groups.
 
+mod absences;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_engine::{SchedulingPolicy, create_scheduler};
+use caldera_engine::{GroupLimits, SchedulingPolicy, create_scheduler};
 use rand::prelude::*;
 
 use super::create_id;
@@ -39,11 +41,20 @@ struct ComputeGroup {
 }
 
 fn start_group(index: usize, cached_ids: BTreeSet<RequestId>) -> (GroupWorker, ScriptedEngine) {
-    let (handle, port) = create_scheduler(LIMITS, drop);
+    start_group_with_capacity(index, cached_ids, LIMITS.kv_token_capacity)
+}
+
+fn start_group_with_capacity(
+    index: usize,
+    cached_ids: BTreeSet<RequestId>,
+    kv_token_capacity: usize,
+) -> (GroupWorker, ScriptedEngine) {
+    let (handle, port) = create_scheduler(GroupLimits { kv_token_capacity, ..LIMITS }, drop);
     let settings = Arc::new(create_settings(RequestOptions::default(), Default::default()));
-    let description = GroupDescription { name: index.to_string(), ..GroupDescription::default() };
+    let description =
+        GroupDescription { name: index.to_string(), group_count: GROUP_COUNT, ..GroupDescription::default() };
     let (mut worker, mut engine) = (GroupWorker::new(settings, handle, description), ScriptedEngine::new(port));
-    engine.cached_ids = cached_ids;
+    (engine.cached_ids, engine.kv_token_capacity) = (cached_ids, kv_token_capacity);
     worker.handle_events(engine.run_step());
     (worker, engine)
 }

@@ -130,6 +130,7 @@ impl StoreClient {
             name: nodes[0].get_group_name().to_owned(),
             node_names: members.iter().map(|node| nodes[node].name.clone()).collect(),
             is_draining: self.group.is_draining(),
+            group_count: self.cluster.list_group_names().len(),
         };
         let ((link_sender, links), (drain_sender, drain_states)) =
             (mpsc::unbounded_channel(), watch::channel(description.is_draining));
