@@ -17,3 +17,6 @@ every older copy has with other content: the metadata in the database, and the l
 **Tests.** `crates/requests/src/store/tests/stale_files.rs`.
 
 **Cost.** One more scan of the index at start, one more read of an image on its target, and two cached page reads for each commit.
+With 100,000 requests on two nodes, in four alternating runs on an overloaded machine, a start took 1.2 to 1.8 s with 0.7.0 and
+1.6 to 1.8 s with store format 6 in the dev profile. The median of a submission was 6 to 21 ms against 7 to 27 ms, and that of a
+deletion 4 to 20 ms against 5 to 25 ms. The noise exceeds the differences.
