@@ -12,6 +12,10 @@ also moved the scheduler's whole queue.
 **Fix.** A session keeps its load and a count for each owner, the worker has an inverse map, and the scheduler keeps the
 indexes of its spare prefills. Consecutive cancellations share one pass.
 
+**Wrong guess.** That alone left 6 to 22 s after a crash. The leader also scanned all requests for every input, so it fell behind
+the group's steps until the session's keep-alives stopped. It now joins the reports that have arrived, and counts its load
+only during a drain.
+
 **Cost.** None.
 
 **Tests.** `work_of_a_drain_is_not_quadratic_in_the_queue_length` and

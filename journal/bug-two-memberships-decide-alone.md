@@ -11,6 +11,7 @@
 | `doctor` passed that node | It asked one node about the store | It and `status` use those reports |
 | A node with faulty memory led the store | Only its group's epochs stopped | It drains its store membership, and refuses calls |
 | Two processes of a one-node group evicted each other | A session replaced any other of its name | A store node refuses a second incarnation while the first has a connection |
+| An outage of all groups counted as decoding | Only the time without the store counted | So does the time without a group |
 | `CalderaStoreDown` could not fire with API keys | Without the store, every scrape fails | It also fires then |
 
 **Cost.** One field in each report. A node that restarts while another node of its group is down has `/health` 503 until

@@ -142,6 +142,8 @@ pub(crate) struct Clients {
     window_token_count: u32,
     /// `None` while this node serves.
     outage_started_at: Option<Duration>,
+    /// Since when a separate store has served without any group.
+    groups_absent_since: Option<Duration>,
     /// The sum of the outages that have ended.
     past_outage_duration: Duration,
     is_shut_down: bool,
@@ -159,6 +161,7 @@ impl Clients {
             grace_period,
             window_token_count,
             outage_started_at: Some(Duration::ZERO),
+            groups_absent_since: None,
             past_outage_duration: Duration::ZERO,
             is_shut_down: false,
             outbox: Vec::new(),
@@ -180,7 +183,16 @@ impl Clients {
     }
 
     pub fn get_outage_duration(&self, now: Duration) -> Duration {
-        self.past_outage_duration + now.saturating_sub(self.outage_started_at.unwrap_or(now))
+        self.past_outage_duration
+            + now.saturating_sub(self.outage_started_at.or(self.groups_absent_since).unwrap_or(now))
+    }
+
+    /// Makes the time without a computing group count as an outage, although calls reach the store.
+    pub fn set_groups_absent(&mut self, are_absent: bool, now: Duration) {
+        if self.outage_started_at.is_none() {
+            self.past_outage_duration = self.get_outage_duration(now);
+        }
+        self.groups_absent_since = are_absent.then_some(now);
     }
 
     /// Returns when open streams end, unless an epoch starts first.
@@ -319,7 +331,7 @@ impl Clients {
 
     pub fn start_serving(&mut self, now: Duration) {
         self.past_outage_duration = self.get_outage_duration(now);
-        self.outage_started_at = None;
+        (self.outage_started_at, self.groups_absent_since) = (None, self.groups_absent_since.map(|_| now));
         for (&call_id, client) in &mut self.clients {
             if let Some(stream) = client.stream.as_ref().filter(|stream| stream.end.is_none()) {
                 let first_index = (stream.token_ids.len() as u32).saturating_sub(COMPARED_TOKEN_COUNT);
@@ -332,6 +344,7 @@ impl Clients {
 
     /// Fails the calls that have no reply. Open streams wait for the next epoch.
     pub fn stop_serving(&mut self, now: Duration) {
+        self.set_groups_absent(false, now);
         self.outage_started_at.get_or_insert(now);
         self.outbox.clear();
         self.clients.retain(|_, client| !client.is_closed);

@@ -169,3 +169,23 @@ fn commands_work_while_the_first_store_node_is_excluded_and_with_a_file_that_lac
     cluster.site.edit_config(1, |config| _ = config.nodes.pop());
     assert!(get_text(cluster.site.run_on_machine(1, "status"), true).contains("none of its nodes answers"));
 }
+
+#[test]
+fn time_without_a_computing_group_is_an_outage() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    (0..4).for_each(|index| cluster.site.edit_config(index, |config| config.settings.link_latency_us = Some(5000.0)));
+    cluster.start_nodes(&[0, 1]);
+    cluster.site.wait_until_serving();
+    let request = cluster.site.http.post(cluster.site.get_url(0, "/v1/completions"));
+    let request = request.json(&json!({"prompt": [5], "max_tokens": 100, "ignore_eos": true}));
+    let call = std::thread::spawn(|| request.send().unwrap().json::<Value>().unwrap());
+    wait_until(TIMEOUT, "the request is acknowledged", || {
+        cluster.site.send_get(0, "/v1/requests").unwrap().text().unwrap().contains("running")
+    });
+    cluster.stop_nodes(&[1]);
+    wait_until(TIMEOUT, "no group computes", || !cluster.site.get_status(0).groups[0].is_computing);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.start_nodes(&[1]);
+    let reply = call.join().unwrap();
+    assert!(reply["timings"]["outage_ms"].as_f64().unwrap() >= 1000.0, "{reply}");
+}

@@ -160,3 +160,18 @@ fn node_that_had_no_store_does_not_serve_an_empty_one() {
     cluster.wait_for_refusal(1);
     assert_eq!(cluster.get_status_code(1, &path), 503);
 }
+
+#[test]
+#[should_panic(expected = "one group has a majority of the store")]
+fn known_issue_cluster_that_grew_to_three_groups_stops_with_its_first_group() {
+    let site = Site::install(2, "mesh", "");
+    for index in [2, 3] {
+        get_text(
+            site.run_command(&format!("init --output site --group group-{index} --add ws{index}=127.0.0.{index}")),
+            true,
+        );
+    }
+    let store_nodes = ClusterConfig::load(&site.get_path("site")).unwrap().select_store().nodes;
+    let first_group_count = store_nodes.iter().filter(|node| node.get_group_name() == "group-0").count();
+    assert!(2 * first_group_count < store_nodes.len(), "one group has a majority of the store");
+}

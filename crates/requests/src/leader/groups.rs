@@ -209,7 +209,12 @@ impl Leader {
             }
         }
         self.handle_group_change();
-        for correlation_id in session.waiting_writes {
+        self.continue_writes(session.waiting_writes);
+    }
+
+    /// Each of `correlation_ids` is a write whose group has not answered its `Sync`.
+    fn continue_writes(&mut self, correlation_ids: impl IntoIterator<Item = u64>) {
+        for correlation_id in correlation_ids {
             if !self.repeat_admission(correlation_id) {
                 let result = self.handle_store_reply(LEADER_RANK, correlation_id, StoreReply::Done);
                 result.expect("a write stays pending until every group has answered");
@@ -224,6 +229,10 @@ impl Leader {
         if let Some(generation_id) = ids.iter().find_map(|id| self.entries[id].generation_id) {
             self.groups.require_sync(self.generations[&generation_id].session_id);
             return self.groups.send_syncs(correlation_id) > 0;
+        }
+        if !ids.is_empty() && self.awaits_any_group() {
+            self.groups.absences.held_write_ids.push(correlation_id);
+            return true;
         }
         for id in ids {
             let calls = &mut self.get_entry(id).deferred_calls;

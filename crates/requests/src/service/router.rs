@@ -221,7 +221,10 @@ impl CallRouter {
                 return merged.cancel();
             }
             match route.and_then(|route| route.forward_to_sessions(message)) {
-                Some(Message::Groups(groups)) => state.groups = groups,
+                Some(Message::Groups(members)) => {
+                    state.clients.set_groups_absent(members.groups.is_empty(), now);
+                    state.groups = members;
+                }
                 Some(own_message) => state.clients.handle_message(own_message, now),
                 None => {}
             }

@@ -204,7 +204,10 @@ impl EventWriter {
                     self.keep_alive_timer.as_mut().reset(if is_due { Instant::now() } else { self.last_write_time } + interval);
                     if is_due {
                         let is_relayed = matches!(self.state.group.get_node_mode(), NodeMode::Forwarding | NodeMode::Relaying | NodeMode::Departing);
-                        let has_group = is_relayed || self.state.group.is_serving();
+                        let has_group = match self.state.group.get_store_client() {
+                            Some(client) => client.can_continue_streams(),
+                            None => is_relayed || self.state.group.is_serving(),
+                        };
                         break StreamPiece::Comment(if has_group { "keep-alive" } else { "waiting for the group" }.into());
                     }
                 }

@@ -22,8 +22,8 @@ impl StoreClient {
         has_joined_store && has_served && !self.group.is_excluded() && (!self.group.is_serving() || is_in_session())
     }
 
-    /// Returns whether the other groups can continue this node's streams.
-    pub(in crate::network) fn can_continue_streams(&self) -> bool {
+    /// Returns whether any group can continue this node's streams.
+    pub fn can_continue_streams(&self) -> bool {
         self.is_connected() && !self.get_members().groups.is_empty()
     }
 

@@ -33,6 +33,8 @@ pub(in crate::leader) struct Absences {
     pub has_waiting_request: bool,
     /// See `Leader::awaits_any_group`.
     pub held_submissions: Vec<RankCall>,
+    /// Likewise, the correlation IDs of the admissions that were in flight when the last session ended.
+    pub(super) held_write_ids: Vec<u64>,
     /// Cancellations whose lost tokens did not fit. Each group that becomes ready retries them.
     pub blocked_cancellation_ids: BTreeSet<RequestId>,
 }
@@ -70,6 +72,8 @@ impl Leader {
     }
 
     pub(in crate::leader) fn continue_held_submissions(&mut self) {
+        let write_ids = std::mem::take(&mut self.groups.absences.held_write_ids);
+        self.continue_writes(write_ids);
         std::mem::take(&mut self.groups.absences.held_submissions)
             .into_iter()
             .for_each(|call| self.start_submission(call));

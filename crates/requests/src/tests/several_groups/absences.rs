@@ -165,14 +165,18 @@ fn formation_without_a_session_saves_no_release_limit_beyond_the_kv_capacity() {
 fn submission_waits_briefly_for_the_only_group() {
     for (does_group_return, expected_result) in [(true, Ok(())), (false, Err(RequestError::Unavailable))] {
         let mut cluster = Cluster::start_serving();
+        let admitted_call = cluster.store.start_submission(1, create_request(1, 2)).unwrap();
+        cluster.store.deliver_all();
         (0..GROUP_COUNT).for_each(|index| cluster.lose_group(index));
-        let call = cluster.store.start_submission(1, create_request(1, 2)).unwrap();
+        let later_call = cluster.store.start_submission(1, create_request(2, 2)).unwrap();
         cluster.run_steps(4);
         if does_group_return {
             cluster.connect_group(0);
         }
         // 1 s in all.
         cluster.run_steps(36);
-        assert_eq!(cluster.store.poll_reply(call).unwrap().map(drop), expected_result);
+        for call in [admitted_call, later_call] {
+            assert_eq!(cluster.store.poll_reply(call).unwrap().map(drop), expected_result);
+        }
     }
 }
