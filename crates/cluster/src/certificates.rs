@@ -351,9 +351,13 @@ fn create_name_constraints(host_names: &[String]) -> NameConstraints {
         Ok(ip) => GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, if ip.is_ipv4() { 32 } else { 128 })),
         Err(_) => GeneralSubtree::DnsName(name.clone()),
     };
-    // A DNS constraint also permits all subdomains, and a node's name, such as `app`, can be a top-level domain.
-    let unused_domains = names.iter().filter(|name| !name.contains(['.', ':'])).map(|name| format!(".{name}"));
-    let is_unused = |domain: &String| !host_names.iter().any(|name| name.to_ascii_lowercase().ends_with(domain));
+    // A DNS constraint also permits all subdomains, even those of a top-level domain such as `app`.
+    let unused_domains = names.iter().filter(|name| name.parse::<IpAddr>().is_err()).map(|name| format!(".{name}"));
+    // A verifier refuses a wildcard that could match an excluded domain.
+    let overlaps = |name: &str, domain: &str| {
+        name.ends_with(domain) || name.strip_prefix('*').is_some_and(|parent| domain.ends_with(parent))
+    };
+    let is_unused = |domain: &String| !host_names.iter().any(|name| overlaps(&name.to_ascii_lowercase(), domain));
     NameConstraints {
         permitted_subtrees: names.iter().map(create_subtree).collect(),
         excluded_subtrees: unused_domains.filter(is_unused).map(GeneralSubtree::DnsName).collect(),

@@ -5,6 +5,7 @@
 //! A node saves all IDs in its data directory, and accepts a directory that has any of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,7 @@ use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{CertificateUse, read_api_authority_name};
-use crate::config::ClusterConfig;
+use crate::config::{ClusterConfig, NodeConfig};
 use crate::durable_file::{remove_optional_file, replace_file};
 
 pub(crate) const HISTORY_FILE_NAME: &str = "history.toml";
@@ -29,6 +30,8 @@ pub struct InstallationHistory {
     authority_ids: BTreeSet<String>,
     /// By node name. A relative path starts at the bundle.
     data_directories: BTreeMap<String, BTreeSet<PathBuf>>,
+    /// By node name, the addresses at which others have dialed it.
+    control_addresses: BTreeMap<String, BTreeSet<SocketAddr>>,
 }
 
 pub(crate) fn compute_authority_id(certificate_directory: &Path) -> Result<String> {
@@ -88,6 +91,17 @@ impl InstallationHistory {
         Ok(history)
     }
 
+    /// Returns the nodes of `config` with each address in the history beside it, where they may still listen.
+    pub fn list_earlier_nodes(config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
+        let history = Self::load_file(&config.directory)?;
+        let list_variants = |node: &NodeConfig| {
+            let addresses = history.control_addresses.get(&node.name).into_iter().flatten();
+            let earlier_addresses = addresses.filter(|&&address| address != node.control_dial.unwrap_or(node.control));
+            Vec::from_iter(earlier_addresses.map(|&control| NodeConfig { control, control_dial: None, ..node.clone() }))
+        };
+        Ok(config.nodes.iter().flat_map(list_variants).collect())
+    }
+
     pub fn save_file(&self, directory: &Path) -> Result<()> {
         replace_file(&directory.join(HISTORY_FILE_NAME), &toml::to_string(self)?, 0o644)
     }
@@ -107,6 +121,8 @@ impl InstallationHistory {
             if let Ok(previous) = ClusterConfig::load(&bundle)
                 && let Ok(rank) = previous.get_rank(&node.name)
             {
+                let NodeConfig { control, control_dial, .. } = previous.nodes[rank];
+                history.control_addresses.entry(node.name.clone()).or_default().insert(control_dial.unwrap_or(control));
                 let directory = ClusterConfig { directory: PathBuf::new(), ..previous }.get_data_directory(rank);
                 history.data_directories.entry(node.name.clone()).or_default().insert(directory);
             }

@@ -86,7 +86,7 @@ impl SetupSwitcher {
                 if let Some((change, config)) =
                     change.as_deref().zip(change.as_deref().and_then(StagedChange::get_config))
                 {
-                    change.finish_preparation(self.load_setup(config).await);
+                    change.finish_preparation(self.load_setup(change, config).await);
                 }
                 std::future::pending().await
             };
@@ -108,11 +108,12 @@ impl SetupSwitcher {
     }
 
     /// Returns the identity of the new setup.
-    async fn load_setup(&self, config: &ClusterConfig) -> Result<Vec<(String, String)>> {
+    async fn load_setup(&self, change: &StagedChange, config: &ClusterConfig) -> Result<Vec<(String, String)>> {
         *self.lock_prepared() = None;
         let mut prepared = self.start_loading(config.clone(), true).await?;
         if let Some(rank_thread) = &mut prepared.rank_thread {
             rank_thread.wait_for_standby_copies().await?;
+            change.report_new_rank(prepared.setup.plan.rank_options.has_standby_copies);
         }
         let identity = prepared.setup.list_identity();
         *self.lock_prepared() = Some(prepared);

@@ -295,3 +295,121 @@ fn imported_directory_contributes_only_its_requests() {
         assert_eq!(site.send_get(1, &format!("/v1/requests/{id}")).unwrap().status(), 200);
     }
 }
+
+#[test]
+fn change_whose_cables_or_api_address_do_not_work_is_refused() {
+    let site = start_site(2, 0);
+    let original = ClusterConfig::load(&site.get_path("site")).unwrap();
+    // No interface has an address of this range, which is reserved for documentation, so no packet is sent.
+    edit_site_config(&site, |config| {
+        (config.settings.link_latency_us, config.settings.link_gbps) = (None, None);
+        config.cables[0].b.address.set_ip([192, 0, 2, 1].into());
+    });
+    assert_apply(&site, false, "these cables are down: ws0 to ws1");
+    original.save(&original.directory).unwrap();
+    // ws0 listens on the same port.
+    edit_site_config(&site, |config| config.nodes[1].api.set_ip([0, 0, 0, 0].into()));
+    run_init(&site, "");
+    assert_apply(&site, false, "because another program listens on");
+    site.wait_until_serving();
+}
+
+#[test]
+fn failover_lasts_through_a_rotation_and_a_replacement() {
+    let mut site = Site::install(3, "mesh", "standby_copies = true");
+    (0..3).for_each(|index| install_machine(&mut site, index));
+    site.wait_until_serving();
+    wait_until_covered(&site);
+    site.stop_node(2, Signal::KILL);
+    wait_until(TIMEOUT, "the others serve", || site.run_on_machine(0, "failover --without ws2").status.success());
+    for options in ["--rotate", "--replace ws2"] {
+        run_init(&site, options);
+        assert_apply(&site, true, "the group will serve without ws2");
+        wait_until_reduced(&site, 2);
+    }
+    fs::remove_dir_all(site.get_path("data/ws2")).unwrap();
+    install_machine(&mut site, 2);
+    wait_until_full(&site, 2, 3);
+}
+
+#[test]
+fn every_control_port_changes_while_a_machine_is_absent() {
+    let mut site = start_site(3, 1);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let reservation = caldera_cluster::PortReservation::new(0).unwrap();
+    edit_site_config(&site, |config| config.nodes.iter_mut().for_each(|node| node.control.set_port(reservation.port)));
+    run_init(&site, "");
+    assert_apply(&site, true, "serves with configuration 1");
+    site.start_node(2);
+    wait_until_full(&site, 2, 3);
+}
+
+#[test]
+fn drained_node_gets_the_certificates_of_a_rotation_also_after_a_later_change() {
+    let mut site = start_site(4, 1);
+    get_text(site.run_on_machine(0, "drain --node ws3"), true);
+    run_init(&site, "--rotate");
+    assert_apply(&site, true, "load new certificates");
+    wait_until(TIMEOUT, "the others accept ws3", || {
+        site.run_on_machine(0, "drain --node ws3 --cancel").status.success()
+    });
+    wait_until_full(&site, 3, 4);
+
+    // A refused rotation stays staged on ws3, which then misses the rotation and another change.
+    run_init(&site, "--rotate");
+    edit_site_config(&site, |config| config.nodes[0].settings.kernels = Some("unknown".into()));
+    wait_until(TIMEOUT, "ws3 has staged the certificates", || {
+        assert_apply(&site, false, "nothing has changed");
+        fs::read_to_string(site.get_path("data/ws3/configuration")).unwrap().contains("staged_certificates")
+    });
+    wait_until_covered(&site);
+    site.stop_node(3, Signal::KILL);
+    wait_until_reduced(&site, 3);
+    edit_site_config(&site, |config| config.nodes[0].settings.kernels = None);
+    assert_apply(&site, true, "load new certificates");
+    edit_site_config(&site, |config| config.settings.queue_limit = Some(9));
+    assert_apply(&site, true, "settings.queue_limit");
+    site.start_node(3);
+    wait_until_full(&site, 3, 4);
+}
+
+#[test]
+fn stopping_node_finishes_its_stream_during_a_change() {
+    let mut site = start_site(3, 1);
+    let mut stream = site.open_stream(2, 20, 900);
+    stream.read_tokens(5).unwrap();
+    site.send_signal(2, Signal::TERM);
+    wait_until_reduced(&site, 2);
+    edit_site_config(&site, |config| config.settings.queue_limit = Some(9));
+    assert_apply(&site, true, "settings.queue_limit");
+    site.finish_stream(stream);
+    site.verify_outputs();
+}
+
+#[test]
+#[should_panic(expected = "the change ended the stream")]
+fn known_issue_smaller_kv_memory_ends_no_stream() {
+    let mut site = Site::install(2, "mesh", &format!("{SLOW_LINKS}\noutage_grace_s = 5"));
+    (0..2).for_each(|index| install_machine(&mut site, index));
+    site.wait_until_serving();
+    let mut stream = site.open_stream(1, 4000, 20_000);
+    stream.read_tokens(5).unwrap();
+    edit_site_config(&site, |config| config.settings.kv_memory = Some(caldera_cluster::ByteSize::mib(1)));
+    if site.run_command(APPLY_COMMAND).status.success() {
+        stream.read_tokens(20_000).expect("the change ended the stream");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the main thread keeps its core")]
+fn known_issue_applied_service_cores_replace_a_single_core() {
+    let cores = caldera_system::SystemThread::CURRENT.list_allowed_cores();
+    let mut site = Site::install(1, "mesh", &format!("cores = [{}]\nservice_cores = [{}]", cores[0], cores[1]));
+    install_machine(&mut site, 0);
+    site.wait_until_serving();
+    edit_site_config(&site, |config| std::mem::swap(&mut config.settings.cores, &mut config.settings.service_cores));
+    assert_apply(&site, true, "settings.service_cores");
+    let status = fs::read_to_string(format!("/proc/{}/status", site.get_pid(0))).unwrap();
+    assert!(status.contains(&format!("Cpus_allowed_list:\t{}\n", cores[0])), "the main thread keeps its core");
+}

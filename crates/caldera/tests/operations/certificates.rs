@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use caldera_cluster::CertificateUse;
 use reqwest::Certificate;
 use reqwest::blocking::Client;
 use rustix::process::Signal;
@@ -210,4 +211,62 @@ fn changed_address_breaks_no_client_that_uses_a_dns_name() {
         assert_eq!(list_results(&old_authority), [true, true, false]);
         assert_eq!(list_results(&fs::read(site.get_path(AUTHORITY_PATH)).unwrap()), [true; 3]);
     }
+}
+
+#[test]
+fn authority_permits_no_subdomain_of_an_api_name() {
+    let site = Site::install(1, "mesh", "");
+    get_text(site.run_command("init --output site --api-name office.example"), true);
+    let authority = caldera_cluster::Authority::load_or_create(CertificateUse::Api, &site.get_path("site/authority"));
+    let authority_pem = fs::read(site.get_path(AUTHORITY_PATH)).unwrap();
+    let (authority, mut site) = (authority.unwrap(), site);
+    site.edit_config(0, |config| _ = config.api.insert("tls".into(), true.into()));
+    for (name, is_trust_expected) in [("office.example", true), ("mail.office.example", false)] {
+        authority.issue_certificate(&site.get_path("site/bundles/ws0/certificates"), "ws0", &[name.into()]).unwrap();
+        restart_node(&mut site);
+        assert_eq!(is_trusted(&site, &authority_pem, name), is_trust_expected, "{name}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the client refuses the added machine")]
+fn known_issue_client_of_a_shared_ip_address_trusts_an_added_machine() {
+    let mut site = Site::install(1, "mesh", "");
+    let first_ip = site.load_config(0).nodes[0].api.ip().to_string();
+    let shared_ip = format!("{}.100", &first_ip[..first_ip.len() - 2]);
+    fs::remove_dir_all(site.get_path("site/authority")).unwrap();
+    crate::apply::edit_site_config(&site, |config| _ = config.api.insert("tls".into(), true.into()));
+    crate::apply::run_init(&site, &format!("--api-name {shared_ip}"));
+    let authority = Certificate::from_pem(&fs::read(site.get_path(AUTHORITY_PATH)).unwrap()).unwrap();
+    crate::apply::add_machine(&site, 1);
+    // As a floating address does, this one now leads to the added machine.
+    site.edit_config(1, |config| config.nodes[1].api.set_ip(shared_ip.parse().unwrap()));
+    let address = site.load_config(1).nodes[1].api;
+    crate::apply::install_machine(&mut site, 1);
+    wait_until(TIMEOUT, "ws1 listens", || std::net::TcpStream::connect(address).is_ok());
+    let client = Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
+    client.get(format!("https://{address}/health")).send().expect("the client refuses the added machine");
+}
+
+#[test]
+#[should_panic(expected = "doctor does not name the expiry")]
+fn known_issue_doctor_reports_an_expired_api_certificate() {
+    let (site, key) = (install_tls_site(), rcgen::KeyPair::generate().unwrap());
+    let mut parameters = rcgen::CertificateParams::new(["ws0".to_owned()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2000, 1, 1);
+    let paths = CertificateUse::Api.get_paths(&site.get_path("site/bundles/ws0/certificates"), "ws0");
+    fs::write(paths.certificate, parameters.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(paths.key, key.serialize_pem()).unwrap();
+    let text = String::from_utf8(site.run_on_machine(0, "doctor --local").stdout).unwrap();
+    assert!(text.contains("expired"), "doctor does not name the expiry: {text}");
+}
+
+#[test]
+#[should_panic(expected = "a clock at 1970 refuses the certificate")]
+fn known_issue_cluster_certificate_is_valid_from_1970() {
+    let site = Site::install(1, "mesh", "");
+    let pem = fs::read(site.get_path("site/bundles/ws0/certificates/ws0.cluster.crt")).unwrap();
+    let der = <rustls_pki_types::CertificateDer as rustls_pki_types::pem::PemObject>::from_pem_slice(&pem).unwrap();
+    // The start of the validity, as an ASN.1 UTCTime.
+    assert!(der.windows(13).any(|bytes| bytes == b"700101000000Z"), "a clock at 1970 refuses the certificate");
 }

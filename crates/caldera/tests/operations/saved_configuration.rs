@@ -323,3 +323,22 @@ fn added_machines_form_no_empty_group_by_themselves() {
     site.start_node(1);
     wait_until_full(&site, 1, 1);
 }
+
+#[test]
+fn adoption_keeps_an_edit_of_the_model_in_every_file() {
+    let mut site = start_site(3, 1);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let edit_model = |config: &mut ClusterConfig| config.settings.kv_type = Some("k8v8".into());
+    // ws0 has the edit before the change, and ws2 starts with it before it learns of the change.
+    site.edit_config(0, edit_model);
+    edit_site_config(&site, |config| config.settings.peak_sessions = Some(3));
+    assert_apply(&site, true, "serves with configuration 1");
+    (1..3).for_each(|index| site.edit_config(index, edit_model));
+    site.start_node(2);
+    wait_until(TIMEOUT, "ws2 has adopted the change", || site.load_config(2).settings.peak_sessions == Some(3));
+    for index in 0..3 {
+        assert_eq!(site.load_config(index).settings.kv_type.as_deref(), Some("k8v8"), "ws{index}");
+    }
+    restart_nodes(&mut site, 3);
+}

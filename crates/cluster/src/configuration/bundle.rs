@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::certificate_files::CertificateFiles;
-use super::differences::{keep_local_settings, list_differences};
+use super::differences::{keep_local_settings, keep_own_model, list_differences};
 use super::resolution::format_applied_header;
 use super::saved::SavedConfiguration;
 use crate::certificates::CertificateUse;
@@ -156,7 +156,7 @@ impl SavedConfiguration {
             return Ok(());
         }
         let previous = self.clone();
-        for result in [self.install_certificates(file, rank), self.install_cluster_file(file)] {
+        for result in [self.install_certificates(file, rank), self.install_cluster_file(file, rank)] {
             result.unwrap_or_else(|error| {
                 tracing::warn!("the bundle keeps files from before `caldera apply`: {error:#}")
             });
@@ -195,13 +195,15 @@ impl SavedConfiguration {
     }
 
     /// A file that already has the configuration keeps its comments.
-    fn install_cluster_file(&mut self, file: &ClusterConfig) -> Result<()> {
+    fn install_cluster_file(&mut self, file: &ClusterConfig, rank: usize) -> Result<()> {
         if self.is_file_current {
             return Ok(());
         }
         let path = file.find_file_path().canonicalize()?;
         let installed = ClusterConfig::load(&path)?;
         let config = keep_local_settings(self.parse_applied_config()?, &installed);
+        // The operator may have changed the model for the next start.
+        let config = keep_own_model(config, &installed, &file.nodes[rank].name);
         let differences = list_differences(&installed, &config)?;
         if !differences.is_empty() {
             let text = format!("{}\n{}", format_applied_header(self.record.version), config.format_text()?);

@@ -100,6 +100,13 @@ fn merge_values(path: &[&str], values @ [applied, own, peer]: [Option<&Value>; 3
     }
 }
 
+/// Like `keep_model_settings`, but returns `config` unchanged if it gives the node `name` the same model as `file` does.
+pub(super) fn keep_own_model(config: ClusterConfig, file: &ClusterConfig, name: &str) -> ClusterConfig {
+    let has_other_model =
+        file.get_rank(name).is_ok_and(|rank| super::check_online_change(file, &config, rank).is_err());
+    if has_other_model { keep_model_settings(config, file) } else { config }
+}
+
 /// Returns `config` with the settings of `file` that determine the model. `caldera apply` cannot change them.
 pub(super) fn keep_model_settings(mut config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
     let copy_settings = |target: &mut Settings, source: &Settings| {

@@ -1,9 +1,11 @@
 //! The record that all nodes share, and what a node runs when it adopts it.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
-use super::differences::{keep_local_settings, keep_shared_edits};
+use super::differences::{keep_local_settings, keep_own_model, keep_shared_edits};
 use crate::config::{ClusterConfig, NodeConfig};
 
 /// Keeps a record well below the size limit of a message. The files that nodes use are kept beyond it.
@@ -81,6 +83,13 @@ impl ConfigurationRecord {
         self.texts.iter().filter_map(|text| ClusterConfig::parse(text).ok())
     }
 
+    /// Returns one entry of the machine `identity` for each control address that it has had.
+    pub(crate) fn list_node_addresses(&self, identity: &NodeIdentity) -> Vec<NodeConfig> {
+        let find_node = |config: ClusterConfig| Some(config.nodes[config.find_node(identity)?].clone());
+        let nodes = BTreeMap::from_iter(self.list_configs().filter_map(find_node).map(|node| (node.control, node)));
+        nodes.into_values().collect()
+    }
+
     /// Returns the applied cluster file.
     pub fn parse_config(&self) -> Result<ClusterConfig> {
         ClusterConfig::parse(self.texts.last().context("no configuration has been applied")?)
@@ -97,7 +106,11 @@ impl ConfigurationRecord {
         let applied = self.parse_config()?;
         let merged = keep_shared_edits(&applied, running, peer).ok().filter(|config| config.validate().is_ok());
         let (config, identity) = (merged.unwrap_or(applied), (&running.nodes[running.get_rank(name)?]).into());
-        Ok(if config.find_node(&identity).is_some() { keep_local_settings(config, running) } else { running.clone() })
+        Ok(if config.find_node(&identity).is_some() {
+            keep_own_model(keep_local_settings(config, running), running, name)
+        } else {
+            running.clone()
+        })
     }
 
     pub(super) fn check_no_fenced_node(&self, config: &ClusterConfig) -> Result<()> {

@@ -28,13 +28,26 @@ pub fn check_stores(old: &ClusterConfig, new: &ClusterConfig, members: NodeSet) 
     Ok(())
 }
 
-/// Fails unless `ready_nodes` form a group of `new` by themselves. `current_nodes` are those with merged stores.
-pub fn check_availability(new: &ClusterConfig, ready_nodes: NodeSet, current_nodes: NodeSet) -> Result<()> {
+/// Returns the ranks in `new` that have the names of `nodes`, which are ranks in `old`. They may be replacements.
+pub fn list_nodes_by_name(old: &ClusterConfig, new: &ClusterConfig, nodes: NodeSet) -> NodeSet {
+    nodes.iter().filter_map(|node| new.get_rank(&old.nodes[node].name).ok()).collect()
+}
+
+/// Fails unless `ready_nodes` form a group of `new` by themselves. `current_nodes` are those with merged stores. They keep
+/// the operator's permission to serve without `waived_nodes`.
+pub fn check_availability(
+    new: &ClusterConfig,
+    ready_nodes: NodeSet,
+    current_nodes: NodeSet,
+    waived_nodes: NodeSet,
+) -> Result<()> {
     let rules = new.create_group_rules();
     let (absent_nodes, quorum) = (rules.get_all_nodes() - ready_nodes, rules.store_quorum);
+    let is_waived =
+        absent_nodes == waived_nodes && ready_nodes == current_nodes && quorum.check_member_count(ready_nodes).is_ok();
     let cause = if absent_nodes.is_empty() {
         return Ok(());
-    } else if absent_nodes.len() > quorum.max_missing_count {
+    } else if absent_nodes.len() > quorum.max_missing_count && !is_waived {
         format!("max_missing_nodes is {}", quorum.max_missing_count)
     } else if (current_nodes & quorum.nodes).len() < quorum.get_witness_count() {
         format!("only {} has the saved requests", new.join_names(current_nodes))

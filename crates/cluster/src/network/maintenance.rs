@@ -124,8 +124,12 @@ impl Membership {
 
     fn are_all_nodes_stopping(&self) -> bool {
         let formation = &self.lock_state().formation;
-        let mut announcements = (0..self.config.nodes.len()).filter_map(|node| formation.get_announcement(node));
-        announcements.all(|node| node.departure == Some(Departure::Stop))
+        let announcements =
+            Vec::from_iter((0..self.config.nodes.len()).filter_map(|node| formation.get_announcement(node)));
+        // The peers disconnect while they adopt a change of the configuration, which a withdrawn node learns only later.
+        let may_reconnect = formation.is_switching_configuration(get_monotonic_ns())
+            || announcements.len() == 1 && formation.get_own_announcement().is_withdrawn;
+        !may_reconnect && announcements.iter().all(|node| node.departure == Some(Departure::Stop))
     }
 
     async fn wait_for_stop(&self, start: Instant, stop_timeout: Duration) {

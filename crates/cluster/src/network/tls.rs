@@ -228,7 +228,7 @@ impl Credentials {
     }
 }
 
-async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
+pub(super) async fn open_socket(route: DialRoute<'_>) -> std::io::Result<TcpStream> {
     #[cfg_attr(not(target_os = "linux"), expect(unused_mut))]
     let mut sockets = vec![(create_socket(route)?, None)];
     #[cfg(target_os = "linux")]

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::ClusterConfig;
 use caldera_cluster::configuration::{
     CertificateFiles, ConfigurationRecord, check_availability, check_online_change, check_stores, keep_local_settings,
-    list_differences, list_kept_nodes,
+    list_differences, list_kept_nodes, list_nodes_by_name,
 };
+use caldera_cluster::formation::GroupRules;
 use caldera_cluster::network::operator::describe_file_mismatch;
 use caldera_cluster::network::{Compatibility, ConfigurationSession, ConfigurationState, Credentials, Preparation};
 use caldera_system::{NodeId, NodeSet};
@@ -95,7 +96,71 @@ impl<'a> Change<'a> {
         check_stores(&self.old, self.new, self.members)?;
         self.check_fenced_stores(self.members, self.may_lack_writes)?;
         check_online_change(&self.old, self.new, self.leader)?;
-        self.check_new_nodes(&self.get_new_node_states().await)
+        let absent_nodes = self.check_new_nodes(&self.get_new_node_states().await)?;
+        self.check_cables(absent_nodes).await.map(|()| absent_nodes)
+    }
+
+    /// Fails unless working cables join the nodes of `new` but `absent_nodes`.
+    async fn check_cables(&self, absent_nodes: NodeSet) -> Result<()> {
+        let ready_nodes = NodeSet::from_count(self.new.nodes.len()) - absent_nodes;
+        let probe_cables = async |rank: NodeId| {
+            let node = &self.new.nodes[rank];
+            let running_node = self.old.find_node(&node.into()).map_or(node, |old_rank| &self.old.nodes[old_rank]);
+            let probe = async {
+                ConfigurationSession::connect(self.credentials, running_node).await?.probe_cables(self.new).await
+            };
+            probe.await.map(|peers| (rank, peers)).with_context(|| format!("{} cannot test its cables", node.name))
+        };
+        let peers = BTreeMap::from_iter(try_join_all(ready_nodes.iter().map(probe_cables)).await?);
+        let cables = self
+            .new
+            .list_cable_ranks()
+            .into_iter()
+            .filter(|&(a, b)| ready_nodes.contains(a) && ready_nodes.contains(b));
+        let (up_cables, down_cables): (Vec<_>, Vec<_>) =
+            cables.partition(|&(a, b)| peers[&a.max(b)].contains(a.min(b)));
+        let names = Vec::from_iter(
+            down_cables.iter().map(|&(a, b)| format!("{} to {}", self.new.nodes[a].name, self.new.nodes[b].name)),
+        );
+        ensure!(
+            GroupRules::new(self.new.nodes.len(), &up_cables, 0).find_reachable_nodes(ready_nodes) == ready_nodes,
+            "the group would stop, because these cables are down: {}; plug them in and give them their addresses first",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
+    /// Fails if the first group of `new` lacks `absent_nodes`, and one of `sessions`, whose nodes are `ranks`, cannot cover that.
+    async fn check_standby_copies(
+        &self,
+        ranks: &[NodeId],
+        sessions: &mut [ConfigurationSession],
+        absent_nodes: NodeSet,
+    ) -> Result<()> {
+        for (&rank, session) in ranks.iter().zip(sessions).filter(|_| !absent_nodes.is_empty()) {
+            let (node, names) = (&self.old.nodes[rank], self.new.join_names(absent_nodes));
+            ensure!(
+                self.new.find_node(&node.into()).is_none() || session.get_state().await?.has_standby_copies,
+                "the group would stop without {names}, because {} has no standby copies; see `caldera status`",
+                node.name
+            );
+        }
+        Ok(())
+    }
+
+    /// A drained or excluded node may be relaying streams, and would be refused after a rotation. It keeps what it has staged.
+    async fn send_certificates_to_excluded_nodes(&self) {
+        let send_certificates = async |rank: NodeId| {
+            let node = &self.old.nodes[rank];
+            let files = read_bundle(self.new, &self.new.nodes[self.new.find_node(&node.into())?]).ok()??;
+            let (mut session, _) = open_session(self.credentials, node).await.ok()?;
+            if let Err(error) = session.stage_change(self.record.clone(), Some(files)).await {
+                println!("warning: {} needs its new bundle: {error:#}", node.name);
+            }
+            Some(())
+        };
+        let excluded_nodes = NodeSet::from_count(self.old.nodes.len()) - self.members;
+        join_all(excluded_nodes.iter().filter(|_| !self.certificates.is_empty()).map(send_certificates)).await;
     }
 
     /// Fails if the change fences an absent node that may be the only one with a confirmed write.
@@ -132,10 +197,16 @@ impl<'a> Change<'a> {
         let current_nodes = list_kept_nodes(&self.old, self.new, self.members);
         let waiting_nodes = list_nodes_without_model(states);
         let running_nodes = current_nodes | states.keys().copied().collect();
-        check_availability(self.new, running_nodes, current_nodes)?;
+        // With this setting, only a failover lets the group serve without a node.
+        let absent_nodes = NodeSet::from_count(self.old.nodes.len()) - self.members;
+        let waived_nodes = match self.old.get_max_missing_count() {
+            0 => list_nodes_by_name(&self.old, self.new, absent_nodes),
+            _ => NodeSet::EMPTY,
+        };
+        check_availability(self.new, running_nodes, current_nodes, waived_nodes)?;
         let ready_nodes = running_nodes - waiting_nodes;
         ensure!(
-            check_availability(self.new, ready_nodes, current_nodes).is_ok(),
+            check_availability(self.new, ready_nodes, current_nodes, waived_nodes).is_ok(),
             "the group would stop until {} has its slices, which a new node gets only after the change; copy the model \
              there, or raise max_missing_nodes",
             self.new.join_names(waiting_nodes)
@@ -179,6 +250,9 @@ impl<'a> Change<'a> {
             let loading_nodes = preparations.iter().filter(|(_, preparation)| *preparation == Preparation::Loading);
             let loading_names = Vec::from_iter(loading_nodes.map(|(name, _)| name.as_str()));
             if loading_names.is_empty() {
+                self.check_standby_copies(&ranks, &mut sessions, *absent_nodes).await?;
+                self.check_cables(*absent_nodes).await?;
+                self.send_certificates_to_excluded_nodes().await;
                 return Ok(sessions);
             }
             if printed_at.elapsed() >= PROGRESS_INTERVAL {

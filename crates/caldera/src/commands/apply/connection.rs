@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, anyhow, bail, ensure};
 use caldera_cluster::configuration::CertificateFiles;
 use caldera_cluster::network::{ConfigurationSession, ConfigurationState, Credentials};
-use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
+use caldera_cluster::{CertificateUse, ClusterConfig, InstallationHistory, NodeConfig};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
@@ -78,6 +78,7 @@ impl Connector {
         let mut nodes = file.nodes.clone();
         let local_nodes = local_configs.iter().flat_map(|config| &config.nodes);
         nodes.extend(local_nodes.filter(|node| !file.nodes.contains(node)).cloned());
+        nodes.extend(InstallationHistory::list_earlier_nodes(file)?);
         Ok(Self { candidates, nodes })
     }
 

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use caldera_system::NodeSet;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::messages::{CommitReply, ConfigurationRequest, ConfigurationState, Preparation};
-use crate::config::NodeConfig;
+use crate::config::{ClusterConfig, NodeConfig};
 use crate::configuration::{CertificateFiles, ConfigurationRecord};
 use crate::network::tls::{ClientStream, Credentials, DialRoute};
 use crate::network::wire::{Purpose, read_message, write_message};
@@ -34,6 +35,11 @@ impl ConfigurationSession {
         certificates: Option<CertificateFiles>,
     ) -> Result<()> {
         self.send_request(ConfigurationRequest::Stage { record, certificates }).await
+    }
+
+    /// Returns the lower ranks of `config` to which the node's cables work.
+    pub async fn probe_cables(&mut self, config: &ClusterConfig) -> Result<NodeSet> {
+        self.send_request(ConfigurationRequest::ProbeCables(config.format_text()?)).await
     }
 
     pub async fn get_preparation(&mut self) -> Result<Preparation> {

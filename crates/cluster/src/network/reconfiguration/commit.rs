@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use super::client::ConfigurationSession;
 use super::messages::{AdoptedRecord, CommitReply, ConfigurationRequest, RecordReply};
-use crate::configuration::{ConfigurationRecord, check_stores};
+use crate::config::NodeConfig;
+use crate::configuration::{ConfigurationRecord, NodeIdentity, check_stores};
 use crate::formation::{EndCause, Epoch, Stage};
 use crate::network::membership::Membership;
 use crate::network::tls::Credentials;
@@ -169,32 +170,52 @@ impl Membership {
     /// Nodes with different versions refuse each other's channels, so a connected peer has this node's version.
     async fn exchange_records_while_disconnected(self: Arc<Self>, peer: NodeId) {
         let (start, mut interval) = (Instant::now(), MIN_EXCHANGE_INTERVAL);
+        let mut earlier_nodes: Option<Vec<NodeConfig>> = None;
         loop {
             sleep(interval).await;
             interval = MAX_EXCHANGE_INTERVAL.min(2 * interval);
             // A new node copies the saved requests while the others serve, and not in the merge of their first epoch.
             let is_early = self.reconfiguration.can_serve_without_new_nodes() && start.elapsed() < NEW_NODE_DELAY;
             let is_due = !is_early && self.lock_state().formation.get_announcement(peer).is_none();
-            if is_due && self.exchange_records(&self.credentials, peer).await.is_err() {
+            if is_due && self.exchange_records(&self.credentials, &self.config.nodes[peer], false).await.is_err() {
                 let Ok(configurator) = self.get_configurator() else { return };
-                if let Ok(Some(credentials)) = spawn_blocking(move || configurator.load_staged_credentials()).await {
-                    let _ = self.exchange_records(&credentials, peer).await;
+                let (identity, known_nodes) = (NodeIdentity::from(&self.config.nodes[peer]), earlier_nodes.take());
+                let list_alternatives = move || {
+                    let list_nodes = || configurator.get_adopted_record().record.list_node_addresses(&identity);
+                    (configurator.load_staged_credentials(), known_nodes.unwrap_or_else(list_nodes))
+                };
+                let Ok((staged_credentials, nodes)) = spawn_blocking(list_alternatives).await else { return };
+                let nodes = earlier_nodes.insert(nodes);
+                if let Some(credentials) = staged_credentials
+                    && credentials.authority_hash != self.credentials.authority_hash
+                {
+                    let _ = self.exchange_records(&credentials, &self.config.nodes[peer], true).await;
+                }
+                // A peer that has missed a change of its address still listens on an earlier one.
+                for node in nodes.iter().filter(|node| node.control != self.config.nodes[peer].control) {
+                    let _ = self.exchange_records(&self.credentials, node, false).await;
                 }
             }
         }
     }
 
-    async fn exchange_records(&self, credentials: &Credentials, peer: NodeId) -> Result<()> {
+    /// `is_staged` says that `credentials` are those of the staged certificates.
+    async fn exchange_records(&self, credentials: &Credentials, peer: &NodeConfig, is_staged: bool) -> Result<()> {
         let configurator = self.get_configurator()?;
-        let mut session = ConfigurationSession::connect(credentials, &self.config.nodes[peer]).await?;
+        let mut session = ConfigurationSession::connect(credentials, peer).await?;
         let own_record = configurator.get_adopted_record();
+        let own_version = own_record.record.version;
         let reply: RecordReply =
-            session.send_request(ConfigurationRequest::GetRecord { known_version: own_record.record.version }).await?;
+            session.send_request(ConfigurationRequest::GetRecord { known_version: own_version }).await?;
         match reply.record {
-            Some(record) => configurator.adopt_record(record).await,
-            None if reply.version < own_record.record.version => {
-                session.send_request(ConfigurationRequest::Adopt(own_record)).await
+            Some(adopted) => {
+                // Further changes may have followed the one for which they were staged.
+                if is_staged {
+                    configurator.confirm_staged_certificates(adopted.record.clone()).await?;
+                }
+                configurator.adopt_record(adopted).await
             }
+            None if reply.version < own_version => session.send_request(ConfigurationRequest::Adopt(own_record)).await,
             None => Ok(()),
         }
     }

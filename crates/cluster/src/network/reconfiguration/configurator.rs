@@ -3,17 +3,18 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use super::address_check::check_new_addresses;
 use super::messages::{AdoptedRecord, Compatibility, Preparation};
 use super::served_epoch::ServedEpochFile;
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
 use crate::configuration::{
     AppliedCertificates, CertificateFiles, ConfigurationRecord, PendingChange, SavedConfiguration, StagedCertificates,
-    check_bundle_is_writable, check_no_earlier_authority, list_differences,
+    check_bundle_is_writable, check_no_earlier_authority, check_online_change, list_differences,
 };
 use crate::installation::check_data_directory;
 use crate::network::tls::Credentials;
@@ -44,6 +45,8 @@ pub struct StagedChange {
     /// With the hash of its cluster authority. `None` if the change fences this node.
     config: Option<(ClusterConfig, u64)>,
     identity: OnceLock<Result<Vec<(String, String)>, String>>,
+    /// Of the new rank, if the change needs one.
+    has_standby_copies: OnceLock<bool>,
 }
 
 impl StagedChange {
@@ -55,6 +58,11 @@ impl StagedChange {
     /// Takes the node's identity in the new configuration once it is loaded, or why the node refuses the change.
     pub fn finish_preparation(&self, identity: Result<Vec<(String, String)>>) {
         self.identity.get_or_init(|| identity.map_err(|error| format!("{error:#}")));
+    }
+
+    /// Must precede `finish_preparation` if the node has loaded a new rank.
+    pub fn report_new_rank(&self, has_standby_copies: bool) {
+        self.has_standby_copies.get_or_init(|| has_standby_copies);
     }
 
     pub(super) fn get_preparation(&self) -> Result<Preparation> {
@@ -165,6 +173,7 @@ impl Configurator {
         ensure!(is_next && self.staged.borrow().is_none(), "another `caldera apply` is in progress");
         let mut staged_config = None;
         let applied = record.parse_config()?;
+        check_online_change(running, &applied, running_rank)?;
         if applied.find_node(&(&running.nodes[running_rank]).into()).is_none() {
             check_bundle_is_writable(running, running_rank, &applied)?;
         } else {
@@ -187,9 +196,15 @@ impl Configurator {
             is_orphaned: AtomicBool::new(false),
             config: staged_config,
             identity: OnceLock::new(),
+            has_standby_copies: OnceLock::new(),
         });
         self.staged.send_replace(Some(Arc::clone(&change)));
         Ok(change)
+    }
+
+    /// Returns `None` unless a new rank is prepared.
+    pub(super) fn has_staged_standby_copies(&self) -> Option<bool> {
+        self.staged.borrow().as_ref()?.has_standby_copies.get().copied()
     }
 
     pub(super) fn is_staged(&self, record: &ConfigurationRecord) -> bool {
@@ -210,6 +225,15 @@ impl Configurator {
         let change = self.saved.borrow().staged_certificates.clone()?;
         let (config, rank) = self.resolve_change(change.record).ok()?;
         Credentials::from_config(&config, rank).ok()
+    }
+
+    /// Makes the staged certificates take effect with `record`, whose sender has accepted them.
+    pub(super) async fn confirm_staged_certificates(self: &Arc<Self>, record: ConfigurationRecord) -> Result<()> {
+        self.update_file(move |configurator, mut saved| {
+            saved.staged_certificates.iter_mut().for_each(|staged| staged.record = record.clone());
+            configurator.save_file(saved)
+        })
+        .await
     }
 
     /// Replaces the pending change, unless that is from a later epoch than `epoch_counter`.
@@ -271,24 +295,4 @@ impl Configurator {
         })
         .await?
     }
-}
-
-/// Takes two (configuration, rank of this node). A cable's address may be absent while its other end is powered off.
-fn check_new_addresses((old, old_rank): (&ClusterConfig, usize), (new, rank): (&ClusterConfig, usize)) -> Result<()> {
-    let (node, old_addresses) =
-        (&new.nodes[rank], [old.list_listen_addresses(old_rank), vec![old.nodes[old_rank].api]].concat());
-    for address in new.list_listen_addresses(rank).into_iter().chain([node.api]) {
-        let overlaps = |old: &std::net::SocketAddr| {
-            old.port() == address.port()
-                && (old.ip() == address.ip() || old.ip().is_unspecified() || address.ip().is_unspecified())
-        };
-        match std::net::TcpListener::bind(address) {
-            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse && old_addresses.iter().any(overlaps) => {}
-            Err(error)
-                if error.kind() == std::io::ErrorKind::AddrNotAvailable
-                    && ![node.control, node.api].contains(&address) => {}
-            result => drop(result.with_context(|| format!("cannot listen on {address}"))?),
-        }
-    }
-    Ok(())
 }

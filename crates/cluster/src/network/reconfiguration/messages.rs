@@ -10,6 +10,8 @@ use crate::configuration::{CertificateFiles, ConfigurationRecord};
 pub enum ConfigurationRequest {
     /// Answered with a `ConfigurationState`.
     GetState,
+    /// Answered with the `NodeSet` of the lower ranks that the node reaches through the cables of this cluster file.
+    ProbeCables(String),
     /// The node prepares for `record` until this connection closes.
     Stage { record: ConfigurationRecord, certificates: Option<CertificateFiles> },
     /// Answered with the `Preparation` of the staged change.
@@ -69,6 +71,8 @@ pub struct ConfigurationState {
     pub certificate_digests: [String; 2],
     pub compatibility: Compatibility,
     pub is_loaded: bool,
+    /// The node has loaded standby copies, for the staged change if that is prepared.
+    pub has_standby_copies: bool,
     /// The node cannot load until it gets the model from its peers.
     pub needs_slices: bool,
     /// The leader and the members of the epoch in which the node serves.

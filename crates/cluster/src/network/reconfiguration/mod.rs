@@ -1,5 +1,6 @@
 //! Changes the configuration of a serving group. `formation::reconfiguration` describes the two writes.
 
+mod address_check;
 mod client;
 mod commit;
 mod configurator;

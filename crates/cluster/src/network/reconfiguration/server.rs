@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::client::ANSWER_TIMEOUT;
 use super::configurator::{Configurator, StagedChange, compute_certificate_digest};
 use super::messages::{Compatibility, ConfigurationRequest, ConfigurationState, RecordReply};
+use crate::config::ClusterConfig;
 use crate::formation::Stage;
 use crate::network::membership::Membership;
 use crate::network::tls::ServerStream;
@@ -53,6 +54,10 @@ pub async fn answer_configuration_requests(membership: &Arc<Membership>, mut str
                 };
                 let result = spawn_blocking(stage_change).await?;
                 write_answer(stream, result.map(|new_guard| guard = Some(new_guard))).await?
+            }
+            ConfigurationRequest::ProbeCables(text) => {
+                write_answer(stream, async { membership.probe_cables(ClusterConfig::parse(&text)?).await }.await)
+                    .await?
             }
             ConfigurationRequest::GetPreparation => {
                 write_answer(stream, staged.and_then(|change| change.get_preparation())).await?
@@ -96,6 +101,7 @@ impl Membership {
         let configurator = self.get_configurator()?;
         let (record, file_text) = (configurator.saved.borrow().record.clone(), configurator.file.format_text()?);
         let saved_epoch_counter = configurator.served_epoch_file.get_counter();
+        let has_staged_copies = configurator.has_staged_standby_copies();
         let resolve_config = move || {
             configurator.resolve_config().map(|(config, rank)| (compute_certificate_digest(&config, rank), config))
         };
@@ -117,6 +123,7 @@ impl Membership {
                 identity: report.identity,
             },
             is_loaded: formation.get_own_announcement().stage != Stage::Loading,
+            has_standby_copies: has_staged_copies.unwrap_or(!report.covered_absences.is_empty()),
             needs_slices: report.slices.is_some_and(|slices| !slices.is_source && slices.problem.is_some()),
             group: leader.map(|leader| (leader, formation.get_members())),
             epoch_counter: formation.get_own_announcement().last_epoch_counter,

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 
 use super::configurator::{Configurator, compute_certificate_digest};
 use crate::config::ClusterConfig;
-use crate::configuration::{check_availability, list_kept_nodes};
-use crate::formation::EndCause;
+use crate::configuration::{check_availability, list_kept_nodes, list_nodes_by_name};
+use crate::formation::{EndCause, Waiver};
 use crate::network::membership::Membership;
 use crate::network::wire::NodeReport;
 
@@ -124,6 +124,15 @@ impl Membership {
             ..std::mem::take(report)
         };
         state.formation.inherit_state(&previous_state.formation, renumber_nodes, get_monotonic_ns());
+        // A failover lasts until its node, or the replacement of that, has joined.
+        let waiver = previous_state.formation.get_own_announcement().waiver.and_then(|waiver| {
+            let absent_nodes = list_nodes_by_name(&previous.config, &self.config, waiver.absent_nodes);
+            (!absent_nodes.is_empty()).then_some(Waiver { absent_nodes, accepts_stale_stores: false, ..waiver })
+        });
+        waiver.inspect(|&waiver| {
+            _ = self.apply_event(&mut state, |formation, now_ns| formation.handle_waiver(waiver, now_ns))
+        });
+        let waived_nodes = waiver.map_or(NodeSet::EMPTY, |waiver| waiver.absent_nodes);
         state.maintenance.inherit_state(&previous_state.maintenance);
         state.api_key_frames = std::mem::take(&mut previous_state.api_key_frames);
         state.has_api_keys[self.rank] = previous_state.has_api_keys[previous.rank];
@@ -135,7 +144,7 @@ impl Membership {
         self.received_api_keys.send_modify(|keys| keys.has_agreed = has_agreed);
         let kept_nodes = renumber_nodes(NodeSet::from_count(previous.config.nodes.len()));
         let can_serve = kept_nodes.len() < self.config.nodes.len()
-            && check_availability(&self.config, kept_nodes, kept_nodes).is_ok();
+            && check_availability(&self.config, kept_nodes, kept_nodes, waived_nodes).is_ok();
         self.reconfiguration.can_serve_without_new_nodes.store(can_serve, Ordering::Relaxed);
         previous.reconfiguration.successor.send_replace(Some(Arc::clone(self)));
     }

@@ -1,0 +1,95 @@
+//! Tries the addresses and cables of a configuration before it is committed.
+
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr};
+
+use anyhow::{Context, Result, bail};
+use caldera_system::{NodeId, NodeSet};
+use futures_util::future::join_all;
+
+use crate::config::ClusterConfig;
+use crate::configuration::keep_local_settings;
+use crate::formation::ChannelId;
+use crate::network::membership::Membership;
+use crate::network::tls::{DialRoute, open_socket};
+
+/// One lost packet must not refuse a change.
+const PROBE_ATTEMPT_COUNT: usize = 3;
+
+/// Takes two (configuration, rank of this node). A cable's address may be absent while its other end is powered off.
+pub(super) fn check_new_addresses(
+    (old, old_rank): (&ClusterConfig, usize),
+    (new, rank): (&ClusterConfig, usize),
+) -> Result<()> {
+    let (node, old_addresses) =
+        (&new.nodes[rank], [old.list_listen_addresses(old_rank), vec![old.nodes[old_rank].api]].concat());
+    for address in new.list_listen_addresses(rank).into_iter().chain([node.api]) {
+        let overlaps = |old: &SocketAddr| {
+            old.port() == address.port()
+                && (old.ip() == address.ip() || old.ip().is_unspecified() || address.ip().is_unspecified())
+        };
+        match std::net::TcpListener::bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && old_addresses.iter().any(overlaps) => {
+                // The node's own listener hides any other one that the new address overlaps too.
+                let mut other_addresses =
+                    list_tcp_listeners().into_iter().filter(|other| !old_addresses.contains(other));
+                if let Some(other) = other_addresses.find(|other| !old_addresses.contains(&address) && overlaps(other))
+                {
+                    bail!("cannot listen on {address}, because another program listens on {other}");
+                }
+            }
+            Err(error)
+                if error.kind() == ErrorKind::AddrNotAvailable && ![node.control, node.api].contains(&address) => {}
+            result => drop(result.with_context(|| format!("cannot listen on {address}"))?),
+        }
+    }
+    Ok(())
+}
+
+/// Returns the addresses on which any program listens. The list is empty without Linux's `/proc`.
+fn list_tcp_listeners() -> Vec<SocketAddr> {
+    const LISTEN_STATE: &str = "0A";
+    let parse_line = |line: &str| {
+        let [_, local_address, _, state] = *Vec::from_iter(line.split_whitespace()).first_chunk()?;
+        let (ip, port) = local_address.split_once(':').filter(|_| state == LISTEN_STATE)?;
+        // The address consists of 32-bit words in the machine's byte order.
+        let words = (0..ip.len() / 8).map(|index| u32::from_str_radix(&ip[8 * index..][..8], 16).ok());
+        let bytes = words.map(|word| word.map(u32::to_ne_bytes)).collect::<Option<Vec<_>>>()?.concat();
+        let ip =
+            <[u8; 4]>::try_from(&*bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(&*bytes).map(IpAddr::from)).ok()?;
+        Some(SocketAddr::new(ip, u16::from_str_radix(port, 16).ok()?))
+    };
+    let tables = ["/proc/net/tcp", "/proc/net/tcp6"].map(|path| std::fs::read_to_string(path).unwrap_or_default());
+    tables.iter().flat_map(|table| table.lines()).filter_map(parse_line).collect()
+}
+
+impl Membership {
+    /// Returns the lower ranks of `new` that this node reaches through a cable of `new`.
+    pub(super) async fn probe_cables(&self, new: ClusterConfig) -> Result<NodeSet> {
+        let new = keep_local_settings(new, &self.config);
+        let rank = new.get_rank(&self.credentials.name)?;
+        let probe_cable = async |peer_rank: NodeId| {
+            let (ends, peer) = (new.find_cable(rank, peer_rank)?, &new.nodes[peer_rank]);
+            let is_connected = self.config.find_node(&peer.into()).is_some_and(|old_rank| {
+                self.config.find_cable(self.rank, old_rank) == Some(ends)
+                    && self.lock_state().formation.get_round_trip_ns(ChannelId::for_cable(old_rank)).is_some()
+            });
+            let (own_end, peer_end) = ends;
+            let route = DialRoute {
+                peer,
+                address: peer_end.dial.unwrap_or(peer_end.address),
+                source_ip: Some(own_end.address.ip()),
+            };
+            for _ in 0..PROBE_ATTEMPT_COUNT {
+                // The peer listens on a new address only after the change, but its refusal has passed the cable.
+                if is_connected
+                    || open_socket(route).await.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused)
+                {
+                    return Some(peer_rank);
+                }
+            }
+            None
+        };
+        Ok(join_all((0..rank).map(probe_cable)).await.into_iter().flatten().collect())
+    }
+}
