@@ -300,6 +300,11 @@ pub enum RequestError {
     /// 429.
     #[error("the queue is full: the unfinished requests fill the memory that memory_limit leaves for them")]
     MemoryFull,
+    /// 429.
+    #[error(
+        "the saved requests of this owner fill its share of the disk space; delete some, or wait until they expire"
+    )]
+    DiskShareExceeded,
 }
 
 impl RequestError {
@@ -316,6 +321,7 @@ impl RequestError {
             Self::Refused(Refusal::ConstraintFailed) => "constraint_failed",
             Self::Refused(_) => "invalid_request",
             Self::DiskFull { .. } => "disk_full",
+            Self::DiskShareExceeded => "disk_share_exceeded",
             Self::IdempotencyConflict => "idempotency_conflict",
             Self::Cancelled => "request_cancelled",
             Self::Deleted => "request_deleted",
@@ -420,6 +426,13 @@ pub trait RequestBackend: Send + Sync {
 
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;
+
+    /// Passes each matching request to `visit`, by ID. It omits `RequestFilter::attribute_gateway_requests`.
+    async fn visit_listings(
+        &self,
+        filter: Arc<RequestFilter>,
+        visit: &mut (dyn FnMut(RequestListing) + Send),
+    ) -> Result<(), RequestError>;
 
     /// Returns `RequestListing::order`, also of an erased request.
     async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError>;

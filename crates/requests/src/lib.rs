@@ -30,8 +30,8 @@ pub use catch_up::CopySource;
 pub use epoch::*;
 pub use group_session::{ClusterMembers, GroupDescription};
 pub use listing::{
-    ActionResult, GenerationLimit, RequestAction, RequestFilter, RequestListing, apply_action,
-    apply_action_to_all_matches, execute_action, hash_label_value,
+    ActionResult, GenerationLimit, LabelSelection, RequestAction, RequestFilter, RequestListing, apply_action,
+    apply_action_to_all_matches, execute_action, hash_label_value, list_request_page,
 };
 pub use memory_limits::CallMemoryLimits;
 pub use options::RequestOptions;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,6 +18,12 @@ const HASH_PREFIX: &str = "blake3:";
 /// Returns a label value that a filter for `value` matches, and that does not hold its text.
 pub fn hash_label_value(value: &str) -> String {
     format!("{HASH_PREFIX}{}", blake3::hash(value.as_bytes()))
+}
+
+pub(crate) type LabelHash = [u8; 16];
+
+pub(crate) fn hash_label(name: &str, value: &str) -> LabelHash {
+    *blake3::hash(&encode_value(&(name, value))).as_bytes().first_chunk().expect("32 bytes hold 16")
 }
 
 /// Concurrent calls share their disk syncs.
@@ -95,6 +102,16 @@ impl GenerationLimit {
     }
 }
 
+/// Which listings of a result have their labels.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LabelSelection {
+    #[default]
+    All,
+    /// Those whose labels the leader has in memory.
+    Cached,
+    None,
+}
+
 /// A request matches if it meets every condition. The default matches all requests.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RequestFilter {
@@ -115,6 +132,7 @@ pub struct RequestFilter {
     pub is_running_only: bool,
     /// `execute_action` sets this. Every member first erases its damaged files, which may hold further matches.
     pub is_for_deletion: bool,
+    pub label_selection: LabelSelection,
 }
 
 impl RequestFilter {
@@ -152,8 +170,6 @@ impl RequestFilter {
     }
 
     pub(crate) fn matches_listing(&self, listing: &RequestListing) -> bool {
-        let RequestListing { id, owner, metadata, .. } = listing;
-        let is_gateway_user = |owners: &Vec<Owner>| metadata.is_key_unknown() && !owners.contains(owner);
         let has_labels = |labels: Vec<(&str, &str)>| {
             self.labels.iter().all(|(name, value)| {
                 let saved = labels.binary_search_by_key(&name.as_str(), |label| label.0).map(|index| labels[index].1);
@@ -162,11 +178,24 @@ impl RequestFilter {
                 })
             })
         };
+        self.matches_without_labels(listing) && (self.labels.is_empty() || has_labels(listing.metadata.decode_labels()))
+    }
+
+    /// `matches_listing` for a request whose labels are known only by their `hash_label`.
+    pub(crate) fn matches_label_hashes(&self, listing: &RequestListing, hashes: &[LabelHash]) -> bool {
+        let has_label = |(name, value): (&String, &String)| {
+            [value, &hash_label_value(value)].iter().any(|value| hashes.contains(&hash_label(name, value)))
+        };
+        self.matches_without_labels(listing) && self.labels.iter().all(has_label)
+    }
+
+    fn matches_without_labels(&self, listing: &RequestListing) -> bool {
+        let RequestListing { id, owner, metadata, .. } = listing;
+        let is_gateway_user = |owners: &Vec<Owner>| metadata.is_key_unknown() && !owners.contains(owner);
         (self.ids.is_empty() || self.ids.iter().any(|&other| other == *id || Some(other) == metadata.first_choice_id))
             && self.owner.is_none_or(|other| other == *owner)
             && (self.matches_identity(listing) || self.non_gateway_owners.as_ref().is_some_and(is_gateway_user))
             && self.key_generation_limits.get(&metadata.key_name).is_none_or(|limit| limit.includes_request(metadata))
-            && (self.labels.is_empty() || has_labels(metadata.decode_labels()))
     }
 }
 
@@ -232,6 +261,35 @@ pub async fn execute_action(
     listings.sort_by_key(|listing| (Reverse(listing.order), listing.id));
     listings.dedup_by_key(|listing| listing.id);
     Ok(ActionResult { listings, absent_node_names })
+}
+
+/// Returns the `page_size` newest requests that match `filter` and follow the (order, ID) `after`, and whether more follow.
+/// Requests from unrelated disks can have equal orders, and are then listed by ID.
+pub async fn list_request_page(
+    backend: &dyn RequestBackend,
+    filter: RequestFilter,
+    after: Option<((u64, u64), RequestId)>,
+    page_size: usize,
+) -> Result<(Vec<RequestListing>, bool), RequestError> {
+    let (after, mut page, mut has_more) = (after.map(|(order, id)| (Reverse(order), id)), BTreeMap::new(), false);
+    let mut add_listing = |listing: RequestListing| {
+        let key = (Reverse(listing.order), listing.id);
+        if Some(key) > after && RequestAction::List.applies_to_status(&listing.status) {
+            page.insert(key, listing);
+            has_more |= page.len() > page_size && page.pop_last().is_some();
+        }
+    };
+    let cached_filter = RequestFilter { label_selection: LabelSelection::Cached, ..filter.clone() };
+    backend.visit_listings(Arc::new(cached_filter), &mut add_listing).await?;
+    let unlabeled_listings = page.values().filter(|listing| listing.metadata.labels.is_empty());
+    let ids = Vec::from_iter(unlabeled_listings.map(|listing| listing.id));
+    if !ids.is_empty() {
+        let mut add_labels = |listing: RequestListing| {
+            page.entry((Reverse(listing.order), listing.id)).and_modify(|listed| listed.metadata = listing.metadata);
+        };
+        backend.visit_listings(Arc::new(RequestFilter { ids, ..filter }), &mut add_labels).await?;
+    }
+    Ok((page.into_values().collect(), has_more))
 }
 
 /// `execute_action`, which afterwards fails with `Unavailable` if an absent node may hold further matching requests.

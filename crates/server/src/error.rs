@@ -179,7 +179,9 @@ impl From<RequestError> for ApiError {
         let (status, parameter) = match &error {
             Unavailable | Draining | DiskFull { .. } => (StatusCode::SERVICE_UNAVAILABLE, None),
             NotFound | Deleted => (StatusCode::NOT_FOUND, None),
-            Refused(Refusal::QueueFull { .. }) | MemoryFull => (StatusCode::TOO_MANY_REQUESTS, None),
+            Refused(Refusal::QueueFull { .. }) | MemoryFull | DiskShareExceeded => {
+                (StatusCode::TOO_MANY_REQUESTS, None)
+            }
             Refused(Refusal::NonFiniteValue) | CrashedGroup { .. } | Diverged { .. } => {
                 (StatusCode::INTERNAL_SERVER_ERROR, None)
             }

@@ -8,7 +8,7 @@ use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId};
 use crate::message::{Call, LEADER_RANK, Message, Operation, ProtocolError, Reply};
 use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
-use crate::store::{ReadRange, StoreCommand};
+use crate::store::{RequestOrigin, StoreCommand};
 use crate::tombstone::Erasure;
 
 impl Leader {
@@ -41,8 +41,8 @@ impl Leader {
             }
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::FindOrder => {
-                let range = ReadRange { id: call.call.request_id, includes_body: true, first_index: u32::MAX };
-                self.query_store(Pending::FindOrder(call), StoreCommand::Read(vec![range]));
+                let command = StoreCommand::FindOrigin(call.call.request_id);
+                self.query_store(Pending::FindOrder(call), command);
             }
             Operation::List { .. } => self.start_listing(call),
             Operation::Delete => self.start_deletion(call),
@@ -59,12 +59,8 @@ impl Leader {
         self.outbox.push((call.rank, Message::Reply { call_id: call.call.call_id, reply }));
     }
 
-    pub(super) fn send_order(&mut self, RankCall { rank, call }: RankCall, record: Option<&Update>) {
-        let fields = record.and_then(|record| match &record.body {
-            Some(body) => Some((body.request.owner.0, body.order)),
-            None => record.state.header.as_ref().map(|header| (header.account.owner_hash, header.order)),
-        });
-        let order = fields.filter(|&(owner_hash, _)| owner_hash == call.owner.0).map(|(_, order)| order);
+    pub(super) fn send_order(&mut self, RankCall { rank, call }: RankCall, origin: Option<RequestOrigin>) {
+        let order = origin.filter(|origin| origin.owner == call.owner).map(|origin| origin.order);
         self.outbox.push((rank, Message::Order { call_id: call.call_id, order }));
     }
 
@@ -72,7 +68,8 @@ impl Leader {
     /// an old disk after a retry with the same idempotency key was acknowledged.
     fn check_disk_space(&mut self, submission: RankCall) {
         let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
-        self.pending.insert(correlation_id, Pending::CheckSpace { submission, awaited_count, full_rank: None });
+        self.pending
+            .insert(correlation_id, Pending::CheckSpace { submission, awaited_count, space: Default::default() });
         self.broadcast_command(correlation_id, StoreCommand::CheckSpace);
     }
 
@@ -114,13 +111,13 @@ impl Leader {
         if self.revocation_probe.as_ref().is_some_and(|is_revoked| is_revoked(&first_request.metadata)) {
             return self.send_reply(&call, Err(RequestError::Unavailable));
         }
-        if let Some(rank) = self.full_rank {
+        if let Some(rank) = self.disk_space.full_rank {
             return self.send_reply(&call, Err(RequestError::DiskFull { node_name: self.node_names[rank].clone() }));
         }
         let choices = [(call.call.request_id, first_request)].into_iter().chain(later_choices);
         let (ids, records): (Vec<_>, Vec<_>) =
             choices.map(|(id, request)| (id, self.insert_new_entry(id, request))).unzip();
-        if let Err(error) = self.admit_generations(&ids) {
+        if let Err(error) = self.check_disk_share(&ids).and_then(|()| self.admit_generations(&ids)) {
             self.entries.retain(|id, _| !ids.contains(id));
             return self.send_reply(&call, Err(error));
         }
@@ -164,8 +161,7 @@ impl Leader {
         let calls = self.loading_calls.entry(id).or_default();
         calls.push(call);
         if calls.len() == 1 {
-            let range = ReadRange { id, includes_body: true, first_index: 0 };
-            self.query_store(Pending::Load(id), StoreCommand::Read(vec![range]));
+            self.queue_load(id);
         }
     }
 

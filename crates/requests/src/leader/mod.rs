@@ -12,6 +12,7 @@ mod generation;
 mod groups;
 mod interruption;
 mod isolation;
+mod loading;
 mod prefix_index;
 mod read_barrier;
 mod release;
@@ -33,13 +34,16 @@ use self::deletion::TombstoneDeletion;
 use self::directory::Directory;
 use self::entry::Entry;
 use self::groups::{Assignment, GroupSessions};
+use self::loading::LoadQueue;
 use self::read_barrier::ReadBarrier;
 pub(crate) use self::release::CANCEL_REPLY_TIMEOUT;
+use self::resources::DiskSpace;
 use self::runs::{Formation, RunStage};
 use self::token_sync::TokenSync;
 use crate::api::RequestId;
 use crate::epoch::{ClusterNodes, GroupResources, LeaderLoad};
 use crate::group_session::GroupSessionId;
+use crate::listing::ListingPage;
 use crate::marker::EpochId;
 use crate::merge::{Merge, MergeAction};
 use crate::message::{Call, CallId, Event, LEADER_RANK, Message, Operation, ProtocolError};
@@ -70,9 +74,9 @@ impl RankCall {
 
 /// What a store command was sent for.
 enum Pending {
-    CheckSpace { submission: RankCall, awaited_count: usize, full_rank: Option<usize> },
+    CheckSpace { submission: RankCall, awaited_count: usize, space: DiskSpace },
     Write { ids: Vec<RequestId>, awaited_count: usize },
-    Load(RequestId),
+    Load(Vec<RequestId>),
     FindKey([u8; 32]),
     FindDuplicates(RankCall),
     SaveTokens { started_at: Duration, awaited_count: usize },
@@ -86,6 +90,7 @@ enum Pending {
     FindTombstones(TombstoneDeletion),
     DeleteTombstones { deletion: TombstoneDeletion, ids: Vec<RequestId>, awaited_count: usize },
     Directory,
+    ReadLabels { call: RankCall, page: ListingPage },
 }
 
 #[derive(Clone, Copy)]
@@ -138,6 +143,7 @@ pub(crate) struct Leader {
     token_sync: TokenSync,
     /// Calls that wait for a record from the store.
     loading_calls: BTreeMap<RequestId, Vec<RankCall>>,
+    loads: LoadQueue,
     /// Submissions that wait for the lookup of their idempotency key.
     key_calls: BTreeMap<[u8; 32], Vec<RankCall>>,
     /// By `RankCall::get_key` of each deletion that is erasing a duplicate, the duplicates that remain.
@@ -149,8 +155,8 @@ pub(crate) struct Leader {
     last_sequence: u64,
     /// The quarantined request that runs alone, or will once its write is confirmed.
     trial_id: Option<RequestId>,
-    /// A node whose disk was nearly full in the latest check.
-    full_rank: Option<usize>,
+    /// From the latest check.
+    disk_space: DiskSpace,
     next_backup_at: Duration,
     next_save_at: Duration,
     next_expiry_at: Duration,
@@ -192,13 +198,14 @@ impl Leader {
             entries: BTreeMap::new(),
             generations: BTreeMap::new(),
             loading_calls: BTreeMap::new(),
+            loads: LoadQueue::default(),
             key_calls: BTreeMap::new(),
             duplicate_ids: BTreeMap::new(),
             pending: BTreeMap::new(),
             directory: None,
             last_sequence: BACKGROUND_CORRELATION_ID,
             trial_id: None,
-            full_rank: None,
+            disk_space: DiskSpace::default(),
             next_backup_at: now,
             next_save_at: now,
             next_expiry_at: now,
@@ -332,12 +339,19 @@ impl Leader {
             return Ok(());
         }
         match (self.pending.remove(&correlation_id).ok_or(ProtocolError)?, reply) {
-            (Pending::CheckSpace { submission, awaited_count, full_rank }, StoreReply::Space { is_nearly_full }) => {
-                let (awaited_count, full_rank) = (awaited_count - 1, full_rank.or(is_nearly_full.then_some(rank)));
-                if awaited_count > 0 {
-                    self.pending.insert(correlation_id, Pending::CheckSpace { submission, awaited_count, full_rank });
+            (
+                Pending::CheckSpace { submission, awaited_count, space },
+                StoreReply::Space { is_nearly_full, scarce_byte_count },
+            ) => {
+                let space = DiskSpace {
+                    full_rank: space.full_rank.or(is_nearly_full.then_some(rank)),
+                    scarce_byte_count: space.scarce_byte_count.into_iter().chain(scarce_byte_count).min(),
+                };
+                if awaited_count > 1 {
+                    let awaited_count = awaited_count - 1;
+                    self.pending.insert(correlation_id, Pending::CheckSpace { submission, awaited_count, space });
                 } else {
-                    self.full_rank = full_rank;
+                    self.disk_space = space;
                     self.start_call(submission);
                 }
             }
@@ -352,9 +366,10 @@ impl Leader {
                     }
                     self.log_tokens();
                     self.raise_release_limits();
+                    self.start_loads();
                 }
             }
-            (Pending::Load(id), StoreReply::Records(mut records)) => self.finish_load(id, records.pop()),
+            (Pending::Load(ids), StoreReply::Records(records)) => self.finish_loads(ids, records),
             (Pending::FindKey(key_hash), StoreReply::Key(id)) => self.finish_key_lookup(key_hash, id),
             (Pending::FindDuplicates(call), StoreReply::Duplicates { ids, marker_ids }) => {
                 self.delete_duplicates(call, ids, marker_ids);
@@ -369,7 +384,8 @@ impl Leader {
             (Pending::ListUsage(RankCall { rank, call }), StoreReply::Usage(totals)) => {
                 self.outbox.push((rank, Message::Usage { call_id: call.call_id, totals }));
             }
-            (Pending::FindOrder(call), StoreReply::Records(records)) => self.send_order(call, records.first()),
+            (Pending::FindOrder(call), StoreReply::Origin(origin)) => self.send_order(call, origin),
+            (Pending::ReadLabels { call, page }, StoreReply::Records(records)) => self.add_labels(call, page, &records),
             (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids, retentions }) => {
                 self.retentions = retentions;
                 self.start_first_write(&deleted_ids, latest_epoch_ids);

@@ -5,7 +5,8 @@
 
 use super::Leader;
 use super::entry::Entry;
-use crate::api::{RequestError, RequestId, Token};
+use super::runs::RunStage;
+use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::epoch::GroupResources;
 use crate::memory_limits::CallMemoryLimits;
 
@@ -18,10 +19,54 @@ const TEXT_COPY_COUNT: usize = 4;
 /// A parser and its validators, which exist from a request's first token.
 const PARSER_BYTE_COUNT: usize = 256 << 10;
 const PARSER_BYTE_COUNT_PER_DEFINITION_BYTE: usize = 64;
+/// The row, the lookup entries and the fixed members of a saved request.
+const RECORD_BYTE_COUNT: usize = 1 << 10;
 /// An owner gets at most this fraction of what the others leave, so that one owner never locks out the next.
 const OWNER_SHARE_PERCENT: usize = 75;
+/// The same for an API key and the disk space that the other keys leave.
+const KEY_SHARE_PERCENT: usize = 90;
+
+/// Returns about the size of the record of `request` with `token_count` tokens.
+pub(super) fn count_record_bytes(request: &NewRequest, token_count: usize) -> usize {
+    let logprob_count = request.sampling.top_logprob_count.map_or(0, |count| usize::from(count) + 1);
+    let label_byte_count: usize = request.metadata.labels.iter().map(|(name, value)| name.len() + value.len()).sum();
+    RECORD_BYTE_COUNT
+        + size_of::<u32>() * (request.prompt.len() + request.sampling.forced_token_ids.len() + token_count)
+        + size_of::<(u32, f32)>() * logprob_count * token_count
+        + request.presentation.len()
+        + request.output_options_json.len()
+        + request.constraint_json.as_ref().map_or(0, String::len)
+        + label_byte_count
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum DiskAccount {
+    Owner([u8; 32]),
+    /// Includes all users of a gateway.
+    Key(String),
+}
+
+impl DiskAccount {
+    pub fn list_accounts(request: &NewRequest) -> [Self; 2] {
+        [Self::Owner(request.owner.0), Self::Key(request.metadata.key_name.clone())]
+    }
+}
+
+/// The worst of all members' disks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DiskSpace {
+    /// A node whose disk is nearly full.
+    pub full_rank: Option<usize>,
+    /// As in `StoreReply::Space`.
+    pub scarce_byte_count: Option<u64>,
+}
 
 impl Entry {
+    /// Returns about the size of the saved record.
+    pub(super) fn count_saved_bytes(&self) -> usize {
+        count_record_bytes(&self.body.request, self.tokens.len())
+    }
+
     fn estimate_byte_count(&self) -> usize {
         let request = &self.body.request;
         let estimate_parser = |json: &String| PARSER_BYTE_COUNT + PARSER_BYTE_COUNT_PER_DEFINITION_BYTE * json.len();
@@ -42,6 +87,26 @@ impl Leader {
         if was_exhausted != resources.is_disk_exhausted && self.serving_since.is_some() {
             self.update_generations();
         }
+    }
+
+    /// Checks that the new requests `ids` keep their owner and their key within their shares of the disk space.
+    /// The first check that finds the space scarce starts to read the directory, and counts only what has been read.
+    pub(super) fn check_disk_share(&mut self, ids: &[RequestId]) -> Result<(), RequestError> {
+        let Some(usable_byte_count) = self.disk_space.scarce_byte_count else { return Ok(()) };
+        let accounts = DiskAccount::list_accounts(&self.entries[&ids[0]].body.request);
+        for (account, share_percent) in accounts.into_iter().zip([OWNER_SHARE_PERCENT, KEY_SHARE_PERCENT]) {
+            let saved_byte_count = self.count_account_bytes(&account);
+            let is_new = |entry: &&Entry| {
+                entry.run_stage != RunStage::Confirmed
+                    && DiskAccount::list_accounts(&entry.body.request).contains(&account)
+            };
+            let new_byte_count: usize = self.entries.values().filter(is_new).map(Entry::count_saved_bytes).sum();
+            if saved_byte_count + new_byte_count > (saved_byte_count + usable_byte_count as usize) / 100 * share_percent
+            {
+                return Err(RequestError::DiskShareExceeded);
+            }
+        }
+        Ok(())
     }
 
     /// Checks that the requests `ids` of one owner fit beside the running ones. A lone request always does, since it

@@ -15,7 +15,7 @@ use crate::api::*;
 use crate::leader::CANCEL_REPLY_TIMEOUT;
 use crate::listing::{RequestFilter, RequestListing};
 use crate::message::Operation;
-use crate::store::{ReadRange, StoreCommand, StoreReply};
+use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
 
 /// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
@@ -175,18 +175,28 @@ impl RequestBackend for RequestService {
     }
 
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError> {
-        let (filter, mut after, mut listings) = (Arc::new(filter), None, Vec::new());
+        let (filter, mut listings) = (Arc::new(filter), Vec::new());
+        self.visit_listings(Arc::clone(&filter), &mut |listing| listings.push(listing)).await?;
+        filter.attribute_gateway_requests(self, &mut listings).await?;
+        listings.sort_by_key(|listing| std::cmp::Reverse(listing.order));
+        Ok(listings)
+    }
+
+    async fn visit_listings(
+        &self,
+        filter: Arc<RequestFilter>,
+        visit: &mut (dyn FnMut(RequestListing) + Send),
+    ) -> Result<(), RequestError> {
+        let mut after = None;
         loop {
             let operation = Operation::List { filter: Arc::clone(&filter), after };
             let (call, _) =
                 self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
             let page = call.take_page().ok_or(RequestError::Unavailable)?;
-            listings.extend(page.listings);
+            page.listings.into_iter().for_each(&mut *visit);
             after = page.continues_after;
             if after.is_none() {
-                filter.attribute_gateway_requests(self, &mut listings).await?;
-                listings.sort_by_key(|listing| std::cmp::Reverse(listing.order));
-                return Ok(listings);
+                return Ok(());
             }
         }
     }
@@ -228,7 +238,7 @@ impl RequestBackend for RequestService {
             })
         };
         // This read is queued before the deletion, but only a repeated deletion waits for it.
-        let command = StoreCommand::Read(vec![ReadRange { id, includes_body: true, first_index: u32::MAX }]);
+        let command = StoreCommand::FindOrigin(id);
         let mut earlier_read = std::pin::pin!(maybe_done(self.execute_store_command(command)));
         earlier_read.as_mut().now_or_never();
         let mut has_existed = false;
@@ -242,9 +252,10 @@ impl RequestBackend for RequestService {
                 // The request was unknown, or the failed attempt has deleted it.
                 Err(RequestError::NotFound) if attempt_index > 0 => {
                     let _ = timeout(REPLY_TIMEOUT, earlier_read.as_mut()).await;
-                    let Some(Ok(StoreReply::Records(records))) = earlier_read.as_mut().take_output() else { break };
-                    let body = records.first().and_then(|record| record.body.as_ref());
-                    body.filter(|body| body.request.owner == owner).ok_or(RequestError::Unavailable)?;
+                    let Some(Ok(StoreReply::Origin(origin))) = earlier_read.as_mut().take_output() else { break };
+                    origin
+                        .filter(|origin| origin.has_body && origin.owner == owner)
+                        .ok_or(RequestError::Unavailable)?;
                     return confirm_again().await;
                 }
                 result => return result?.0.take_absent_names().ok_or(RequestError::Unavailable),

@@ -309,11 +309,13 @@ impl RequestService {
                 if matches!(result, Ok(false)) {
                     shared.store_counters.is_reserve_released.store(false, Ordering::Relaxed);
                 }
+                let result = result.and_then(|is_nearly_full| {
+                    let scarce_byte_count = files.find_scarce_space(reusable_byte_count)?;
+                    Ok(vec![(address, StoreReply::Space { is_nearly_full, scarce_byte_count })])
+                });
                 shared.space_check_counters.progress_count.fetch_add(1, Ordering::Relaxed);
                 shared.space_check_counters.is_busy.store(false, Ordering::Relaxed);
-                shared.handle_store_result(
-                    result.map(|is_nearly_full| vec![(address, StoreReply::Space { is_nearly_full })]),
-                );
+                shared.handle_store_result(result);
             }
         })?;
         let weak_shared = Arc::downgrade(&shared);

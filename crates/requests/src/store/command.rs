@@ -9,7 +9,7 @@ use super::token_log::TokenRun;
 use crate::api::{Owner, RequestId};
 use crate::listing::RequestFilter;
 use crate::marker::EpochId;
-use crate::record::{Summary, Update};
+use crate::record::{Summary, Update, Version};
 use crate::retention::NodeRetentions;
 use crate::usage::{Usage, UsageFilter};
 
@@ -51,6 +51,8 @@ pub(crate) enum StoreCommand {
     LogTokens(Vec<TokenRun>),
     /// Returns `Key` with the request that this idempotency key hash selects, or else a later choice of its call.
     FindKey([u8; 32]),
+    /// Returns `Origin`. Unlike a `Read`, it keeps no body in memory until the end of its batch.
+    FindOrigin(RequestId),
     /// Returns `Duplicates` for a deletion of the request `id` by `owner`.
     FindDuplicates {
         id: RequestId,
@@ -140,8 +142,11 @@ pub(crate) enum StoreReply {
     Done,
     /// It also covers each earlier `LogTokens`.
     TokensSynced,
+    Origin(Option<RequestOrigin>),
     Space {
         is_nearly_full: bool,
+        /// From `StoreFiles::find_scarce_space`.
+        scarce_byte_count: Option<u64>,
     },
     Digests {
         digests: Vec<u128>,
@@ -193,4 +198,12 @@ pub(crate) enum StoreReply {
         is_last: bool,
     },
     DamagedImage,
+}
+
+/// What a request and its tombstone both say about its submission.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RequestOrigin {
+    pub owner: Owner,
+    pub order: Version,
+    pub has_body: bool,
 }

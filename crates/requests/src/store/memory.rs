@@ -24,6 +24,7 @@ pub(crate) struct MemoryDatabase {
     /// What survives a crash.
     pub synced: Disk,
     pub is_nearly_full: bool,
+    pub scarce_byte_count: Option<u64>,
     /// An injected fault: commits succeed without syncing.
     pub skips_sync: bool,
 }
@@ -112,6 +113,10 @@ impl Database for MemoryDatabase {
     /// There is no file, and this size keeps a merge from asking for it.
     fn get_file_byte_count(&mut self) -> StoreResult<u64> {
         Ok(u64::MAX)
+    }
+
+    fn find_scarce_space(&mut self) -> StoreResult<Option<u64>> {
+        Ok(self.scarce_byte_count)
     }
 
     fn is_nearly_full(&mut self) -> StoreResult<bool> {

@@ -19,6 +19,7 @@ mod packed;
 mod quarantine;
 mod row;
 mod salvage;
+mod space;
 pub(crate) mod sqlite;
 mod stored;
 #[cfg(test)]
@@ -35,13 +36,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::command::{ExpiryStep, ImageCommand, ReadRange, StoreCommand, StoreReply};
+pub(crate) use self::command::{ExpiryStep, ImageCommand, ReadRange, RequestOrigin, StoreCommand, StoreReply};
 use self::index::RowIndex;
 use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_state_keys};
 use self::markers::MarkerIndex;
 pub(crate) use self::row::Row;
 pub(crate) use self::stored::{encode_summary, encode_tie_breaker};
-use crate::api::{RequestId, Token};
+use crate::api::{Owner, RequestId, Token};
 use crate::record::{Body, State, Summary, Update};
 use crate::usage::UsageTotals;
 
@@ -130,6 +131,8 @@ pub(crate) trait Database {
     /// Returns the size of an image of this database.
     fn get_file_byte_count(&mut self) -> StoreResult<u64>;
     fn is_nearly_full(&mut self) -> StoreResult<bool>;
+    /// See `StoreFiles::find_scarce_space`.
+    fn find_scarce_space(&mut self) -> StoreResult<Option<u64>>;
 }
 
 pub(crate) fn get_bucket(id: RequestId) -> usize {
@@ -293,6 +296,7 @@ impl<D: Database> Store<D> {
                 }
                 return Ok(StoreReply::Records(records));
             }
+            StoreCommand::FindOrigin(id) => return self.find_origin(*id).map(StoreReply::Origin),
             StoreCommand::FindKey(key_hash) => return self.find_key(key_hash).map(StoreReply::Key),
             StoreCommand::FindDuplicates { id, owner } => return self.find_duplicates(*id, *owner),
             StoreCommand::InspectMarkers => return self.inspect_markers(),
@@ -326,7 +330,8 @@ impl<D: Database> Store<D> {
                 return Ok(StoreReply::Usage(self.index.usage_totals.list_totals(filter)));
             }
             StoreCommand::CheckSpace => {
-                return Ok(StoreReply::Space { is_nearly_full: self.database.is_nearly_full()? });
+                let is_nearly_full = self.database.is_nearly_full()?;
+                return Ok(StoreReply::Space { is_nearly_full, scarce_byte_count: self.database.find_scarce_space()? });
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             // The worker has the files.
@@ -366,6 +371,18 @@ impl<D: Database> Store<D> {
             }
         }
         Ok(records)
+    }
+
+    fn find_origin(&mut self, id: RequestId) -> StoreResult<Option<RequestOrigin>> {
+        let record = self.read_ranges(&[ReadRange { id, includes_body: true, first_index: u32::MAX }])?.pop();
+        Ok(record.and_then(|record| match (record.body, record.state.header) {
+            (Some(body), _) => Some(RequestOrigin { owner: body.request.owner, order: body.order, has_body: true }),
+            (None, header) => header.map(|header| RequestOrigin {
+                owner: Owner(header.account.owner_hash),
+                order: header.order,
+                has_body: false,
+            }),
+        }))
     }
 
     /// Returns `updates` without those that `apply_update` has skipped, since an earlier part of their record is missing.

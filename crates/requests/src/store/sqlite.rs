@@ -623,6 +623,10 @@ impl Database for SqliteDatabase {
         Ok(self.connection.query_row(statement, [], |row| row.get::<_, i64>(0))? as u64)
     }
 
+    fn find_scarce_space(&mut self) -> StoreResult<Option<u64>> {
+        Ok(self.files.find_scarce_space(self.get_reusable_byte_count()?)?)
+    }
+
     fn is_nearly_full(&mut self) -> StoreResult<bool> {
         Ok(self.files.is_nearly_full(self.get_reusable_byte_count()?)?)
     }

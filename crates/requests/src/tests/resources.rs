@@ -57,3 +57,45 @@ fn exhausted_disk_pauses_generation_and_keeps_reads_and_deletions() {
     group.run_steps(200);
     assert!(read_stream(&mut group, call).0 == compute_reference(&request));
 }
+
+#[test]
+fn scarce_disk_space_refuses_an_owner_before_the_next_and_also_after_a_restart() {
+    const USABLE_BYTE_COUNT: u64 = 10 << 20;
+    let mut group = Group::start(2);
+    let submit_mebibyte = |group: &mut Group, owner: u8| {
+        let saved_byte_count = (group.get_disk(1).bodies.len() as u64) << 20;
+        group.machines[1].store.database.scarce_byte_count = Some(USABLE_BYTE_COUNT - saved_byte_count);
+        let request =
+            NewRequest { owner: Owner([owner; 32]), presentation: vec![b' '; 1 << 20], ..create_request(1, 1) };
+        let result = group.submit_request(0, request).map(|(id, _)| id);
+        group.run_steps(5);
+        result
+    };
+    let ids = [1; 7].map(|owner| submit_mebibyte(&mut group, owner).unwrap());
+    assert_eq!(submit_mebibyte(&mut group, 1), Err(RequestError::DiskShareExceeded));
+    group.form_epoch();
+    assert!(submit_mebibyte(&mut group, 2).is_ok());
+    assert_eq!(submit_mebibyte(&mut group, 1), Err(RequestError::DiskShareExceeded));
+    for id in &ids[..2] {
+        let call = group.start_call(0, *id, Owner([1; 32]), Operation::Delete, None).unwrap();
+        assert!(group.wait_for_reply(call).is_ok());
+    }
+    assert!(submit_mebibyte(&mut group, 1).is_ok());
+}
+
+#[test]
+fn users_of_one_gateway_leave_scarce_disk_space_to_other_keys() {
+    let mut group = Group::start(1);
+    let mut submit_mebibyte = |key_name: &str, owner: u8| {
+        let saved_byte_count = (group.get_disk(0).bodies.len() as u64) << 20;
+        group.machines[0].store.database.scarce_byte_count = Some((20 << 20) - saved_byte_count);
+        let mut request =
+            NewRequest { owner: Owner([owner; 32]), presentation: vec![b' '; 1 << 20], ..create_request(1, 1) };
+        request.metadata.key_name = key_name.into();
+        let is_saved = group.submit_request(0, request).is_ok();
+        group.run_steps(5);
+        is_saved
+    };
+    assert_eq!((0..20).filter(|&owner| submit_mebibyte("portal", owner)).count(), 17);
+    assert!(submit_mebibyte("alice", 20));
+}

@@ -40,9 +40,14 @@ fn is_permanent_failure(error: &RequestError) -> bool {
     match error {
         Refused(refusal) => !matches!(refusal, Refusal::KvCapacityExceeded { .. } | Refusal::QueueFull { .. }),
         Cancelled | Deleted | ModelChanged | CrashedGroup { .. } => true,
-        Unavailable | Draining | MemoryFull | DiskFull { .. } | NotFound | IdempotencyConflict | Diverged { .. } => {
-            false
-        }
+        Unavailable
+        | Draining
+        | MemoryFull
+        | DiskShareExceeded
+        | DiskFull { .. }
+        | NotFound
+        | IdempotencyConflict
+        | Diverged { .. } => false,
     }
 }
 

@@ -5,8 +5,8 @@ use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::response::Response;
 use caldera_requests::{
-    ActionResult, Owner, RequestAction, RequestFilter, RequestId, RequestListing, apply_action,
-    apply_action_to_all_matches,
+    ActionResult, LabelSelection, Owner, RequestAction, RequestFilter, RequestId, RequestListing,
+    apply_action_to_all_matches, list_request_page,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -16,11 +16,15 @@ use crate::access::Caller;
 use crate::codec::encode_json;
 use crate::error::ApiError;
 use crate::http::routes::SharedState;
-use crate::limits::MAX_SMALL_BODY_BYTE_COUNT;
+use crate::limits::{MAX_LABEL_BYTE_COUNT, MAX_SMALL_BODY_BYTE_COUNT};
 use crate::memory::MemoryAccount;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
+/// One message of the leader's listings, in transit and decoded.
+const SCAN_BYTE_COUNT: usize = 3 << 20;
+/// A listing, its JSON, and that of the page.
+const LABEL_COPY_COUNT: usize = 3;
 
 type AdmissionOrder = (u64, u64);
 
@@ -73,21 +77,20 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
         }
     }
     let backend = &*state.get_services()?.backend;
-    let listings = apply_action(backend, RequestAction::List, selection.filter).await?;
-    let first_index = match after {
+    let byte_count = SCAN_BYTE_COUNT + LABEL_COPY_COUNT * MAX_LABEL_BYTE_COUNT * page_size;
+    let _permit = state.get_memory().work.acquire_bytes(selection.owner, byte_count).await;
+    let after = match after {
         Some(cursor) => {
             let (order, id) = parse_cursor(&cursor).ok_or_else(create_cursor_error)?;
             let order = match order {
                 Some(order) => order,
                 None => backend.find_order(selection.owner, id).await?.ok_or_else(create_cursor_error)?,
             };
-            // Requests from unrelated disks can have equal orders, and are then listed by ID.
-            listings.partition_point(|listing| (listing.order, id) >= (order, listing.id))
+            Some((order, id))
         }
-        None => 0,
+        None => None,
     };
-    let has_more = first_index + page_size < listings.len();
-    let page = Vec::from_iter(listings.into_iter().skip(first_index).take(page_size));
+    let (page, has_more) = list_request_page(backend, selection.filter, after, page_size).await?;
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
     state.render_json(selection.account, is_small, move |_| Ok(render_page(&page, has_more))).await
 }
@@ -133,11 +136,13 @@ fn render_listing(listing: &RequestListing) -> Value {
 }
 
 pub async fn delete_requests(State(state): SharedState, selection: Selection) -> Result<Json<Value>, ApiError> {
-    let Selection { filter, other_parameters, .. } = selection;
+    let Selection { filter, owner, other_parameters, .. } = selection;
     // Otherwise a misspelled or omitted label would erase all of the caller's requests.
     if filter.labels.is_empty() || !other_parameters.is_empty() {
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
+    let filter = RequestFilter { label_selection: LabelSelection::None, ..filter };
+    let _permit = state.get_memory().work.acquire_bytes(owner, SCAN_BYTE_COUNT).await;
     let ActionResult { listings, absent_node_names } =
         apply_action_to_all_matches(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
     let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});

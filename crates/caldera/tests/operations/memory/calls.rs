@@ -5,6 +5,7 @@ use std::net::TcpStream;
 
 use caldera_cluster::ByteSize;
 use reqwest::blocking::{RequestBuilder, Response};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::faults::SLOW_LINKS;
@@ -91,6 +92,42 @@ fn concurrent_follow_ups_wait_for_the_memory_of_their_conversation() {
     let body = json!({"input": "Why?", "previous_response_id": id, "max_output_tokens": 1, "store": false});
     let paths = [RESPONSES_PATH, "/v1/responses/input_tokens"].repeat(30);
     assert_eq!(send_concurrently(paths.iter().map(|path| build_post(&site, path, &body))), [200; 60]);
+    assert_peak_within_limit(&site);
+}
+
+#[test]
+fn listings_of_many_labels_stay_within_the_memory_limit() {
+    let site = start_site(1, "queue_limit = 64");
+    for call_index in 0..50 {
+        let labels = Value::from_iter((0..16).map(|index| (format!("label-{index}"), format!("{call_index:500}"))));
+        let body = json!({"prompt": [5, 6], "n": 64, "max_tokens": 1, "metadata": labels});
+        assert_eq!(site.send_completion(0, &body).status(), 200);
+    }
+    let build_listing = |_| site.http.get(site.get_url(0, "/v1/requests?limit=1"));
+    assert_eq!(send_concurrently((0..40).map(build_listing)), [200; 40]);
+    assert_peak_within_limit(&site);
+    // The leader keeps fewer than these 25 MiB of labels, and reads the others for each page.
+    let page = fetch_json(site.http.get(site.get_url(0, "/v1/requests?limit=640")));
+    let get_label = |listing: &Value| listing["metadata"]["label-15"].as_str().unwrap().trim().parse::<u32>().unwrap();
+    assert!(page["data"].as_array().unwrap().iter().map(get_label).eq((40..50).rev().flat_map(|index| [index; 64])));
+    let path = format!("/v1/requests?metadata[label-3]={}49", "%20".repeat(498));
+    assert_eq!(fetch_json(site.http.delete(site.get_url(0, &path)))["data"].as_array().unwrap().len(), 64);
+}
+
+#[test]
+fn deletions_and_expiries_of_large_requests_stay_within_the_memory_limit() {
+    let mut site = start_site(1, "");
+    let paths = Vec::from_iter((0..200).map(|_| save_large_response(&site, 2 << 20)));
+    let build_deletion = |path: &String| site.http.delete(site.get_url(0, path));
+    assert_eq!(send_concurrently(paths[..100].iter().map(build_deletion)), [200; 100]);
+    assert_peak_within_limit(&site);
+    site.stop_node(0, Signal::TERM);
+    site.edit_config(0, |config| config.settings.request_retention_s = Some(1));
+    site.start_node(0);
+    site.wait_until_serving();
+    for path in &paths[100..] {
+        wait_until(TIMEOUT, "the request has expired", || site.send_get(0, path).unwrap().status() == 404);
+    }
     assert_peak_within_limit(&site);
 }
 

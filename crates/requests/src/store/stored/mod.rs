@@ -151,6 +151,7 @@ enum StoredError {
     Diverged { index: u32 },
     Draining,
     MemoryFull,
+    DiskShareExceeded,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -129,7 +129,7 @@ fn files_are_readable_only_by_their_owner() {
     execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(1, 1)]));
     assert!(matches!(
         execute_command(&mut worker, StoreCommand::CheckSpace),
-        StoreReply::Space { is_nearly_full: false }
+        StoreReply::Space { is_nearly_full: false, .. }
     ));
     let paths: Vec<_> = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert_eq!(paths.len(), 3, "expected the database, the WAL and the reserve: {paths:?}");
@@ -197,7 +197,7 @@ fn nearly_full_disk_is_reported_and_accepts_writes() {
     let mut worker = StoreWorker::open(files, Arc::default()).unwrap();
     assert!(matches!(
         execute_command(&mut worker, StoreCommand::CheckSpace),
-        StoreReply::Space { is_nearly_full: true }
+        StoreReply::Space { is_nearly_full: true, scarce_byte_count: Some(0) }
     ));
     execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(2, 3)]));
     assert_eq!(find_canaries(directory.path()), BTreeSet::from([2]));
