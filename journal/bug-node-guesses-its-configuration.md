@@ -16,6 +16,7 @@ file. A file alone does not show whether a missing line was removed or is old.
 | A node adopts late, or is new | It takes the record. It keeps a value only if the sending peer runs it too, since the operator has then edited it everywhere. A machine that the record does not list yet keeps its file |
 | The file is read-only, or 0.7.0 left it stale | While the file is unchanged, apart from the directories and the model, the node runs the record. Otherwise it refuses to start and names each difference, until the file equals the record or has the header of `apply --show` |
 | The file names another model than the record | The file's stays, since `apply` cannot change it. The first version wrote the old model back, which a model that tested the slices found |
+| 0.7.0 has adopted a change after a rollback | Its record wins over the bundle's, if its version exceeds the one at the last upgrade. The first version discarded it, which a model that tested upgrades found. A node that missed that change still has the earlier record |
 | The file is a symbolic link | Its target is replaced |
 | A cable's `dial` is only in this node's file | It stays |
 
@@ -25,7 +26,8 @@ machines, and shorten an applied retention.
 **Limit.** An edit that only an absent node's file has is replaced when that node adopts a change that it had missed. Its
 log lists the differences. Nothing shows which of the two came last.
 
-**Tests.** `adoption_keeps_an_edit_of_the_model_in_every_file`,
+**Tests.** `second_upgrade_follows_the_change_that_version_0_7_0_made_after_a_rollback`,
+`adoption_keeps_an_edit_of_the_model_in_every_file`,
 `restarted_nodes_run_an_edited_or_restored_file_whatever_was_applied`,
 `record_of_version_0_7_0_replaces_its_older_file_and_refuses_an_ambiguous_edit` and
 `adopting_node_keeps_only_the_edits_that_its_peer_has_too`.

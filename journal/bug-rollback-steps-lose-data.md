@@ -12,3 +12,7 @@ from before the copy were lost. A model that existed only as slices was erased i
 **Tests.** `crates/caldera/tests/procedures/rollback.rs` follows the new steps.
 
 **Cost.** One copy of the store for each node.
+
+**Later find.** A model that tested the store rolled back to the real 0.7.0. That release merged the copy's older
+`configuration` with the current file, so a removed short retention returned and erased requests. The steps now keep each
+node's current `configuration`. Only a run with both releases shows this, so it has no test here.

@@ -219,7 +219,8 @@ def run_upgrade(arguments: argparse.Namespace, site: Site) -> list[str]:
     )
     assert running_count > len(streams) // 2, f"only {running_count} requests were running at the upgrade"
     data_directory, copy_directory = site.directory / "data", site.directory / "copy"
-    shutil.copytree(data_directory, copy_directory, ignore=shutil.ignore_patterns("cache", "kv-pages", "slices"))
+    ignore_names = shutil.ignore_patterns("cache", "configuration", "kv-pages", "slices")
+    shutil.copytree(data_directory, copy_directory, ignore=ignore_names)
 
     site.binary = arguments.binary.resolve()
     site.start_nodes(RANKS)
@@ -233,10 +234,12 @@ def run_upgrade(arguments: argparse.Namespace, site: Site) -> list[str]:
 
     site.stop_nodes(RANKS, signal.SIGTERM)
     for path in list(data_directory.glob("*/*")):
-        if not path.is_dir():
-            path.unlink()
-        elif path.name != "slices":
+        if path.name in ("configuration", "slices"):
+            continue
+        if path.is_dir():
             shutil.rmtree(path)
+        else:
+            path.unlink()
     shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)
     site.binary = arguments.old_binary.resolve()
     site.start_nodes(RANKS)

@@ -342,3 +342,35 @@ fn adoption_keeps_an_edit_of_the_model_in_every_file() {
     }
     restart_nodes(&mut site, 3);
 }
+
+#[test]
+fn second_upgrade_follows_the_change_that_version_0_7_0_made_after_a_rollback() {
+    for change_count in 1..3 {
+        let mut site = start_site(1, 0);
+        for retention_s in 500..500 + change_count {
+            edit_site_config(&site, |config| config.settings.request_retention_s = Some(retention_s));
+            assert_apply(&site, true, "serves with configuration");
+        }
+        site.stop_node(0, Signal::KILL);
+        let (old, mut applied) = (site.load_config(0), site.load_config(0));
+        applied.settings.request_retention_s = Some(700_000);
+        let (record, file_text) = (create_record(&[&old, &applied]), old.format_text().unwrap());
+        write_saved_configuration(
+            &site,
+            0,
+            &toml::toml! { record = record
+            file_text = file_text },
+        );
+        let legacy_copy = fs::read(site.get_path("data/ws0/configuration")).unwrap();
+        restart_nodes(&mut site, 1);
+        assert_eq!(list_retentions(&site), [700_000]);
+
+        // A restored copy from before this upgrade is older than the bundle.
+        edit_site_config(&site, |config| config.settings.request_retention_s = Some(800_000));
+        assert_apply(&site, true, "serves with configuration 2");
+        site.stop_node(0, Signal::KILL);
+        fs::write(site.get_path("data/ws0/configuration"), legacy_copy).unwrap();
+        restart_nodes(&mut site, 1);
+        assert_eq!(list_retentions(&site), [800_000]);
+    }
+}

@@ -10,7 +10,7 @@ fn check_rollback(site: &mut Site, earlier_id: &str) {
     get_text(site.run_on_machine(1, "drain"), true);
     stop_nodes(site);
     for [directory, copy] in indexes.clone().map(|index| get_paths(site, index)) {
-        copy_directory(&directory, &copy, &["cache", "kv-pages", "slices"]);
+        copy_directory(&directory, &copy, &["cache", "configuration", "kv-pages", "slices"]);
     }
     start_nodes(site, indexes.clone());
     site.wait_until_serving();
@@ -18,7 +18,7 @@ fn check_rollback(site: &mut Site, earlier_id: &str) {
 
     stop_nodes(site);
     for [directory, copy] in indexes.clone().map(|index| get_paths(site, index)) {
-        remove_entries(&directory, |name| name != "slices");
+        remove_entries(&directory, |name| name != "slices" && name != "configuration");
         copy_directory(&copy, &directory, &[]);
     }
     start_nodes(site, indexes);

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::certificate_files::CertificateFiles;
 use super::differences::{keep_local_settings, keep_own_model, list_differences};
-use super::resolution::format_applied_header;
 use super::saved::SavedConfiguration;
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
@@ -206,7 +205,8 @@ impl SavedConfiguration {
         let config = keep_own_model(config, &installed, &file.nodes[rank].name);
         let differences = list_differences(&installed, &config)?;
         if !differences.is_empty() {
-            let text = format!("{}\n{}", format_applied_header(self.record.version), config.format_text()?);
+            // After a rollback, the header of `caldera apply --show` could match a later record with the same version.
+            let text = format!("# Written by `caldera apply`.\n{}", config.format_text()?);
             replace_file(&path, &text, path.metadata()?.permissions().mode() & 0o777)?;
             tracing::info!("`caldera apply` has changed {}: {}", path.display(), differences.join("; "));
         }

@@ -88,8 +88,9 @@ impl SavedConfiguration {
         }
         let (applied, header) = (self.parse_applied_config()?, format_applied_header(self.record.version));
         let differences = list_differences(&adapt_config(applied.clone(), file), file)?.join("; ");
-        let advice =
-            format!("install the latest bundle, or if these changes are intended, add the line `{header}` to the file");
+        let advice = format!(
+            "install the latest bundle. If this is that, or if these changes are intended, add the line `{header}` to the file"
+        );
         if !self.is_file_in_effect(file) {
             let mut older_files = Vec::from_iter(self.file_text.iter().flat_map(|text| ClusterConfig::parse(text)));
             // Version 0.7.0 followed the record with any file that it listed.

@@ -43,6 +43,9 @@ pub struct SavedConfiguration {
     /// The cluster file has had `applied_text`, so any other content is a later edit.
     #[serde(default)]
     pub(crate) is_file_current: bool,
+    /// The last `record.version` that release 0.7.0 had saved on this node.
+    #[serde(default)]
+    pub(crate) upgraded_version: u64,
     /// The installed certificates may be a mix of old files and those of `certificates`.
     #[serde(default)]
     pub(crate) is_installing_certificates: bool,
@@ -77,8 +80,18 @@ impl SavedConfiguration {
             Err(_) => None,
         };
         Ok(match (data_copy, load_copy(get_bundle_path(&certificate_directory, &file.nodes[rank].name))?) {
+            // Release 0.7.0 has adopted it after a rollback, and has updated neither the bundle's copy nor its file.
+            (Some(mut saved), Some(other))
+                if saved.applied_text.is_none()
+                    && saved.record.version > other.upgraded_version
+                    && saved.record != other.record =>
+            {
+                saved.superseded_authority_ids.extend(other.superseded_authority_ids);
+                saved
+            }
             (Some(mut saved), Some(other)) if saved.record.version >= other.record.version => {
                 // The data directory may be a restored one.
+                saved.upgraded_version = saved.upgraded_version.max(other.upgraded_version);
                 saved.is_file_current |= other.is_file_current && saved.record == other.record;
                 saved.superseded_authority_ids.extend(other.superseded_authority_ids);
                 saved

@@ -92,6 +92,9 @@ impl Configurator {
         saved.check_file(&file, rank)?;
         saved.check_authority(&config, config.get_rank(&name)?)?;
         if saved.record.version > 0 {
+            if saved.applied_text.is_none() {
+                saved.upgraded_version = saved.record.version;
+            }
             saved.is_file_current = saved.is_file_in_effect(&file);
             (saved.applied_text, saved.file_text) = (Some(config.format_text()?), Some(file.format_text()?));
             check_data_directory(&file, rank)?;
