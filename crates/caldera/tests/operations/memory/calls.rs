@@ -20,7 +20,7 @@ fn start_site(node_count: usize, settings: &str) -> Site {
 }
 
 fn assert_peak_within_limit(site: &Site) {
-    let peak = read_peak_memory(site, 0);
+    let peak = (0..site.processes.len()).map(|index| read_peak_memory(site, index)).max().unwrap();
     println!("the peak is {peak}");
     assert!(peak <= MEMORY_LIMIT, "the node used {peak} of {MEMORY_LIMIT}");
 }
@@ -46,6 +46,16 @@ fn save_large_response(site: &Site, byte_count: usize) -> String {
     let format = json!({"type": "text", "description": "d".repeat(byte_count)});
     let body = json!({"input": "Hello", "max_output_tokens": 1, "text": {"format": format}});
     format!("{RESPONSES_PATH}/{}", fetch_json(build_post(site, RESPONSES_PATH, &body))["id"].as_str().unwrap())
+}
+
+/// The template omits earlier reasoning, so the context length does not bound `byte_count`.
+fn create_reasoning_input(byte_count: usize) -> Value {
+    json!([
+        {"role": "user", "content": "Question"},
+        {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "r".repeat(byte_count)}]},
+        {"role": "assistant", "content": "Answer"},
+        {"role": "user", "content": "Next question"},
+    ])
 }
 
 #[test]
@@ -81,12 +91,7 @@ fn open_chats_keep_their_bodies_only_within_the_memory_limit() {
 #[test]
 fn concurrent_follow_ups_wait_for_the_memory_of_their_conversation() {
     let site = start_site(1, "");
-    let input = json!([
-        {"role": "user", "content": "Question"},
-        {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "r".repeat(4 << 20)}]},
-        {"role": "assistant", "content": "Answer"},
-        {"role": "user", "content": "Next question"},
-    ]);
+    let input = create_reasoning_input(4 << 20);
     let id =
         fetch_json(build_post(&site, RESPONSES_PATH, &json!({"input": input, "max_output_tokens": 1})))["id"].take();
     let body = json!({"input": "Why?", "previous_response_id": id, "max_output_tokens": 1, "store": false});
@@ -97,13 +102,14 @@ fn concurrent_follow_ups_wait_for_the_memory_of_their_conversation() {
 
 #[test]
 fn listings_of_many_labels_stay_within_the_memory_limit() {
-    let site = start_site(1, "queue_limit = 64");
+    let site = start_site(2, "queue_limit = 64");
     for call_index in 0..50 {
         let labels = Value::from_iter((0..16).map(|index| (format!("label-{index}"), format!("{call_index:500}"))));
         let body = json!({"prompt": [5, 6], "n": 64, "max_tokens": 1, "metadata": labels});
         assert_eq!(site.send_completion(0, &body).status(), 200);
     }
-    let build_listing = |_| site.http.get(site.get_url(0, "/v1/requests?limit=1"));
+    // Unlike the leader, a follower receives its own copy of each label.
+    let build_listing = |_| site.http.get(site.get_url(1, "/v1/requests?limit=1"));
     assert_eq!(send_concurrently((0..40).map(build_listing)), [200; 40]);
     assert_peak_within_limit(&site);
     // The leader keeps fewer than these 25 MiB of labels, and reads the others for each page.
@@ -170,4 +176,26 @@ fn stalled_uploads_of_one_owner_leave_memory_for_the_documents_of_another() {
         let request = build_post(&site, "/tokenize", &json!({"prompt": "a b ".repeat(50_000)}));
         assert_eq!(request.bearer_auth(other_key).send().unwrap().status(), 200);
     }
+}
+
+#[test]
+#[should_panic(expected = "the node used")]
+fn known_issue_one_oversized_call_stays_within_the_memory_limit() {
+    let memory_limit = ByteSize::mib(120);
+    let mut site = Site::install(1, "mesh", &format!("memory_limit = {}\nkv_disk = 0", memory_limit.0));
+    site.edit_config(0, |config| config.settings.kv_memory = Some(ByteSize::mib(4)));
+    site.start_node(0);
+    site.wait_until_serving();
+    assert!(read_peak_memory(&site, 0) <= memory_limit);
+    let (input, mut previous_id) = (create_reasoning_input(15 << 20), Value::Null);
+    for _ in 0..3 {
+        let body = json!({"input": input, "previous_response_id": previous_id, "max_output_tokens": 1});
+        let response = build_post(&site, RESPONSES_PATH, &body).send().unwrap();
+        if response.status() == 413 {
+            break;
+        }
+        previous_id = response.error_for_status().unwrap().json::<Value>().unwrap()["id"].take();
+    }
+    let peak = read_peak_memory(&site, 0);
+    assert!(peak <= memory_limit, "the node used {peak} of {memory_limit}");
 }
