@@ -413,3 +413,29 @@ fn known_issue_applied_service_cores_replace_a_single_core() {
     let status = fs::read_to_string(format!("/proc/{}/status", site.get_pid(0))).unwrap();
     assert!(status.contains(&format!("Cpus_allowed_list:\t{}\n", cores[0])), "the main thread keeps its core");
 }
+
+#[test]
+#[should_panic(expected = "uploads exceed the applied memory_limit")]
+fn known_issue_applied_memory_limit_bounds_uploads() {
+    use std::io::Write;
+    const BODY_BYTE_COUNT: usize = 15 << 20;
+    let mut site = Site::install(1, "mesh", "");
+    site.edit_config(0, |config| config.settings.kv_memory = Some(caldera_cluster::ByteSize::mib(8)));
+    install_machine(&mut site, 0);
+    site.wait_until_serving();
+    site.open_stream(0, 5, 1);
+    site.edit_config(0, |config| config.settings.memory_limit = Some(caldera_cluster::ByteSize::mib(192)));
+    get_text(site.run_on_machine(0, "apply"), true);
+    site.wait_until_serving();
+    let address = site.load_config(0).nodes[0].api;
+    let head = format!(
+        "POST /v1/completions HTTP/1.1\r\nHost: {address}\r\nContent-Type: application/json\r\nContent-Length: {BODY_BYTE_COUNT}\r\n\r\n"
+    );
+    let upload_body = |_| {
+        let mut connection = std::net::TcpStream::connect(address).unwrap();
+        connection.set_write_timeout(Some(TIMEOUT)).unwrap();
+        connection.write_all(&[head.as_bytes(), &vec![b' '; BODY_BYTE_COUNT - 1]].concat()).map(|()| connection)
+    };
+    let connections = Vec::from_iter((0..16).map(upload_body).map_while(Result::ok));
+    assert!(connections.len() * BODY_BYTE_COUNT <= 192 << 20, "uploads exceed the applied memory_limit");
+}
