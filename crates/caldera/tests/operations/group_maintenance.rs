@@ -133,7 +133,10 @@ fn stream_ends_on_a_node_that_is_cut_off_from_the_store_while_its_peer_is_not() 
     let dialers = Vec::from_iter(connections.try_iter());
     drop(connections);
     dialers.iter().for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
+    let cut_at = std::time::Instant::now();
     assert_eq!(stream.read_tokens(2000).unwrap_err()["code"], "group_unavailable");
+    // The default `outage_grace_s` of 300 ends the stream with the same error.
+    assert!(cut_at.elapsed() < 2 * TIMEOUT, "{:?}", cut_at.elapsed());
 }
 
 #[test]

@@ -89,6 +89,12 @@ fn requests_stay_in_a_group_that_returns_and_spread_over_the_others_if_it_does_n
     cluster.lose_group(1);
     cluster.run_steps(40);
     assert_eq!(Vec::from_iter(cluster.list_tags_by_group().iter().map(BTreeSet::len)), [3, 0, 3]);
+
+    // An idle group that connects first gets none of them.
+    let spread_tags = cluster.list_tags_by_group();
+    cluster.start_store_epoch();
+    cluster.connect_groups(&[1, 0, 2]);
+    assert_eq!(cluster.list_tags_by_group(), spread_tags);
 }
 
 #[test]
