@@ -34,5 +34,6 @@ waited for 8 of its owner's long prompts, so about 1,000 requests of other owner
 
 ## Cost
 
-A blocked batch request now holds back later interactive ones that would leave it no room, and a batch request that was preempted once
-can preempt a stream when it grows. A request that needs nearly all KV memory makes later ones wait until it has run.
+[While no other batch request runs](bug-blocked-batch-request-stops-interactive-ones.md), a blocked one holds back later interactive
+ones that would leave it no room. A batch request that was preempted once can preempt a stream when it grows. A request that needs nearly
+all KV memory makes later ones wait until it has run.

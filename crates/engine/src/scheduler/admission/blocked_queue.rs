@@ -3,11 +3,15 @@
 //! A sequence is blocked when its turn has come and it cannot get memory, or when `MAX_OVERTAKE_COUNT` starts have filled
 //! its owner's limit. From then on, a sequence starts only if it leaves memory and a share of that limit to those that were
 //! blocked before it. Both resources have this one order, so the first blocked sequence waits only for running ones.
+//!
+//! A blocked batch sequence claims no memory from interactive ones while another batch sequence runs, since the class then
+//! has its minimum. If it still does not fit, no later batch sequence starts, so the running ones end and the claim applies.
 
 use std::collections::{BTreeSet, HashMap};
 
 use super::memory::count_needed_pages;
 use super::slots::Allocation;
+use crate::api::{Account, ServiceClass};
 use crate::protocol::OwnerId;
 use crate::scheduler::sequence::Sequence;
 use crate::scheduler::workload::Workload;
@@ -17,10 +21,10 @@ const MAX_OVERTAKE_COUNT: usize = 8;
 
 /// What the blocked sequences leave to later ones.
 pub struct BlockedQueue {
-    /// For each, its `blocked_order` and the pages that later sequences may still reserve.
-    spare_page_counts: Vec<(u64, usize)>,
-    /// The `blocked_order` and the `max_running_count` of each owner's first.
-    running_limits: HashMap<OwnerId, (u64, usize)>,
+    /// For each, its `blocked_order`, a class that its claim applies to, and the pages that later sequences may still reserve.
+    spare_page_counts: Vec<(u64, ServiceClass, usize)>,
+    /// The `blocked_order` and the `max_running_count` of the owner's first whose claim applies to the account.
+    running_limits: HashMap<Account, (u64, usize)>,
 }
 
 fn get_running_limit(sequence: &Sequence) -> usize {
@@ -31,21 +35,34 @@ fn is_blocked_before(blocked_order: u64, sequence: &Sequence) -> bool {
     sequence.blocked_order.is_none_or(|own_order| blocked_order < own_order)
 }
 
+fn list_affected_classes(is_interactive_exempt: bool) -> &'static [ServiceClass] {
+    if is_interactive_exempt { &[ServiceClass::Batch] } else { &ServiceClass::ALL }
+}
+
 impl BlockedQueue {
     pub fn new(workload: &Workload) -> Self {
         let Workload { sequences, blocks, .. } = workload;
         let get_reservation =
             |other: &Sequence| Some((other.start?.priority_order, blocks.get_reserved_page_count(other.generation.id)));
         let reservations: Vec<_> = sequences.iter().filter_map(get_reservation).collect();
+        let batch_requests = sequences.iter().filter(|other| other.is_batch() && !other.is_prefill_only);
+        let batch_reservations: Vec<_> = batch_requests.filter_map(get_reservation).collect();
         let mut queue = Self { spare_page_counts: Vec::new(), running_limits: HashMap::new() };
         for (index, sequence) in sequences.iter().enumerate() {
             let Some(order) = sequence.blocked_order else { continue };
             let later_page_counts = reservations.iter().filter(|(other, _)| *other > order).map(|(_, count)| count);
-            let page_count = count_needed_pages(workload, index) + later_page_counts.sum::<usize>();
-            queue.spare_page_counts.push((order, blocks.get_page_count().saturating_sub(page_count)));
+            let available_count = blocks.get_page_count() - count_needed_pages(workload, index);
+            let spare_count = available_count.saturating_sub(later_page_counts.sum());
+            let classes = list_affected_classes(sequence.is_batch() && !batch_reservations.is_empty());
+            queue.spare_page_counts.extend(classes.iter().map(|&class| (order, class, spare_count)));
+            // It cannot use a share of its owner's limit while earlier batch sequences have the pages that it needs.
+            let earlier_batch = batch_reservations.iter().filter(|(other, _)| *other < order);
+            let batch_page_count: usize = earlier_batch.map(|(_, count)| count).sum();
             let entry = (order, get_running_limit(sequence));
-            let first_entry = queue.running_limits.entry(sequence.generation.owner).or_insert(entry);
-            *first_entry = entry.min(*first_entry);
+            for &class in list_affected_classes(sequence.is_batch() && batch_page_count > available_count) {
+                let first_entry = queue.running_limits.entry((sequence.generation.owner, class)).or_insert(entry);
+                *first_entry = entry.min(*first_entry);
+            }
         }
         queue
     }
@@ -54,8 +71,10 @@ impl BlockedQueue {
     /// preceded it have ended.
     pub fn has_spare_pages(&self, workload: &Workload, index: usize) -> bool {
         let (sequence, page_count) = (&workload.sequences[index], count_needed_pages(workload, index));
-        let mut earlier = self.spare_page_counts.iter().filter(|(order, _)| is_blocked_before(*order, sequence));
-        earlier.all(|&(_, spare_count)| page_count <= spare_count)
+        let mut earlier = self.spare_page_counts.iter().filter(|(order, class, _)| {
+            *class == sequence.generation.policy.class && is_blocked_before(*order, sequence)
+        });
+        earlier.all(|&(_, _, spare_count)| page_count <= spare_count)
     }
 
     /// Returns whether `max_running_count`, its own or that of an earlier blocked sequence, keeps `sequence` from starting.
@@ -65,7 +84,7 @@ impl BlockedQueue {
             |&(order, limit): &(u64, usize)| is_blocked_before(order, sequence) && running_count + 1 >= limit;
         !sequence.is_running()
             && (running_count >= get_running_limit(sequence)
-                || self.running_limits.get(&sequence.generation.owner).is_some_and(is_reserved))
+                || self.running_limits.get(&sequence.generation.get_account()).is_some_and(is_reserved))
     }
 }
 

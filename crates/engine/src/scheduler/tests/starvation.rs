@@ -182,3 +182,44 @@ fn random_endless_loads_overtake_each_request_a_bounded_number_of_times() {
         }
     }
 }
+
+/// Owner 0 has a batch request that decodes 5,000 tokens, and one whose prompt needs all 96 pages. Asserts that 20
+/// interactive requests of `interactive_owner` end before the former does, and that the latter ends too.
+fn assert_interactive_requests_overtake_blocked_batch_request(interactive_owner: u8, max_running_count: Option<u32>) {
+    let (mut simulation, mut generator) = (create_simulation(96, 16), ChaCha8Rng::seed_from_u64(0));
+    let [running_id, blocked_id] =
+        [(8..9, 5000..5001), (6100..6101, 20..21)].map(|(prompt_lengths, output_lengths)| {
+            let client = Client::new(0, Batch, prompt_lengths, output_lengths).limit_running_count(max_running_count);
+            let id = client.submit_request(&mut simulation, &mut generator);
+            simulation.run_steps(100);
+            id
+        });
+    let client = Client::new(interactive_owner, Interactive, 8..9, 5..6).limit_running_count(max_running_count);
+    for _ in 0..20 {
+        let id = client.submit_request(&mut simulation, &mut generator);
+        simulation.run_steps(10);
+        assert!(simulation.records[&id].is_finished, "interactive request {id} has not ended after 10 steps");
+    }
+    assert!(!simulation.records[&running_id].has_ended() && simulation.records[&blocked_id].token_ids.is_empty());
+    simulation.run_until_idle();
+    assert!(simulation.records[&blocked_id].is_finished);
+}
+
+#[test]
+fn a_blocked_batch_request_leaves_free_pages_to_interactive_ones_while_another_runs() {
+    assert_interactive_requests_overtake_blocked_batch_request(1, None);
+}
+
+#[test]
+fn a_batch_request_that_waits_for_batch_memory_leaves_max_running_count_to_interactive_ones() {
+    assert_interactive_requests_overtake_blocked_batch_request(0, Some(2));
+}
+
+#[test]
+fn overlapping_batch_requests_and_interactive_load_do_not_starve_a_large_batch_prompt() {
+    let mut clients = vec![Client::new(0, Batch, 5500..5501, 1..2)];
+    clients.extend(vec![Client::new(5, Batch, 10..11, 40..80); 3]);
+    clients.extend(list_other_clients(250..300, 40..80));
+    let counts = count_overtaking_requests(create_simulation(104, 16), &clients, 2000, get_class_weight);
+    assert!(counts[0] <= 30.0, "{counts:?}");
+}
