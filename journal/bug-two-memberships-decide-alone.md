@@ -21,3 +21,8 @@ the group forms, although it accepts calls. A node with faulty memory stays in a
 
 **Tests.** `crates/caldera/tests/operations/group_maintenance.rs`,
 `node_with_a_stuck_bit_leaves_the_store_of_several_groups_and_refuses_calls`, and `tests/faults/test_group_alerts.py`.
+
+**Afterwards.** A model that tested these fixes found two more. A store of one node counted as stopping at once, which ended its
+node's streams; now the node's group must be stopping too. And a node without a store gave 503 at each handover of the store.
+It now holds its calls for up to 1 s after its relay is closed, and looks up a submission that was in flight, as a member does.
+So after a crash that stops the store, it refuses calls up to 1 s later.

@@ -162,11 +162,10 @@ impl Node {
             } else {
                 observer.set_requests(requests.clone());
             }
-            let weak_membership =
-                Arc::downgrade(store_start.as_ref().map_or(&membership, |(membership, _)| membership));
+            let weak_membership = Arc::downgrade(&membership);
             let loop_store_client = store_client.clone();
             requests.set_planned_change_probe(move || {
-                weak_membership.upgrade().is_some_and(|membership| membership.get_current().has_recent_planned_end())
+                weak_membership.upgrade().is_some_and(|membership| membership.has_recent_planned_store_end())
             });
 
             let disk_monitor = monitor_disk_space(

@@ -24,14 +24,6 @@ struct NodeView {
     node: OnceLock<Node>,
 }
 
-impl NodeView {
-    /// Returns the membership whose epochs are the store's, or `None` if this node holds no store.
-    fn get_store_membership(&self) -> Option<Arc<Membership>> {
-        self.get_store_client()
-            .map_or_else(|| Some(self.membership.get_current()), |client| client.store_membership.clone())
-    }
-}
-
 impl GroupView for NodeView {
     fn get_status(&self) -> ClusterStatus {
         self.get_store_client().map_or_else(|| self.membership.get_current().get_status(), |client| client.get_status())
@@ -57,14 +49,8 @@ impl GroupView for NodeView {
         } else if let Some(client) = self.get_store_client().filter(|client| client.is_connected()) {
             if client.has_rejoined() { NodeMode::Normal } else { NodeMode::Forwarding }
         } else if self.node.get().is_some_and(|node| node.get_requests().is_relaying()) {
-            if self.get_store_membership().is_some_and(|membership| membership.has_recent_planned_end()) {
-                NodeMode::Forwarding
-            } else {
-                NodeMode::Relaying
-            }
-        } else if self.get_store_membership().is_some_and(|membership| membership.has_recent_planned_end())
-            && !self.is_serving()
-        {
+            if self.membership.has_recent_planned_store_end() { NodeMode::Forwarding } else { NodeMode::Relaying }
+        } else if self.membership.has_recent_planned_store_end() && !self.is_serving() {
             NodeMode::ChangingEpoch
         } else {
             NodeMode::Normal

@@ -192,3 +192,35 @@ fn time_without_a_computing_group_is_an_outage() {
     let reply = call.join().unwrap();
     assert!(reply["timings"]["outage_ms"].as_f64().unwrap() >= 1000.0, "{reply}");
 }
+
+#[test]
+fn only_store_node_finishes_its_stream_after_sigterm() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    cluster.site.start_node_with_options(0, " --stop-timeout-s 300");
+    cluster.start_nodes(&[1, 2, 3]);
+    cluster.site.wait_until_serving();
+    let mut stream = cluster.site.open_stream(0, 20, 2000);
+    stream.read_tokens(2).unwrap();
+    cluster.site.send_signal(0, Signal::TERM);
+    cluster.site.finish_stream(stream);
+}
+
+#[test]
+fn node_without_a_store_holds_its_calls_while_a_store_node_hands_over() {
+    let mut cluster = GroupSite::install(4, 1, &[0, 1, 2]);
+    cluster.site.start_node_with_options(0, " --stop-timeout-s 300");
+    cluster.start_nodes(&[1, 2, 3]);
+    cluster.wait_for_whole_store(3);
+    let (site, mut request_count) = (&cluster.site, 0);
+    wait_until(TIMEOUT, "the store serves without ws0", || {
+        assert_eq!(site.send_completion(3, &json!({"prompt": [5], "max_tokens": 1})).status(), 200);
+        request_count += 1;
+        if request_count == 3 {
+            site.send_signal(0, Signal::TERM);
+        }
+        let store = site.get_status(1).store.unwrap();
+        store.absent_nodes == ["ws0"] && store.unreached_nodes == ["ws0"]
+    });
+    let listing: Value = site.send_get(3, "/v1/requests?limit=100").unwrap().json().unwrap();
+    assert_eq!(listing["data"].as_array().unwrap().len(), request_count.min(100));
+}

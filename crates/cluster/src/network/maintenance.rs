@@ -80,6 +80,14 @@ impl Membership {
         self.lock_state().formation.has_recent_planned_end(get_monotonic_ns())
     }
 
+    /// `has_recent_planned_end` for the epochs that carry this node's calls, which with several groups are the store's.
+    pub fn has_recent_planned_store_end(self: &Arc<Self>) -> bool {
+        match self.get_store_client() {
+            Some(client) => client.has_recent_planned_end(),
+            None => self.get_current().has_recent_planned_end(),
+        }
+    }
+
     /// Unlike `has_recent_planned_end`, it is false while the cause is unknown.
     pub fn is_last_end_planned(&self) -> bool {
         self.lock_state().formation.get_own_announcement().last_end.as_ref().is_some_and(|end| end.cause.is_planned())
@@ -139,10 +147,10 @@ impl Membership {
         loop {
             // With several groups, the streams of a group that stops continue in the others, unless the store stops.
             let is_group_stopping = self.are_all_nodes_stopping();
-            let is_store_stopping = store_client.as_ref().map_or(is_group_stopping, |client| {
+            let is_store_stopping = store_client.as_ref().is_none_or(|client| {
                 client.store_membership.as_ref().is_some_and(|store| store.are_all_nodes_stopping())
             });
-            if is_store_stopping {
+            if is_group_stopping && is_store_stopping {
                 return;
             }
             let can_continue_streams = store_client.as_ref().map(|client| client.can_continue_streams());

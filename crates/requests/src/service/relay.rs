@@ -32,6 +32,7 @@ impl RelayLink {
 struct SessionStart {
     fingerprint: Fingerprint,
     may_lack_writes: bool,
+    epoch_counter: u64,
 }
 
 /// Why a relay or group session has ended.
@@ -53,7 +54,11 @@ impl RequestService {
     /// Runs the member's end of a session.
     pub async fn serve_relay(&self, RelayLink { sender, mut receiver }: RelayLink) -> RelayEnd {
         let Some(mut session) = self.shared.router.open_session() else { return RelayEnd::EpochChanged };
-        let start = SessionStart { fingerprint: self.fingerprint, may_lack_writes: session.may_lack_writes };
+        let start = SessionStart {
+            fingerprint: self.fingerprint,
+            may_lack_writes: session.may_lack_writes,
+            epoch_counter: self.get_last_epoch_counter(),
+        };
         // `receiver` reports a closed link.
         let _ = sender.send(encode_value(&start));
         loop {
@@ -73,14 +78,17 @@ impl RequestService {
 
     /// Runs the other end. Meanwhile, this node's streams continue and its calls reach the leader.
     pub async fn relay_calls(&self, RelayLink { sender, mut receiver }: RelayLink) -> RelayEnd {
-        let may_lack_writes = match receiver.recv().await.map(|bytes| postcard::from_bytes_exact(&bytes)) {
-            Some(Ok(SessionStart { fingerprint, may_lack_writes })) if fingerprint == self.fingerprint => {
-                may_lack_writes
-            }
-            Some(Ok(_)) => return RelayEnd::FingerprintMismatch,
-            Some(Err(_)) => return RelayEnd::Protocol,
-            None => return RelayEnd::Closed,
-        };
+        let (may_lack_writes, epoch_counter) =
+            match receiver.recv().await.map(|bytes| postcard::from_bytes_exact(&bytes)) {
+                Some(Ok(SessionStart { fingerprint, may_lack_writes, epoch_counter }))
+                    if fingerprint == self.fingerprint =>
+                {
+                    (may_lack_writes, epoch_counter)
+                }
+                Some(Ok(_)) => return RelayEnd::FingerprintMismatch,
+                Some(Err(_)) => return RelayEnd::Protocol,
+                None => return RelayEnd::Closed,
+            };
         let router = &self.shared.router;
         // The member checks its lease for each call.
         let route = Route {
@@ -91,6 +99,7 @@ impl RequestService {
             merged: None,
         };
         let Some(mut route) = router.open_route(route) else { return RelayEnd::EpochChanged };
+        router.record_relayed_epoch(epoch_counter);
         router.deliver_message(route.id, Message::Serve);
         loop {
             tokio::select! {

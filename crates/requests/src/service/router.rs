@@ -57,8 +57,9 @@ struct RouterState {
     last_route_id: RouteId,
     /// When a route was last closed.
     closed_at: Duration,
-    /// How often this node has joined or left an epoch as a member.
+    /// How often this node has joined or left an epoch as a member, or has relayed to another one than before.
     epoch_change_count: u64,
+    relayed_epoch_counter: u64,
     /// Of the latest route.
     may_lack_writes: bool,
     /// The latest `Message::Groups` of the latest route.
@@ -90,6 +91,7 @@ impl CallRouter {
             last_route_id: 0,
             closed_at: Duration::ZERO,
             epoch_change_count: 0,
+            relayed_epoch_counter: 0,
             may_lack_writes: false,
             groups: ClusterMembers::default(),
         };
@@ -146,6 +148,14 @@ impl CallRouter {
             })
         })?;
         Some(RouteGuard { router: self, id, leader_messages, queued_count })
+    }
+
+    /// Must precede the first call on a relayed route.
+    pub fn record_relayed_epoch(&self, counter: u64) {
+        self.update_state(|state, _| {
+            state.epoch_change_count +=
+                u64::from(std::mem::replace(&mut state.relayed_epoch_counter, counter) != counter);
+        });
     }
 
     pub fn close_route(&self, id: RouteId) {

@@ -33,6 +33,7 @@ use crate::store_nodes::StoreNodes;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// A refused node retries several times within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
+const RELAY_HOLD_DURATION: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The reasons for which the store refuses new requests.
@@ -56,19 +57,34 @@ pub struct StoreClient {
     pub store_membership: Option<Arc<Membership>>,
     pub requests: OnceLock<RequestService>,
     key_rounds: KeyRounds,
+    /// When the relay of a node without a store last ended, other than by a timeout.
+    relay_closed_at: Mutex<Option<Instant>>,
     /// Why a store node last refused this node, and when.
     refusal: Mutex<Option<(String, Instant)>>,
 }
 
 impl StoreClient {
     pub fn new(cluster: Arc<ClusterConfig>, group: Arc<Membership>, store_membership: Option<Arc<Membership>>) -> Self {
-        let (store_config, (requests, key_rounds, refusal)) = (cluster.select_store(), Default::default());
-        Self { cluster, store_config, group, store_membership, requests, key_rounds, refusal }
+        let (store_config, (requests, key_rounds, relay_closed_at, refusal)) =
+            (cluster.select_store(), Default::default());
+        Self { cluster, store_config, group, store_membership, requests, key_rounds, relay_closed_at, refusal }
     }
 
     /// Returns whether this node's calls reach the store's leader.
     pub fn is_connected(&self) -> bool {
         self.requests.get().is_some_and(|requests| requests.is_serving() || requests.is_relaying())
+    }
+
+    /// Returns whether calls wait for the store's next epoch. A node without a store does not learn why its relay was
+    /// closed, so it takes each close for a planned one.
+    pub fn has_recent_planned_end(&self) -> bool {
+        match &self.store_membership {
+            Some(membership) => membership.has_recent_planned_end(),
+            None => {
+                let closed_at = *self.relay_closed_at.lock().unwrap_or_else(PoisonError::into_inner);
+                closed_at.is_some_and(|time| time.elapsed() < RELAY_HOLD_DURATION)
+            }
+        }
     }
 
     pub fn get_admission(&self) -> StoreAdmission {
@@ -115,7 +131,10 @@ impl StoreClient {
                     let directory = self.group.config.get_data_directory(self.group.rank);
                     spawn_blocking(move || nodes.save_file(&directory));
                 }
-                run_session(stream, |link| requests.relay_calls(link)).await
+                run_session(stream, |link| requests.relay_calls(link)).await.inspect_err(|error| {
+                    let closed_at = (!error.is::<tokio::time::error::Elapsed>()).then(Instant::now);
+                    *self.relay_closed_at.lock().unwrap_or_else(PoisonError::into_inner) = closed_at;
+                })
             };
             let Err(error) = run_relay.await;
             tracing::debug!("a relay session ended: {error:#}");
