@@ -19,3 +19,6 @@ connected in this epoch of the store, a prompt that is too long for the others g
 waits for `outage_grace_s`.
 
 **Tests.** `crates/requests/src/tests/several_groups/absences.rs`.
+
+**Afterwards.** The API history `groups` found a request that was interrupted because the last group failed during its admission.
+Its call still gets 503, but the saved request now runs, as it does with one group.

@@ -211,16 +211,22 @@ fn node_without_a_store_holds_its_calls_while_a_store_node_hands_over() {
     cluster.site.start_node_with_options(0, " --stop-timeout-s 300");
     cluster.start_nodes(&[1, 2, 3]);
     cluster.wait_for_whole_store(3);
-    let (site, mut request_count) = (&cluster.site, 0);
-    wait_until(TIMEOUT, "the store serves without ws0", || {
-        assert_eq!(site.send_completion(3, &json!({"prompt": [5], "max_tokens": 1})).status(), 200);
-        request_count += 1;
-        if request_count == 3 {
-            site.send_signal(0, Signal::TERM);
-        }
+    let site = &cluster.site;
+    let has_handed_over = || {
         let store = site.get_status(1).store.unwrap();
         store.absent_nodes == ["ws0"] && store.unreached_nodes == ["ws0"]
+    };
+    // Several clients, so that a call is in flight when the epoch ends.
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                wait_until(TIMEOUT, "the store serves without ws0", || {
+                    assert_eq!(site.send_completion(3, &json!({"prompt": [5], "max_tokens": 1})).status(), 200);
+                    has_handed_over()
+                })
+            });
+        }
+        cluster.save_request(1);
+        site.send_signal(0, Signal::TERM);
     });
-    let listing: Value = site.send_get(3, "/v1/requests?limit=100").unwrap().json().unwrap();
-    assert_eq!(listing["data"].as_array().unwrap().len(), request_count.min(100));
 }

@@ -15,7 +15,6 @@ use super::{Leader, Pending};
 use crate::api::{NewRequest, Owner, RequestError, RequestId};
 use crate::group_session::{ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId};
 use crate::message::{LEADER_RANK, Message, Operation, ProtocolError};
-use crate::record::Phase;
 use crate::store::{StoreCommand, StoreReply};
 
 pub(super) const LOCAL_SESSION_ID: GroupSessionId = 0;
@@ -222,7 +221,8 @@ impl Leader {
         }
     }
 
-    /// Returns whether the write `correlation_id` now waits for another group. Without one, its submission is refused.
+    /// Returns whether the write `correlation_id` now waits for another group. Without one, its submission is refused,
+    /// and the saved request runs later, as one does that was in flight at the end of an epoch.
     fn repeat_admission(&mut self, correlation_id: u64) -> bool {
         let Some(Pending::Write { ids, .. }) = self.pending.get(&correlation_id) else { return false };
         let ids = Vec::from_iter(ids.iter().copied().filter(|id| self.entries[id].state.is_running()));
@@ -239,9 +239,6 @@ impl Leader {
             let submissions =
                 Vec::from_iter(calls.extract_if(.., |call| matches!(call.call.operation, Operation::Submit(..))));
             submissions.iter().for_each(|call| self.send_reply(call, Err(RequestError::Unavailable)));
-            if self.entries[&id].tokens.is_empty() {
-                self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 });
-            }
         }
         false
     }

@@ -184,5 +184,11 @@ fn submission_waits_briefly_for_the_only_group() {
         for call in [admitted_call, later_call] {
             assert_eq!(cluster.store.poll_reply(call).unwrap().map(drop), expected_result);
         }
+        cluster.connect_group(0);
+        cluster.run_steps(40);
+        assert!(
+            matches!(cluster.get_first_status(), RequestStatus::Completed(_)),
+            "the fault has interrupted a request"
+        );
     }
 }
