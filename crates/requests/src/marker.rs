@@ -47,6 +47,8 @@ pub(crate) enum Marker {
     UpgradeComplete,
     /// A node's latest `RequestOptions::retention`, or `None` if it was removed. See `crate::retention`.
     Retention { node_name: String, retention_ms: Option<u64> },
+    /// An imported store had the deletion of this request. It selects an imported copy, and never the group's own.
+    ImportedDeletion { request_id: [u8; 16] },
 }
 
 /// Has a tombstone if a store of this installation was upgraded, so that a disk of format 3 or earlier may exist.

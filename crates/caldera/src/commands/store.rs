@@ -28,8 +28,9 @@ const EXCLUDED_DIRECTORY_PREFIX: &str = "not-imported-";
 pub enum StoreCommand {
     /// List the requests in a data directory that the group refuses, and with --yes, let its node join with them
     ///
-    /// Nothing else is imported: no deletion, expiry, API key, setting, certificate or slice. Without --yes, it leaves
-    /// the store unchanged, and exits with 1.
+    /// The directory's deletions erase other imported copies, and never the group's own requests. Nothing else is
+    /// imported: no expiry, API key, setting, certificate or slice. Without --yes, it leaves the store unchanged, and
+    /// exits with 1.
     Import {
         /// The data directory of a stopped node
         directory: PathBuf,
@@ -65,8 +66,8 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
     ensure!(
         yes,
         "nothing was imported. Of these {} request(s), those that the group has had and deleted stay deleted. Any other \
-         is added, and continues if it is running, even if a deletion by label or owner should have covered it. To \
-         confirm that, repeat this command with --yes",
+         is added, and continues if it is running, even if a deletion by label or owner should have covered it. A \
+         deletion in any imported directory also erases the copies from other imports. To confirm that, repeat this command with --yes",
         listings.len()
     );
     // The directory stays refused until it has nothing but its requests.

@@ -386,9 +386,12 @@ impl Leader {
             }
             (Pending::FindOrder(call), StoreReply::Origin(origin)) => self.send_order(call, origin),
             (Pending::ReadLabels { call, page }, StoreReply::Records(records)) => self.add_labels(call, page, &records),
-            (Pending::InspectMarkers, StoreReply::Markers { deleted_ids, latest_epoch_ids, retentions }) => {
+            (
+                Pending::InspectMarkers,
+                StoreReply::Markers { deleted_ids, tombstones, latest_epoch_ids, retentions },
+            ) => {
                 self.retentions = retentions;
-                self.start_first_write(&deleted_ids, latest_epoch_ids);
+                self.start_first_write(&deleted_ids, tombstones, latest_epoch_ids);
             }
             (Pending::FindTombstones(deletion), StoreReply::Tombstones { updates, next_bucket }) => {
                 self.delete_tombstones(TombstoneDeletion { next_bucket, ..deletion }, updates);

@@ -4,7 +4,7 @@
 //! that has the second proves that every later group has the first. Only second writes set the fields that outrank an
 //! expiry or a later version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Leader;
 use super::entry::Entry;
@@ -91,11 +91,20 @@ impl Leader {
     }
 
     /// The first write of the epoch. It confirms the stalled epoch counts before a request can crash the group again.
-    pub(super) fn start_first_write(&mut self, selected_ids: &[RequestId], parent_ids: Vec<EpochId>) {
+    pub(super) fn start_first_write(
+        &mut self,
+        selected_ids: &[RequestId],
+        tombstones: Vec<Update>,
+        parent_ids: Vec<EpochId>,
+    ) {
         debug_assert!(
             self.entries.values().all(|entry| entry.unconfirmed_write_count == 0),
             "a write precedes formation"
         );
+        let erased_ids = BTreeSet::from_iter(tombstones.iter().map(|tombstone| tombstone.id));
+        self.entries.retain(|id, _| !erased_ids.contains(id));
+        self.formation.stopped_entries.retain(|entry| !erased_ids.contains(&entry.id));
+        erased_ids.into_iter().for_each(|id| self.purge_request(id));
         let (epoch, rejected_ids, mut updates) = (self.epoch, self.list_rejected_requests(selected_ids), Vec::new());
         for (id, mut phase) in self.assess_running_requests() {
             let entry = self.get_entry(id);
@@ -124,7 +133,7 @@ impl Leader {
         self.formation.markers =
             self.retentions.update_markers(&self.formation.member_retentions_ms, epoch.counter, is_removed);
         self.formation.markers.push(Marker::Epoch { id: epoch.id, parent_ids }.into_update());
-        self.start_write(updates, expired_runs);
+        self.start_write(updates, [expired_runs, tombstones].concat());
     }
 
     /// Called when every member has synced a write of `ids`. Returns whether it has started another.

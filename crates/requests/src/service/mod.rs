@@ -33,6 +33,7 @@ use crate::node::{Output, RequestNode};
 use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contain_panics};
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
+use crate::store::import::erase_temporary_store;
 use crate::store::token_log::TokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
@@ -260,6 +261,7 @@ impl RequestService {
         let clients = Clients::new(settings.options.grace_period, settings.window_token_count);
         let store_counters = Arc::new(StoreCounters::default());
         let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count, retention };
+        erase_temporary_store(data_directory)?;
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
         worker.token_log.reserve_segments();

@@ -183,6 +183,8 @@ pub(crate) enum StoreReply {
     Markers {
         /// The running requests that were never acknowledged, and that a later epoch lacked.
         deleted_ids: Vec<RequestId>,
+        /// For each request that a `Marker::ImportedDeletion` selects.
+        tombstones: Vec<Update>,
         /// The epochs that no other follows.
         latest_epoch_ids: Vec<EpochId>,
         retentions: NodeRetentions,

@@ -45,7 +45,7 @@ impl<D: Database> Store<D> {
         summaries.into_iter().map(|summary| self.create_tombstone(summary, Erasure::LocalExpiry)).collect()
     }
 
-    fn create_tombstone(&mut self, summary: Summary, erasure: Erasure) -> StoreResult<Update> {
+    pub(super) fn create_tombstone(&mut self, summary: Summary, erasure: Erasure) -> StoreResult<Update> {
         let Summary { id, mut state, token_count } = summary;
         state.convert_to_tombstone(erasure, &*self.database.read_body(id)?, token_count);
         Ok(Update::from_erasure(id, state))

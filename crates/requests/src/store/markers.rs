@@ -1,4 +1,4 @@
-//! Finds the running requests that a merge rejects. See `crate::marker`.
+//! Finds the requests that a merge rejects. See `crate::marker`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +10,7 @@ use crate::marker::{
 };
 use crate::record::{Phase, State, Update, Version};
 use crate::retention::NodeRetentions;
+use crate::tombstone::Erasure;
 
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone, serde::Serialize))]
@@ -20,6 +21,8 @@ pub(super) struct MarkerIndex {
     pub deletion_ids: BTreeSet<RequestId>,
     /// The records that hold a `Marker::DeletedRetry`.
     pub retry_ids: BTreeSet<RequestId>,
+    /// The `request_id` of each `Marker::ImportedDeletion`.
+    imported_deletion_ids: BTreeSet<RequestId>,
     pub is_upgrade_complete: bool,
     pub retentions: NodeRetentions,
 }
@@ -30,6 +33,7 @@ impl MarkerIndex {
             Marker::Epoch { id, parent_ids } => drop(self.parent_ids.insert(*id, parent_ids.clone())),
             Marker::Deletion { .. } => self.deletion_ids.extend([record_id]),
             Marker::DeletedRetry { .. } => self.retry_ids.extend([record_id]),
+            Marker::ImportedDeletion { request_id } => self.imported_deletion_ids.extend([RequestId(*request_id)]),
             Marker::UpgradeComplete => self.is_upgrade_complete = true,
             Marker::Usage(_) | Marker::Unconfirmed { .. } => {}
             Marker::Retention { node_name, retention_ms } => {
@@ -79,9 +83,26 @@ impl<D: Database> Store<D> {
         }
         Ok(StoreReply::Markers {
             deleted_ids,
+            tombstones: self.prepare_imported_deletions()?,
             latest_epoch_ids: self.index.markers.list_latest_epochs(),
             retentions: self.index.markers.retentions.clone(),
         })
+    }
+
+    fn prepare_imported_deletions(&mut self) -> StoreResult<Vec<Update>> {
+        let mut tombstones = Vec::new();
+        for id in self.index.markers.imported_deletion_ids.clone() {
+            // Most IDs have no row, and `Self::read_row` would read a whole bucket for each.
+            if let Some(row) = self.database.read_row(id)?.filter(|row| !row.summary.state.is_erased())
+                && let body = self.database.read_body(id)?
+                && body.order.epoch_counter == 0
+                // This store may have an imported body of a request that the group itself has admitted.
+                && !self.index.markers.parent_ids.contains_key(&body.epoch_id)
+            {
+                tombstones.push(self.create_tombstone(row.summary, Erasure::Deletion)?);
+            }
+        }
+        Ok(tombstones)
     }
 
     /// `later_epochs` caches `find_later_epochs`.

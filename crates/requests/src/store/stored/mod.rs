@@ -175,6 +175,7 @@ enum StoredMarker {
     DeletedRetry { epoch_id: EpochId },
     UpgradeComplete,
     Retention { node_name: String, retention_ms: Option<u64> },
+    ImportedDeletion { request_id: [u8; 16] },
 }
 
 #[derive(Serialize, Deserialize)]
