@@ -57,22 +57,26 @@ impl NodeModels {
 impl ModelEntries {
     pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
         let settings = config.get_settings(rank);
-        let create_entry =
-            |location: PathBuf, shared_name: &Option<PathBuf>, open_options: OpenOptions, is_draft: bool| {
-                let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
-                let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
-                let settings = ModelSettings {
-                    name: shared_name.as_ref().unwrap_or(&location).display().to_string(),
-                    quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
-                    sha256: hashes.map(|hashes| hashes.into_iter().map(normalize_hash).collect()),
-                };
-                let (data_directory, cache_directory) =
-                    (config.get_data_directory(rank), config.get_cache_directory(rank));
-                ModelEntry {
-                    location,
-                    options: ModelOptions { settings, open_options, is_draft, data_directory, cache_directory },
-                }
+        let create_entry = |location: PathBuf,
+                            shared_name: &Option<PathBuf>,
+                            open_options: OpenOptions,
+                            is_draft: bool| {
+            let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
+            let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
+            let settings = ModelSettings {
+                name: shared_name.as_ref().unwrap_or(&location).display().to_string(),
+                quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
+                sha256: hashes.map(|hashes| hashes.into_iter().map(normalize_hash).collect()),
             };
+            let (data_directory, cache_directory) = (config.get_data_directory(rank), config.get_cache_directory(rank));
+            let own_settings = &config.nodes[rank].settings;
+            let own_path = if is_draft { &own_settings.draft_model } else { &own_settings.model };
+            let local_path = own_path.as_ref().map_or_else(|| settings.name.clone(), |path| path.display().to_string());
+            ModelEntry {
+                location,
+                options: ModelOptions { settings, local_path, open_options, is_draft, data_directory, cache_directory },
+            }
+        };
         let options = OpenOptions { quantize: settings.quantize.as_deref().map(parse_quantized_type).transpose()? };
         let model =
             create_entry(settings.model.clone().context("no model is set")?, &config.settings.model, options, false);

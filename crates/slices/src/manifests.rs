@@ -15,10 +15,14 @@ const FILE_NAME_PREFIX: &str = "manifest-2-";
 /// Release 0.7.0 had one manifest, and a copy of its text files. Both stay until their revision is replaced, for a rollback.
 const FORMAT_1_FILE_NAME: &str = "manifest-1";
 const FORMAT_1_TOKENIZER_DIRECTORY_NAME: &str = "tokenizer";
+/// Contains `ModelSettings::name` of the last start with the model's files. A node may have no manifest after such a start.
+const SOURCE_NAME_FILE_NAME: &str = "source-name";
 
 #[derive(Clone, Debug)]
 pub struct ModelOptions {
     pub settings: ModelSettings,
+    /// This node's path of the model. It differs from `settings.name` if `[node.settings]` has one.
+    pub local_path: String,
     pub open_options: OpenOptions,
     pub is_draft: bool,
     pub data_directory: PathBuf,
@@ -62,6 +66,12 @@ impl ModelOptions {
         files.sort_by_key(|saved| (saved.revision.digest, std::cmp::Reverse(saved.sequence_number)));
         files.dedup_by_key(|saved| saved.revision.digest);
         files.sort_by_key(|saved| saved.sequence_number);
+        // A path that has moved from `[settings]` to `[node.settings]` names the same model.
+        for saved in &mut files {
+            if self.local_path != self.settings.name && saved.revision.settings.name == self.local_path {
+                saved.local_name = Some(self.settings.name.clone());
+            }
+        }
         files
     }
 
@@ -69,6 +79,35 @@ impl ModelOptions {
         let paths = [self.get_manifest_path(digest), self.list_directories()[0].join(FORMAT_1_FILE_NAME)];
         let mut files = paths.iter().filter_map(|path| read_manifest_file(path));
         files.find_map(|(saved, manifest)| (saved.revision.digest == *digest).then_some(manifest))
+    }
+
+    /// Replaces `path`, a file in the directory of the durable slices, atomically and durably.
+    fn write_file(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        let [directory, _] = self.list_directories();
+        let write_file = || {
+            fs::create_dir_all(&directory)?;
+            fs::rename(write_temporary_file(&directory, &[bytes])?, path)?;
+            let mut directories = directory.ancestors().take_while(|path| path.starts_with(&self.data_directory));
+            directories.try_for_each(|directory| File::open(directory)?.sync_all())
+        };
+        write_file().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn read_source_name(&self) -> Option<String> {
+        fs::read_to_string(self.list_directories()[0].join(SOURCE_NAME_FILE_NAME)).ok()
+    }
+
+    /// Records that this node has the files of the model `settings.name`.
+    pub(crate) fn save_source_name(&self) -> Result<()> {
+        if self.read_source_name().as_ref() == Some(&self.settings.name) {
+            return Ok(());
+        }
+        self.write_file(&self.list_directories()[0].join(SOURCE_NAME_FILE_NAME), self.settings.name.as_bytes())
+    }
+
+    /// Returns whether `settings.name` differs from that of this node's last start with the model's files.
+    pub(crate) fn has_changed_name(&self) -> bool {
+        self.read_source_name().is_some_and(|name| name != self.settings.name)
     }
 
     /// Records that this node opens `revision`. `saved` is the result of `list_saved_revisions`.
@@ -86,14 +125,7 @@ impl ModelOptions {
         if saved.last() == Some(&entry) {
             return Ok(());
         }
-        let ([directory, _], path) = (self.list_directories(), self.get_manifest_path(&revision.digest));
-        let write_file = || {
-            fs::create_dir_all(&directory)?;
-            fs::rename(write_temporary_file(&directory, &[&encode_message(&(&entry, manifest))])?, &path)?;
-            let mut directories = directory.ancestors().take_while(|path| path.starts_with(&self.data_directory));
-            directories.try_for_each(|directory| File::open(directory)?.sync_all())
-        };
-        match write_file().with_context(|| format!("cannot write {}", path.display())) {
+        match self.write_file(&self.get_manifest_path(&revision.digest), &encode_message(&(&entry, manifest))) {
             // A full disk must not prevent a restart with the same revision.
             Err(error) if is_last => {
                 tracing::warn!("{error:#}");
@@ -130,7 +162,9 @@ impl ModelOptions {
     /// Returns the model of the saved manifest without its weights, if the node would start with it.
     pub fn describe_saved_model(&self) -> Option<Checkpoint> {
         let offers = Default::default();
-        let candidate = select_revisions(&self.settings, &self.list_saved_revisions(), &offers, true).pop()?;
+        let candidate =
+            select_revisions(&self.settings, &self.list_saved_revisions(), &offers, true, self.has_changed_name())
+                .pop()?;
         Checkpoint::open_manifest(&self.load_manifest(&candidate.revision.digest)?, self.open_options).ok()
     }
 }

@@ -62,6 +62,10 @@ impl ModelProvider {
 
     /// Makes this node a source. `checkpoint` reads the model's own files, and has passed the check of `model_sha256`.
     pub fn offer_files(self: &Arc<Self>, checkpoint: Arc<Checkpoint>) {
+        // A full disk must not prevent a start with the model's files.
+        if let Err(error) = self.options.save_source_name() {
+            tracing::warn!("{error:#}");
+        }
         self.update_state(|state| state.source = Some(checkpoint));
     }
 
@@ -186,7 +190,8 @@ impl ModelProvider {
         let offer_count = offers.values().filter(|offer| !matches!(offer, Offer::Preparing)).count();
         // A draft model changes no token, and must not cause a second restart while peers restart for a new model.
         let has_all_offers = options.is_draft || offer_count == self.context.list_peer_names().len();
-        let mut candidates = select_revisions(&options.settings, &saved, offers, has_all_offers);
+        let mut candidates =
+            select_revisions(&options.settings, &saved, offers, has_all_offers, options.has_changed_name());
         if candidates.len() > 1 {
             let holders = Vec::from_iter(candidates.iter().map(|candidate| candidate.holder.unwrap_or("this node")));
             bail!(

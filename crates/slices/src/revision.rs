@@ -108,6 +108,7 @@ fn list_candidates<'a>(
     settings: &ModelSettings,
     saved: &[SavedRevision],
     offers: &'a BTreeMap<String, Offer>,
+    has_changed_name: bool,
 ) -> Vec<Candidate<'a>> {
     let configured = Vec::from_iter(saved.iter().filter(|saved| saved.is_configured(settings)));
     let has_configured_name = |revision: &Revision| {
@@ -116,6 +117,7 @@ fn list_candidates<'a>(
     };
     // A source's cluster file may have another path. But once a node has had a model, another name means another model.
     let accepts_any_name = configured.is_empty()
+        && !has_changed_name
         && saved.iter().all(|saved| saved.local_name.is_none())
         && offers.values().all(|offer| match offer {
             Offer::Ready { revision, .. } => !has_configured_name(revision),
@@ -150,18 +152,25 @@ fn list_candidates<'a>(
 }
 
 /// Returns the best revisions for a node without the files. There are several only if nothing decides between them.
+/// `has_changed_name` is the result of `ModelOptions::has_changed_name`.
 pub fn select_revisions<'a>(
     settings: &ModelSettings,
     saved: &[SavedRevision],
     offers: &'a BTreeMap<String, Offer>,
     has_all_offers: bool,
+    has_changed_name: bool,
 ) -> Vec<Candidate<'a>> {
-    let candidates = list_candidates(settings, saved, offers);
+    let candidates = list_candidates(settings, saved, offers, has_changed_name);
     let priorities = Vec::from_iter(candidates.iter().map(|candidate| {
         let is_current = !candidates.iter().any(|other| other.replaces(candidate, has_all_offers));
         // The revisions that serve together are equivalent, or are of a draft model, so any of them will do.
         let serving_digest = candidate.is_serving.then_some(candidate.revision.digest);
-        (is_current, candidate.is_serving, candidate.revision.is_accepted, candidate.sequence_number, serving_digest)
+        // An empty node may have taken the previous model during a change of `model`. Such a revision has another name,
+        // and loses to one with the configured name once a node has accepted that, or no peer has the previous one.
+        let has_exact_name = candidate.revision.settings.name == settings.name;
+        let is_abandoned = !has_exact_name && has_all_offers && candidate.holder.is_none();
+        let is_accepted = candidate.revision.is_accepted && !is_abandoned;
+        (is_current, candidate.is_serving, is_accepted, has_exact_name, candidate.sequence_number, serving_digest)
     }));
     let max_priority = priorities.iter().max();
     let entries = candidates.into_iter().zip(&priorities);

@@ -110,6 +110,8 @@ pub struct Group {
     pub network: Arc<Network>,
     pub rank_count: usize,
     pub settings: ModelSettings,
+    /// `model` in `[node.settings]` of the nodes that start.
+    pub local_path: Option<String>,
     pub model: Arc<Checkpoint>,
     directory: tempfile::TempDir,
 }
@@ -134,7 +136,7 @@ impl Group {
         let model = Arc::new(Checkpoint::open(directory.path().join("model.gguf"), OpenOptions::default()).unwrap());
         let network = Arc::new(Network { remaining_byte_count: i64::MAX.into(), ..Network::default() });
         let settings = ModelSettings { name: "first.gguf".to_owned(), ..ModelSettings::default() };
-        let group = Self { network, rank_count, settings, model, directory };
+        let group = Self { network, rank_count, settings, local_path: None, model, directory };
         group.start_node(0).get_providers()[0].offer_files(Arc::clone(&group.model));
         group
     }
@@ -161,6 +163,7 @@ impl Group {
         self.stop_node(rank);
         let options = ModelOptions {
             settings: self.settings.clone(),
+            local_path: self.local_path.clone().unwrap_or_else(|| self.settings.name.clone()),
             open_options: OpenOptions::default(),
             is_draft: false,
             data_directory: self.get_directory(rank),

@@ -139,3 +139,65 @@ fn name_of_the_source_may_differ_and_need_not_be_reachable_afterwards() {
     (0..3).for_each(|rank| group.stop_node(rank));
     assert_opens_model(&group, 1, &group.model);
 }
+
+#[track_caller]
+fn assert_model_is_absent(group: &Group, rank: usize) {
+    assert!(matches!(group.start_node(rank).get_providers()[0].discover_model(), Discovery::Absent { .. }));
+}
+
+#[test]
+fn node_that_had_the_files_takes_an_offer_with_another_name_only_if_its_own_name_is_unchanged() {
+    let mut group = Group::new(&get_shape(), 2);
+    group.settings.name = "other-path.gguf".to_owned();
+    group.start_node(1).get_providers()[0].offer_files(Arc::clone(&group.model));
+    wait_until("node 0 offers its files", || {
+        matches!(group.get_service(0).get_providers()[0].get_offer(false), Offer::Ready { .. })
+    });
+    group.settings.name = "mistyped.gguf".to_owned();
+    assert_model_is_absent(&group, 1);
+    group.settings.name = "other-path.gguf".to_owned();
+    assert_opens_model(&group, 1, &group.model);
+}
+
+#[test]
+fn empty_nodes_that_took_the_previous_model_change_to_the_one_with_the_configured_name() {
+    // With four nodes, two have the previous model, and node 3 accepts the new one first.
+    for (rank_count, empty_ranks) in [(2, 1..2), (4, 1..3)] {
+        let mut group = Group::new(&get_shape(), rank_count);
+        group.settings.name = "second.gguf".to_owned();
+        empty_ranks.for_each(|rank| drop(group.load_node(rank)));
+        // Without a manifest, the new revision is no successor of the previous one.
+        group.stop_node(0);
+        fs::remove_dir_all(group.get_directory(0)).unwrap();
+        let new_model = create_model(&group, 2);
+        start_source(&group, 0, &new_model);
+        (1..rank_count).rev().for_each(|rank| assert_opens_model(&group, rank, &new_model));
+    }
+}
+
+#[test]
+fn returning_node_with_the_configured_name_replaces_no_slices_of_a_source_with_another_path() {
+    let mut group = Group::new(&get_shape(), 3);
+    group.settings.name = "other-path.gguf".to_owned();
+    (1..3).for_each(|rank| drop(group.load_node(rank)));
+    start_source(&group, 2, &create_model(&group, 2));
+    assert_opens_model(&group, 1, &group.model);
+}
+
+#[test]
+fn path_that_moves_to_the_node_settings_selects_the_saved_slices() {
+    let mut group = Group::install(&get_shape(), 2);
+    group.stop_node(1);
+    group.local_path = Some(std::mem::replace(&mut group.settings.name, "shared.gguf".to_owned()));
+    assert_opens_model(&group, 0, &group.model);
+}
+
+#[test]
+#[should_panic(expected = "Discovery::Absent")]
+fn known_issue_empty_node_with_a_mistyped_model_takes_the_previous_one() {
+    let mut group = start_group(3);
+    group.stop_node(2);
+    fs::remove_dir_all(group.get_directory(2)).unwrap();
+    group.settings.name = "mistyped.gguf".to_owned();
+    assert_model_is_absent(&group, 2);
+}
