@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import shutil
 import subprocess
 import time
 
@@ -26,7 +27,7 @@ def render_cluster_file(group: NodeGroup, api_port: int) -> str:
 [settings]
 {lines}
 data_directory = "data-single"
-certificate_directory = "init/bundles/node-0/certificates"
+certificate_directory = "certificates-single"
 speculation = false
 threads = 1
 wait = "park"
@@ -59,6 +60,12 @@ async def fetch_expected_results(group: NodeGroup, history: History) -> list[Exp
                 raise ValueError(f"the single node refuses the body of {call}: {await response.text()}")
             return ExpectedResult(call.session, choice_index, body, await response.json())
 
+    # With the record of `caldera apply` beside its certificates, the node would refuse to serve apart from that group.
+    shutil.copytree(
+        group.directory / "init/bundles/node-0/certificates",
+        group.directory / "certificates-single",
+        ignore=shutil.ignore_patterns("*.configuration"),
+    )
     process = group.spawn_process(0, "single", render_cluster_file(group, api_port))
     try:
         async with create_http_client() as http_client:
