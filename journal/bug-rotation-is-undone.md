@@ -14,6 +14,10 @@ new certificates are lost. `apply` refuses a rotation that a member could not in
 discarded its prepared rank, and loaded it again while no group served. `run_reconfigurations.py` showed gaps of 2.3 and 3.6 s.
 The comparison now ignores that directory, and the test of a joining machine counts the loads.
 
+On a saturated disk, the further writes then spread the adoptions over 3.6 s, and the first one ended the epoch: a gap of 4.9 s.
+The leader now ends the epoch after the last adoption. With 150 ms added to each sync of one node in three, `/health` failed for
+0.7 s instead of 3.4 s, in one run each. That has no test here.
+
 **Test.** `rotation_outlasts_a_damaged_record_and_an_older_bundle`.
 
 **Cost.** A rotation writes up to ten more files on each node. With a read-only bundle, the operator first installs the new one.

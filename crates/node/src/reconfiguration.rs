@@ -28,7 +28,10 @@ pub async fn replace_memberships(
     successors: mpsc::UnboundedSender<MembershipStart>,
 ) -> Result<()> {
     loop {
-        let adoption = configurator.wait_for_adoption(membership.get_config().applied_version);
+        let adoption = async {
+            configurator.wait_for_adoption(membership.get_config().applied_version).await;
+            membership.wait_for_end_of_commit().await;
+        };
         if membership.get_stop_token().run_until_cancelled(adoption).await.is_none() {
             return Ok(());
         }

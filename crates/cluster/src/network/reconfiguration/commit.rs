@@ -104,18 +104,22 @@ impl Membership {
             return Err(error);
         }
         let record = AdoptedRecord { record: record.clone(), running_text: None };
-        for peer in epoch.members.without(self.rank) {
+        // The epoch serves until every member has written its bundle, so a slow disk does not extend the switch. A member
+        // that fails gets the record from its peers.
+        let adoptions = epoch.members.without(self.rank).iter().map(|peer| {
             let (credentials, node, record) =
                 (self.credentials.clone(), self.config.nodes[peer].clone(), record.clone());
-            // The task outlives this membership, which the adoption below stops.
+            // The task outlives this membership, which stops if the epoch ends earlier.
             tokio::spawn(async move {
                 ConfigurationSession::connect(&credentials, &node)
                     .await?
                     .send_request::<()>(ConfigurationRequest::Adopt(record))
                     .await
-            });
-        }
-        let result = self.get_configurator()?.adopt_record(record).await;
+            })
+        });
+        let (adoptions, configurator) = (Vec::from_iter(adoptions), self.get_configurator()?);
+        let result = configurator.adopt_record(record).await;
+        join_all(adoptions).await;
         self.end_epoch(epoch_id, EndCause::Reconfigured);
         result
     }

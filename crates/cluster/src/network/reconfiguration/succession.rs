@@ -12,6 +12,7 @@ use tokio::net::TcpSocket;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use super::client::ANSWER_TIMEOUT;
 use super::configurator::{Configurator, compute_certificate_digest};
 use crate::config::ClusterConfig;
 use crate::configuration::{check_availability, list_kept_nodes, list_nodes_by_name};
@@ -89,6 +90,19 @@ impl Membership {
     /// Returns whether `stop_for_successor` has been called.
     pub fn is_superseded(&self) -> bool {
         self.reconfiguration.is_superseded.load(Ordering::SeqCst)
+    }
+
+    /// Returns once this node is outside the epoch that commits a change. Its leader ends that after the last adoption.
+    pub async fn wait_for_end_of_commit(&self) {
+        let is_committing = || {
+            let state = self.lock_state();
+            let own = state.formation.get_own_announcement();
+            own.epoch.as_ref().is_some_and(|epoch| own.pending_change_counter == Some(epoch.counter))
+        };
+        let deadline = Instant::now() + 2 * ANSWER_TIMEOUT;
+        while is_committing() && Instant::now() < deadline {
+            sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 
     /// Like `shutdown`, but the epoch ends as planned.
