@@ -16,7 +16,8 @@ The comparison now ignores that directory, and the test of a joining machine cou
 
 On a saturated disk, the further writes then spread the adoptions over 3.6 s, and the first one ended the epoch: a gap of 4.9 s.
 The leader now ends the epoch after the last adoption. With 150 ms added to each sync of one node in three, `/health` failed for
-0.7 s instead of 3.4 s, in one run each. That has no test here.
+0.7 s instead of 3.4 s, in one run each. That has no test here. A repeated `apply` then met the longer commit of a
+killed one and failed, so a node that is committing now makes the command wait.
 
 **Test.** `rotation_outlasts_a_damaged_record_and_an_older_bundle`.
 

@@ -60,6 +60,11 @@ impl Formation {
             && self.own.last_end.as_ref().is_some_and(|end| end.cause == EndCause::Reconfigured)
     }
 
+    /// Returns whether this node has the first write of a change in the current epoch, which is therefore about to end.
+    pub fn is_committing_change(&self) -> bool {
+        self.own.epoch.as_ref().is_some_and(|epoch| self.own.pending_change_counter == Some(epoch.counter))
+    }
+
     /// Returns `Epoch::has_pending_change` of the current epoch.
     pub fn has_pending_change(&self) -> bool {
         self.own.epoch.as_ref().is_some_and(|epoch| epoch.has_pending_change)

@@ -110,7 +110,10 @@ impl Membership {
         let problem = self.get_status().problem;
         let mut state = self.lock_state();
         let (report, formation) = (self.get_own_report(&mut state).clone(), &state.formation);
-        let leader = formation.get_leader().filter(|_| formation.is_serving(get_monotonic_ns()));
+        // A repeated command must wait for the change of an interrupted one.
+        let leader = formation
+            .get_leader()
+            .filter(|_| formation.is_serving(get_monotonic_ns()) && !formation.is_committing_change());
         Ok(ConfigurationState {
             record,
             running_version: self.config.applied_version,

@@ -94,13 +94,8 @@ impl Membership {
 
     /// Returns once this node is outside the epoch that commits a change. Its leader ends that after the last adoption.
     pub async fn wait_for_end_of_commit(&self) {
-        let is_committing = || {
-            let state = self.lock_state();
-            let own = state.formation.get_own_announcement();
-            own.epoch.as_ref().is_some_and(|epoch| own.pending_change_counter == Some(epoch.counter))
-        };
         let deadline = Instant::now() + 2 * ANSWER_TIMEOUT;
-        while is_committing() && Instant::now() < deadline {
+        while self.lock_state().formation.is_committing_change() && Instant::now() < deadline {
             sleep(RELEASE_POLL_INTERVAL).await;
         }
     }
