@@ -264,3 +264,18 @@ def test_false_slow_link_that_moves_between_scrapes_fails_the_wait(
 def test_every_alert_has_a_case() -> None:
     alerts = [alert for *_, alerts in FAULT_CASES for alert in alerts] + [alert for *_, alert in EDITED_CASES]
     assert {alert[0] for alert in alerts} == set(SUMMARY_LABELS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`increase` extrapolates 4 ended epochs to more than 4")
+def test_known_issue_two_planned_restarts_fire_no_alert(tmp_path: Path) -> None:
+    def find_mismatch(ended_epoch_count: int) -> str | None:
+        labels = 'job="caldera",instance="node-0"'
+        samples = {
+            f"caldera_group_serving{{{labels}}}": f"1x{SAMPLE_COUNT}",
+            f"caldera_ended_epochs_total{{{labels}}}": f"_x{SAMPLE_COUNT - 8} 10x2 {10 + ended_epoch_count}x5",
+        }
+        return find_alert_mismatch(samples, set(), tmp_path)
+
+    if mismatch := find_mismatch(3):
+        pytest.fail(mismatch)
+    assert find_mismatch(4) is None

@@ -32,3 +32,14 @@ impl ChecksumTerms<'_> {
         self.0[thread_index].fetch_add(compute_sum_checksum(sums), Ordering::Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the flips cancel")]
+    fn known_issue_checksum_detects_opposite_flips_in_two_sums() {
+        assert_ne!(compute_sum_checksum(&[1 << 20, 0]), compute_sum_checksum(&[0, 1 << 20]), "the flips cancel");
+    }
+}

@@ -217,3 +217,14 @@ fn content_beside_a_call_reaches_the_prompt_or_is_refused() {
     let error = render_prompt(&template.replace("message.content", "''"), &messages, &[]).unwrap_err();
     assert!(error.contains("messages[0]") && error.contains("would be omitted"), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "Jinja2")]
+fn known_issue_trim_removes_the_same_characters_as_in_python() {
+    let messages = [json!({"role": "user", "content": "claim\u{1f}"})];
+    assert_eq!(
+        render_prompt("[{{ messages[0].content | trim }}]", &messages, &[]).unwrap(),
+        "[claim]",
+        "Jinja2 differs"
+    );
+}

@@ -148,3 +148,13 @@ fn expired_key_is_refused_and_listed() {
     );
     assert_eq!(rows[1]["cache_scopes"], json!(["team"]));
 }
+
+#[test]
+#[should_panic(expected = "the key file has the matter's name")]
+fn known_issue_name_of_a_withdrawn_scope_leaves_the_key_file() {
+    let site = Site::start(2, "mesh", "");
+    create_key(&site, 0, "alice --name ws0 --cache-scope matter=Acme-takeover");
+    run_command(&site, "keys withdraw alice matter=Acme-takeover --name ws0");
+    let text = std::fs::read_to_string(site.get_path("data/ws0/api-keys.json")).unwrap();
+    assert!(!text.contains("Acme-takeover"), "the key file has the matter's name");
+}

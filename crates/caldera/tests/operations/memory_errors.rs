@@ -17,11 +17,11 @@ pub struct NodeMemory {
 }
 
 impl NodeMemory {
-    /// Returns `None` without the permission.
+    /// Returns `None` without the permission, except in CI.
     pub fn open(site: &Site, index: usize) -> Option<Self> {
         let pid = site.get_pid(index);
         match File::options().read(true).write(true).open(format!("/proc/{pid}/mem")) {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && std::env::var_os("CI").is_none() => {
                 println!("skipped: {error}");
                 None
             }

@@ -269,3 +269,12 @@ fn a_reply_may_end_with_whitespace_after_its_last_call() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a valid reply fails")]
+fn known_issue_number_beyond_binary64_is_a_valid_reply() {
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"type": "array"})).unwrap());
+    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("[1e99]")));
+    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("[1e999]")), "a valid reply fails");
+}

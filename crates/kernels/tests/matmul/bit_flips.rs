@@ -145,3 +145,11 @@ fn every_flipped_bit_of_a_matrix_is_reported_or_changes_no_product() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the flips cancel")]
+fn known_issue_checksum_detects_flips_of_the_top_bit_of_two_words() {
+    let [intact, damaged] = [[1_u32, 2], [1 | 1 << 31, 2 | 1 << 31]];
+    let [expected, actual] = [intact, damaged].map(|words| compute_checksum(bytemuck::cast_slice(&words)));
+    assert_ne!(actual, expected, "the flips cancel");
+}

@@ -92,3 +92,13 @@ async fn tokenizer_endpoints_agree_with_the_prompt_of_a_request() {
     assert_eq!(text["prompt"], "<|im_start|>user\né<|im_end|>\n<|im_start|>assistant\n");
     fetch_error(post("/detokenize", json!({"tokens": [1_000_000]})), 400, "invalid_parameter").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "OpenAI's stream helper joins the roles")]
+async fn known_issue_each_choice_with_logprobs_has_its_role_once() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let events = server.open_stream(CHAT, json!({"n": 2, "logprobs": true})).await.read_to_end().await;
+    let has_role = |choice: &&Value| choice["index"] == 1 && choice["delta"]["role"] == "assistant";
+    let role_count = events.iter().map(|event| &event["choices"][0]).filter(has_role).count();
+    assert_eq!(role_count, 1, "OpenAI's stream helper joins the roles");
+}

@@ -210,3 +210,18 @@ async fn call_of_a_deferred_tool_that_is_not_loaded_keeps_its_strings() {
     assert_eq!(reply["content"][0]["input"], json!({"version": "1.10"}));
     assert_eq!(server.get_prompt_text(), "search,user:Hello;");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the session is blocked")]
+async fn known_issue_conversation_continues_after_a_tool_has_returned_an_image() {
+    let server = start_calling_server().await;
+    let image = json!({"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": "AA=="}});
+    let messages = json!([
+        {"role": "user", "content": "Read the drawing."},
+        {"role": "assistant", "content": [{"type": "tool_use", "id": "1", "name": "read", "input": {}}]},
+        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", "content": [image]}]},
+        {"role": "user", "content": "Skip the drawing."},
+    ]);
+    let response = server.post(MESSAGES, json!({"messages": messages})).send().await.unwrap();
+    assert_eq!(response.status(), 200, "the session is blocked");
+}
