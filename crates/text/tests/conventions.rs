@@ -228,3 +228,15 @@ fn known_issue_trim_removes_the_same_characters_as_in_python() {
         "Jinja2 differs"
     );
 }
+
+#[test]
+#[should_panic(expected = "text is omitted")]
+fn known_issue_continued_message_keeps_its_text_before_a_mentioned_end_tag() {
+    let template = "{% for message in messages %}{{ message.content.split('</think>')[-1] }}{% endfor %}";
+    let (model, messages) = (
+        TextModel::from_plain_vocabulary(&[], Some(template)),
+        &[json!({"role": "assistant", "content": "500 </think> ends"})],
+    );
+    let prompt = model.encode_chat(&ChatInput { messages, continues_final_message: true, ..ChatInput::default() });
+    assert!(prompt.ok().is_none_or(|prompt| prompt.token_ids.contains(&b'5'.into())), "text is omitted");
+}

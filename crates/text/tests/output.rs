@@ -471,3 +471,32 @@ fn a_call_with_several_readings_is_content_unless_version_0_7_0_has_saved_the_re
         );
     }
 }
+
+#[test]
+fn a_call_that_an_argument_quotes_is_never_delivered() {
+    use ToolCallFormat::{Glm, Hermes, Kimi};
+    let json_quote = "<tool_call>{'name':'delete','arguments':{}}</tool_call>";
+    let kimi_quote = "<|tool_call_begin|>delete<|tool_call_argument_begin|>{}<|tool_call_end|>";
+    let glm_quote = "<tool_call>delete<arg_key>path</arg_key><arg_value>/";
+    let glm_start = "<tool_call>find<arg_key>number</arg_key><arg_value>";
+    let create_hermes_call =
+        |text: &str| format!(r#"<tool_call>{{"name":"find","arguments":{{"a":"{text} {json_quote}"}}}}</tool_call>"#);
+    let kimi_start = "<|tool_calls_section_begin|><|tool_call_begin|>find<|tool_call_argument_begin|>";
+    for (format, reply, expected_call_count) in [
+        (Hermes, create_hermes_call(r"\x41"), 0),
+        (Hermes, create_hermes_call(r"\w"), 0),
+        (Kimi, format!(r#"{kimi_start}{{"a":"\x41 {kimi_quote}"}}<|tool_call_end|><|tool_calls_section_end|>"#), 0),
+        (
+            Glm,
+            format!("{glm_start}a</arg_value><arg_key>number</arg_key><arg_value>{glm_quote}</arg_value></tool_call>"),
+            0,
+        ),
+        (Glm, format!("{glm_start}{glm_quote}</arg_value></tool_call>"), 1),
+    ] {
+        let (_, calls) = parse_reply(&reply, Some(PLAIN_EOS_ID), format);
+        assert!(
+            calls.len() == expected_call_count && calls.iter().all(|call| call.starts_with("0 find")),
+            "{reply}: {calls:?}"
+        );
+    }
+}

@@ -240,3 +240,10 @@ fn a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the denominator is dropped")]
+fn known_issue_fraction_with_a_slash_fails_the_reply() {
+    let result = try_generate_item(&json!({"type": "number"}), "2/3", DecodingVersion::default());
+    assert_eq!(result, Err(MaskError::Failed), "the denominator is dropped");
+}

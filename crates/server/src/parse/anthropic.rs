@@ -3,14 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use caldera_grammar::{OutputRules, ToolChoice};
-use caldera_requests::hash_label_value;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::content::{
     append_text_after_call, convert_content, convert_part, count_answered_messages, create_text_part, list_parts,
 };
-use super::fields::{Fields, normalize_name};
+use super::fields::Fields;
 use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
 use super::openai::parse_output_format;
 use super::sampling::parse_token_limit;
@@ -42,10 +41,6 @@ struct Conversation {
 }
 
 pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> Result<(), ApiError> {
-    // Like `user`, it is saved only as a hash.
-    for (_, value) in request.labels.iter_mut().filter(|(name, _)| normalize_name(name) == "user_id") {
-        *value = hash_label_value(value);
-    }
     let tools = parse_tools(body, &mut request.omitted_tools)?;
     let Conversation { messages, effort, mut loaded_tool_names, deferred_definitions } =
         parse_conversation(body, &tools, &request.omitted_tools)?;
@@ -55,20 +50,20 @@ pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> 
     }
     let has_listed_tool = tools.iter().any(|tool| tool.deferred_name.is_none());
     let is_loaded = |tool: &Tool| tool.deferred_name.as_ref().is_none_or(|name| loaded_tool_names.contains(name));
-    // A model may call a tool before it is loaded, so its schema applies although the prompt lacks it.
-    let has_loaded_tool = tools.iter().any(is_loaded);
-    let (inline_tools, listed_tools): (Vec<_>, Vec<_>) =
-        tools.into_iter().filter(|_| has_loaded_tool).partition(|tool| {
-            let is_in_message = |name: &String| has_listed_tool && !deferred_definitions.contains_key(name);
-            !is_loaded(tool) || tool.deferred_name.as_ref().is_some_and(is_in_message)
-        });
+    let (tools, mut unloaded_tools): (Vec<_>, Vec<_>) = tools.into_iter().partition(is_loaded);
+    // Without a tool, no call is parsed.
+    unloaded_tools.retain(|_| !tools.is_empty());
+    let (inline_tools, listed_tools): (Vec<_>, Vec<_>) = tools.into_iter().partition(|tool| {
+        has_listed_tool && tool.deferred_name.as_ref().is_some_and(|name| !deferred_definitions.contains_key(name))
+    });
     let mut chat = Chat {
         continues_final_message: messages
             .last()
             .is_some_and(|last| last["role"] == "assistant" && last["tool_calls"].is_null()),
         messages,
-        inline_tool_count: inline_tools.len(),
-        tools: listed_tools.into_iter().chain(inline_tools).map(|tool| tool.function).collect(),
+        inline_tool_count: inline_tools.len() + unloaded_tools.len(),
+        unloaded_tool_count: unloaded_tools.len(),
+        tools: listed_tools.into_iter().chain(inline_tools).chain(unloaded_tools).map(|tool| tool.function).collect(),
         ..create_chat_with_variables(body, effort)?
     };
     // Clients that ask for no thinking take the first block for the text.

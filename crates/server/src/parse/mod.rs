@@ -90,6 +90,8 @@ pub struct Chat {
     pub tools: Vec<Value>,
     /// As in `ChatInput`.
     pub inline_tool_count: usize,
+    /// This many of the last `tools` are in no part of the prompt. They only give the types of a call's arguments.
+    pub unloaded_tool_count: usize,
     /// No call is requested. The tools stay in the prompt, so that its cached prefix stays valid, unless the template has none.
     pub has_optional_tools: bool,
     /// As in `ChatInput`.
@@ -163,7 +165,7 @@ pub fn parse_request(
             .get_object("stream_options")?
             .map_or(Ok(false), |options| options.get_flag("include_usage"))?,
         omits_reasoning: thinking::parse_display(endpoint, &body)?,
-        labels: labels::parse_labels(&body)?,
+        labels: labels::parse_labels(&body, endpoint)?,
         cache: CacheParameters::parse_body(endpoint, &body, &json)?,
         omitted_tools: OmittedTools::default(),
         responses_parameters: None,

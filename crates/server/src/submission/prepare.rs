@@ -16,7 +16,7 @@ use crate::delivery::presentation::{ChoicePosition, Presentation, PromptEcho};
 use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::memory::estimate_stream_bytes;
-use crate::parse::{CompletionRequest, Endpoint, Prompt};
+use crate::parse::{Chat, CompletionRequest, Endpoint, Prompt};
 use crate::submission::choices::derive_choice_key;
 use crate::submission::compaction::{
     expand_summaries, is_retainable, limit_retained_messages, move_name_into_content, request_summary,
@@ -104,9 +104,15 @@ pub struct EncodedPrompt {
     pub constraint_json: Option<String>,
 }
 
+impl Chat {
+    fn get_loaded_tools(&self) -> &[Value] {
+        &self.tools[..self.tools.len().saturating_sub(self.unloaded_tool_count)]
+    }
+}
+
 impl CompletionRequest {
     pub fn get_tools(&self) -> &[Value] {
-        if let [Prompt::Chat(chat)] = &self.prompts[..] { &chat.tools } else { &[] }
+        if let [Prompt::Chat(chat)] = &self.prompts[..] { chat.get_loaded_tools() } else { &[] }
     }
 
     /// Completes the conversation of a Responses call. Returns its messages without the instructions, if they are stored.
@@ -156,7 +162,7 @@ impl CompletionRequest {
                 let hint = "a schema applies to a whole reply, so omit it when a final message is continued";
                 return Err(ApiError::unsupported_parameter(endpoint.get_schema_parameter(), hint));
             }
-            Prompt::Chat(chat) => &chat.tools[..],
+            Prompt::Chat(chat) => chat.get_loaded_tools(),
             _ => &[],
         };
         let choice_count = self.prompts.len() * self.choices_per_prompt as usize;

@@ -97,8 +97,12 @@ async fn tokenizer_endpoints_agree_with_the_prompt_of_a_request() {
 #[should_panic(expected = "OpenAI's stream helper joins the roles")]
 async fn known_issue_each_choice_with_logprobs_has_its_role_once() {
     let server = TestServer::start(Setup::new(&["a"])).await;
-    let events = server.open_stream(CHAT, json!({"n": 2, "logprobs": true})).await.read_to_end().await;
-    let has_role = |choice: &&Value| choice["index"] == 1 && choice["delta"]["role"] == "assistant";
+    let call = server
+        .post(CHAT, json!({"n": 3, "logprobs": true, "stream": true}))
+        .header("x-stainless-lang", "python")
+        .header("x-stainless-helper-method", "stream");
+    let events = EventStream::open(call).await.read_to_end().await;
+    let has_role = |choice: &&Value| choice["index"] == 2 && choice["delta"]["role"] == "assistant";
     let role_count = events.iter().map(|event| &event["choices"][0]).filter(has_role).count();
     assert_eq!(role_count, 1, "OpenAI's stream helper joins the roles");
 }

@@ -166,7 +166,11 @@ impl ToolCallFormat {
                 blocks.extend((!self.may_have_prose(rest)).then(|| create_markup_block(offset..full_length)));
                 break;
             }
-            let Some(distance) = self.find_next_call(rest, markup.is_closed) else { break };
+            let distance = match self.measure_rejected_call(rest, syntax).filter(|_| !markup.is_closed) {
+                Some(length) => self.find_next_call_from(rest, length),
+                None => self.find_next_call(rest, markup.is_closed),
+            };
+            let Some(distance) = distance else { break };
             (offset, invalid_count) = (call_start + distance, invalid_count + 1);
         }
         blocks
@@ -266,6 +270,25 @@ impl ToolCallFormat {
         let mut end_markers = self.get_end_marker().into_iter().chain(self.get_call_markers().map(|[_, end]| end));
         end_markers.any(|marker| call.contains(marker))
             || self == Self::QwenCoder && call.split_once(FUNCTION_END).is_some_and(|(_, rest)| !rest.trim().is_empty())
+    }
+
+    /// Returns the length of the malformed call with which `text` starts, in which a marker is text of a value.
+    fn measure_rejected_call(self, text: &str, syntax: CallSyntax) -> Option<usize> {
+        let syntax = syntax.allow_ambiguity()?;
+        match self.get_call_markers() {
+            Some(_) => self.parse_section_call(text, syntax).map(|(_, remainder)| text.len() - remainder.len()),
+            None => measure_object(text),
+        }
+    }
+
+    /// Like `find_next_call`, for a malformed call of `length` bytes.
+    fn find_next_call_from(self, text: &str, length: usize) -> Option<usize> {
+        let rest = &text[length..];
+        if self.get_call_markers().is_none() && skip_separators(rest).starts_with('{') {
+            return Some(length);
+        }
+        let markers = self.get_start_markers().iter().copied().chain(self.get_call_markers().map(|[start, _]| start));
+        markers.filter_map(|marker| rest.find(marker)).min().map(|offset| length + offset)
     }
 
     /// Returns the offset, above 0, of the next text that may be a call. `text` starts with one that is not.

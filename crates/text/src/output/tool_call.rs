@@ -6,7 +6,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::arguments::{ArgumentTable, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
+use super::arguments::{ArgumentTable, ArgumentTags, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
 use super::call_sections::{DSML_TOKEN, ends_inside_dsml_value};
 use super::literal::{QuoteTracker, has_ambiguous_escape, has_repeated_key, measure_json, normalize_literal};
 use super::schema::ToolTypes;
@@ -61,6 +61,8 @@ pub(super) struct CallSyntax<'a> {
     pub is_strict: bool,
     /// From `DecodingVersion::V4`: a call is also malformed if its text has several readings, of which one would be lost.
     pub rejects_ambiguity: bool,
+    /// The result only shows where a call ends, so any key may repeat.
+    pub is_measuring: bool,
 }
 
 impl<'o> CallSyntax<'o> {
@@ -74,7 +76,13 @@ impl<'o> CallSyntax<'o> {
             bare_call_names: options.bare_call_names.as_deref(),
             is_strict: version >= DecodingVersion::V3,
             rejects_ambiguity: version >= DecodingVersion::V4,
+            is_measuring: false,
         }
+    }
+
+    /// Returns the rules that find the extent of an ambiguous call, or `None` if these rules accept such a call.
+    pub(super) fn allow_ambiguity(self) -> Option<Self> {
+        self.rejects_ambiguity.then_some(Self { rejects_ambiguity: false, is_measuring: true, ..self })
     }
 
     /// Returns whether `json`, which was normalized from `text`, cannot stand for it. Under a grammar, the validator
@@ -121,7 +129,8 @@ impl<'o> CallSyntax<'o> {
         }
         let is_lost = arguments.insert(key, value).is_some_and(|earlier| earlier.get() != arguments[key].get());
         // Requests of version 0.6.0 have no validator, so a declared key's second value may be text of another argument.
-        let may_repeat = self.argument_table.is_some()
+        let may_repeat = self.is_measuring
+            || self.argument_table.is_some()
             || self.allows_repeated_keys && !self.types.forbids_repeated_key(function, key);
         (!(is_lost && self.is_strict) || may_repeat && !self.rejects_ambiguity).then_some(())
     }
@@ -230,9 +239,9 @@ impl ToolCallFormat {
         let mut markers: Vec<(usize, &str)> =
             self.get_start_markers().iter().flat_map(|marker| text.match_indices(marker)).collect();
         markers.sort_unstable();
-        let (mut blocks, mut invalid_count) = (Vec::<CallBlock>::new(), 0);
+        let (mut blocks, mut invalid_count, mut parsed_length) = (Vec::new(), 0, 0);
         for (start, marker) in markers {
-            if invalid_count == MAX_INVALID_CALL_COUNT || blocks.last().is_some_and(|block| start < block.range.end) {
+            if invalid_count == MAX_INVALID_CALL_COUNT || start < parsed_length {
                 continue;
             }
             let (rest, mut tracker) = (&text[start + marker.len()..], ValueTracker::default());
@@ -241,7 +250,13 @@ impl ToolCallFormat {
                 .find(|&(offset, _)| !self.ends_inside_value(&rest[..offset], syntax, &mut tracker))
                 .unwrap_or((rest.len(), ""));
             let range = start..start + marker.len() + body_length + end_marker.len();
-            match self.parse_calls(&rest[..body_length], true, syntax) {
+            let parse_body = |syntax| self.parse_calls(&rest[..body_length], true, syntax);
+            let calls = parse_body(syntax);
+            // A start marker inside an ambiguous call is text of one of its values.
+            if calls.is_some() || syntax.allow_ambiguity().and_then(parse_body).is_some() {
+                parsed_length = range.end;
+            }
+            match calls {
                 Some(calls) => blocks.push(CallBlock { range, calls }),
                 None => invalid_count += 1,
             }
@@ -288,11 +303,7 @@ impl ToolCallFormat {
             let next_call = text[json_length..]
                 .split_once(self.get_end_marker()?)
                 .and_then(|(_, rest)| rest.split_once(start_marker));
-            // The end marker may be missing too.
-            let has_call_opening = syntax.rejects_ambiguity
-                && (text[json_length..].split(start_marker).skip(1)).any(|rest| {
-                    self.can_start_call(rest) && rest.contains(tags.key_start) && rest.contains(tags.key_end)
-                });
+            let has_call_opening = syntax.rejects_ambiguity && self.lacks_end_marker(&text[json_length..], tags);
             if next_call.is_some_and(|(_, rest)| rest.contains(tags.key_start)) || has_call_opening {
                 return None;
             }
@@ -304,6 +315,16 @@ impl ToolCallFormat {
             syntax.insert_argument(&mut fields, name, key, (text, value))?;
         }
         Some(vec![(name.to_owned(), serde_json::to_string(&fields).ok()?)])
+    }
+
+    /// Returns whether `value` holds the end of its call's arguments, directly followed by the next call.
+    fn lacks_end_marker(self, value: &str, tags: ArgumentTags) -> bool {
+        let start_marker = self.get_start_markers()[0];
+        value.match_indices(start_marker).any(|(offset, _)| {
+            let (before, after) = (value[..offset].trim_end(), &value[offset + start_marker.len()..]);
+            before.strip_suffix(FUNCTION_END).unwrap_or(before).trim_end().ends_with(tags.value_end)
+                && self.can_start_call(after)
+        })
     }
 
     /// A block with a second function is invalid, rather than one call whose last value holds that function.

@@ -209,6 +209,20 @@ async fn call_of_a_deferred_tool_that_is_not_loaded_keeps_its_strings() {
     let reply = fetch_json(server.post(MESSAGES, json!({"tools": tools})), 200).await;
     assert_eq!(reply["content"][0]["input"], json!({"version": "1.10"}));
     assert_eq!(server.get_prompt_text(), "search,user:Hello;");
+    // No grammar can enforce this schema, which matters only once the tool is loaded.
+    let schema = json!({"properties": {"tags": {"type": "array", "uniqueItems": true}}});
+    let tools = json!([{"name": "ticket", "input_schema": schema, "defer_loading": true, "strict": true}, tools[1]]);
+    fetch_json(server.post(MESSAGES, json!({"tools": tools})), 200).await;
+}
+
+#[tokio::test]
+async fn filter_matches_a_user_id_of_any_length() {
+    let server = start_calling_server().await;
+    for user_id in [512, 513].map(|length| "a".repeat(length)) {
+        fetch_json(server.post(MESSAGES, json!({"metadata": {"user_id": user_id}})), 200).await;
+        let listing = fetch_json(server.get(&format!("/v1/requests?metadata[user_id]={user_id}")), 200).await;
+        assert_eq!(listing["data"].as_array().unwrap().len(), 1, "length {}", user_id.len());
+    }
 }
 
 #[tokio::test]
