@@ -20,9 +20,9 @@ const SERVING_BYTE_COUNT_PER_TOKEN: usize = 1024;
 /// For each hidden channel of a row that is allocated during the load, and of a row of capacity afterwards.
 const LOADING_BYTE_COUNT_PER_ACTIVATION: usize = 29;
 const SERVING_BYTE_COUNT_PER_ACTIVATION: usize = 30;
-/// The output head, the frames, and two outgoing and two incoming messages. One rank may sample all rows of a step, and
-/// the message for each rank keeps its capacity.
-const LOGITS_COPY_COUNT: usize = 6;
+/// The output head, two outgoing and two incoming messages, and three copies in the links and the routers. One rank may
+/// sample all rows of a step, and each buffer keeps its capacity.
+const LOGITS_COPY_COUNT: usize = 8;
 /// What the comparison of a draft model's tokenizer adds to both peaks.
 const DRAFT_CHECK_BYTE_COUNT_PER_TOKEN: usize = 768;
 
