@@ -9,7 +9,7 @@ messages can reach full size, and they keep their capacity. Whether they do depe
 measured size of the tokenizer had hidden most of the shortfall, until it fell by 5 MiB with the snapshot of the text files.
 
 **Fix.** The plan counts eight copies, and the test is unchanged. Six were the first fix, which one run seemed to confirm. Of 13 further runs,
-seven exceeded that limit, by up to 11 MiB, and 0.7.0 exceeded its own by up to 19 MiB. The two further copies are fitted to those peaks. By
+six exceeded that limit, by up to 11 MiB, and 0.7.0 exceeded its own by up to 19 MiB. The two further copies are fitted to those peaks. By
 reading, they are in the links and the routers.
 
 **Wrong guess.** That the token tries were built while the last weights loaded. The peak came after both.
