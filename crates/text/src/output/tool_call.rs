@@ -324,6 +324,7 @@ impl ToolCallFormat {
             let (before, after) = (value[..offset].trim_end(), &value[offset + start_marker.len()..]);
             before.strip_suffix(FUNCTION_END).unwrap_or(before).trim_end().ends_with(tags.value_end)
                 && self.can_start_call(after)
+                && after.split_once(tags.key_start).is_some_and(|(_, rest)| rest.contains(tags.key_end))
         })
     }
 
