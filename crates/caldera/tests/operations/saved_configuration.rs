@@ -88,6 +88,8 @@ fn epoch_with_a_pending_change_confirms_no_deletion_or_revocation() {
     (new.settings.max_missing_nodes, new.cables) = (None, Vec::new());
     new.nodes.truncate(1);
     // ws0 may have adopted the change, and may serve alone.
+    // All get the signal before any wait, since an epoch of the two others would void the change.
+    (0..3).for_each(|index| site.send_signal(index, Signal::KILL));
     (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
     for index in 1..3 {
         save_pending_change(&site, index, epoch_counter, &new);
