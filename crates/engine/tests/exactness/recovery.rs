@@ -1,5 +1,7 @@
 //! Requests continue with the reference output in a new epoch, from whatever KV has survived.
 
+use std::time::{Duration, Instant};
+
 use caldera_collective::Topology;
 use caldera_engine::{EpochError, Generation};
 use caldera_kernels::PAGE_TOKEN_COUNT;
@@ -225,7 +227,18 @@ fn a_new_leader_purges_the_pages_that_no_other_request_contains() {
     group.run_generations(&follow_ups[2..]);
     // Each replica of the first KV head is replaced in turn, so the second new rank relies on copied pages.
     group.replace_rank(&model, 1);
-    group.run_generations(&follow_ups);
+    let monitor = group.get_leader_monitor();
+    group.run_epoch(|client| {
+        client.run_generations(&follow_ups);
+        // Steps with prefill copy no page, so the copies follow the last token.
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while let statistics = monitor.get_statistics().scheduler.unwrap_or_default()
+            && (statistics.copied_page_total == 0 || statistics.incomplete_page_count > 0)
+        {
+            assert!(Instant::now() < deadline, "rank 1 still lacks pages: {statistics:?}");
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    });
     group.replace_rank(&model, 0);
     let recovered_tags = group.run_epoch(|client| {
         client.scheduler.purge_requests(vec![deleted.request_tag, first_user.request_tag]);
