@@ -16,7 +16,7 @@ use crate::retention::compute_expiry_interval;
 use crate::store::worker::{ReplyAddress, StoreJob};
 use crate::store::{ImageCommand, StoreCommand, StoreError, StoreReply};
 
-/// Of `StoreCommand::PrepareLocalExpiry`. No leader uses it.
+/// Of `StoreCommand::ExpireLocally`. No leader uses it.
 const LOCAL_EXPIRY_CORRELATION_ID: u64 = 1 << 63;
 
 pub(crate) enum Output {
@@ -48,6 +48,8 @@ pub(crate) struct RequestNode {
     may_lack_writes: bool,
     /// When the store next looks for expired requests, if the node is then in no epoch.
     next_local_expiry_at: Duration,
+    /// The leader of the latest epoch has started to look for expired requests.
+    has_started_group_expiry: bool,
     /// Each leader gets these two.
     revocation_probe: Option<RevocationProbe>,
     storeless_node_names: Vec<String>,
@@ -72,6 +74,7 @@ impl RequestNode {
             is_caught_up: false,
             epoch_may_lack_writes: false,
             may_lack_writes: false,
+            has_started_group_expiry: false,
             revocation_probe: None,
             storeless_node_names: Vec::new(),
             loss_count: 0,
@@ -141,7 +144,7 @@ impl RequestNode {
         self.end_epoch();
         self.epoch_index += 1;
         self.epoch_may_lack_writes = epoch.may_lack_writes;
-        (self.rank, self.failure) = (Some(rank), None);
+        (self.rank, self.failure, self.has_started_group_expiry) = (Some(rank), None, false);
         let settings = Arc::clone(&self.settings);
         self.leader = (rank == LEADER_RANK)
             .then(|| Leader::start(settings, epoch, node_names, cluster_nodes, scheduler, self.now));
@@ -173,7 +176,6 @@ impl RequestNode {
             return;
         }
         self.outputs.push(Output::StopServing);
-        self.postpone_local_expiry();
         self.outputs.retain(|output| !matches!(output, Output::Send(..)));
         let mut updates: Vec<_> = std::mem::take(&mut self.backups).into_values().collect();
         if let Some(leader) = self.leader.take() {
@@ -182,6 +184,8 @@ impl RequestNode {
         if !updates.is_empty() {
             self.outputs.push(Output::Store(StoreJob { command: StoreCommand::Write(updates), address: None }));
         }
+        // Failing epochs can follow each other at once.
+        self.expire_requests_locally();
     }
 
     pub fn fail_epoch(&mut self, failure: RequestEpochEnd) {
@@ -198,14 +202,10 @@ impl RequestNode {
     /// Erases expired requests while this node is in no epoch. The caller repeats it, and most calls have no effect.
     pub fn expire_requests_locally(&mut self) {
         if self.rank.is_none() && self.now >= self.next_local_expiry_at {
-            self.start_local_expiry();
+            self.postpone_local_expiry();
+            let retention_ms = self.settings.options.get_retention_ms();
+            self.queue_store_command(LOCAL_EXPIRY_CORRELATION_ID, StoreCommand::ExpireLocally { retention_ms });
         }
-    }
-
-    fn start_local_expiry(&mut self) {
-        self.postpone_local_expiry();
-        let retention_ms = self.settings.options.get_retention_ms();
-        self.queue_store_command(LOCAL_EXPIRY_CORRELATION_ID, StoreCommand::PrepareLocalExpiry { retention_ms });
     }
 
     fn postpone_local_expiry(&mut self) {
@@ -224,15 +224,14 @@ impl RequestNode {
             *retention_ms = self.settings.options.get_retention_ms();
         }
         match reply {
-            _ if address.epoch_index != self.epoch_index => {}
-            // No epoch has started since the query, so this write precedes the next merge.
             StoreReply::Records(tombstones) if address.correlation_id == LOCAL_EXPIRY_CORRELATION_ID => {
+                // More requests than one batch may have expired.
                 if !tombstones.is_empty() {
-                    self.outputs
-                        .push(Output::Store(StoreJob { command: StoreCommand::Write(tombstones), address: None }));
-                    self.start_local_expiry();
+                    self.next_local_expiry_at = self.now;
+                    self.expire_requests_locally();
                 }
             }
+            _ if address.epoch_index != self.epoch_index => {}
             _ => self.send_message(LEADER_RANK, Message::StoreReply { correlation_id: address.correlation_id, reply }),
         }
     }
@@ -295,6 +294,12 @@ impl RequestNode {
                 if let StoreCommand::FinishMerge = command {
                     self.is_caught_up = true;
                     self.may_lack_writes = self.epoch_may_lack_writes;
+                }
+                // The leader starts each search for expired requests with this. A fault can end every epoch during its first.
+                if let StoreCommand::SaveClock = command
+                    && std::mem::replace(&mut self.has_started_group_expiry, true)
+                {
+                    self.postpone_local_expiry();
                 }
                 self.queue_store_command(correlation_id, command);
             }

@@ -66,8 +66,9 @@ pub(crate) enum StoreCommand {
     ListExpired {
         retention_ms: u64,
     },
-    /// Returns `Records` with the tombstones for one batch of expired requests. `retention_ms` is the node's own setting.
-    PrepareLocalExpiry {
+    /// Only between epochs. Erases one batch of expired requests, and returns `Records` with their tombstones. It also erases
+    /// an image that was not installed, and expired quarantined files. `retention_ms` is the node's own setting.
+    ExpireLocally {
         retention_ms: u64,
     },
     /// Applies `step` to one batch of the rows with `Row::has_unconfirmed_expiry`. Returns `NextId`.

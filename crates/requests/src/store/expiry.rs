@@ -36,13 +36,21 @@ impl<D: Database> Store<D> {
         Ok(summaries)
     }
 
-    /// Store format 4 counted no runs, so before its first merge, a store's tombstone could erase a later run.
-    pub(super) fn prepare_local_expiry(&mut self, own_retention_ms: u64) -> StoreResult<Vec<Update>> {
-        if !self.metadata.is_merged {
-            return Ok(Vec::new());
+    /// Returns `None` before the store's first merge. Store format 4 counted no runs, so its tombstone could erase a later run.
+    pub(super) fn get_local_retention_ms(&self, own_retention_ms: u64) -> Option<u64> {
+        self.metadata.is_merged.then(|| own_retention_ms.max(self.index.markers.retentions.get_longest_ms()))
+    }
+
+    /// Returns the tombstones that it has written.
+    pub(super) fn expire_requests_locally(&mut self, own_retention_ms: u64) -> StoreResult<Vec<Update>> {
+        let Some(retention_ms) = self.get_local_retention_ms(own_retention_ms) else { return Ok(Vec::new()) };
+        let mut tombstones = Vec::new();
+        for summary in self.list_expired(retention_ms)? {
+            let tombstone = self.create_tombstone(summary, Erasure::LocalExpiry)?;
+            self.apply_update(&tombstone)?;
+            tombstones.push(tombstone);
         }
-        let summaries = self.list_expired(own_retention_ms.max(self.index.markers.retentions.get_longest_ms()))?;
-        summaries.into_iter().map(|summary| self.create_tombstone(summary, Erasure::LocalExpiry)).collect()
+        Ok(tombstones)
     }
 
     pub(super) fn create_tombstone(&mut self, summary: Summary, erasure: Erasure) -> StoreResult<Update> {

@@ -28,6 +28,8 @@ pub(super) const OBSOLETE_EPOCH_FILE_NAME: &str = "requests.epoch";
 const WAL_SUFFIX: &str = "-wal";
 /// Of the file beside a quarantined database that a merge has not replaced.
 const PARTIAL_EXTENSION: &str = "partial";
+/// Of an empty file beside a quarantined database whose erasure is due. It has no block that could become unreadable.
+const ERASURE_MARKER_EXTENSION: &str = "erase";
 
 /// The unit in which a read fails.
 pub(super) const BLOCK_BYTE_COUNT: u64 = 4096;
@@ -113,6 +115,10 @@ pub(super) fn get_wal_path(database_path: &Path) -> PathBuf {
 
 pub(super) fn get_partial_state_path(database_path: &Path) -> PathBuf {
     database_path.with_added_extension(PARTIAL_EXTENSION)
+}
+
+pub(super) fn get_erasure_marker_path(database_path: &Path) -> PathBuf {
+    database_path.with_added_extension(ERASURE_MARKER_EXTENSION)
 }
 
 /// Returns whether the database at `path` was quarantined because it had failed a check.
@@ -257,7 +263,9 @@ impl StoreFiles {
     pub fn list_quarantined_databases(&self) -> io::Result<Vec<PathBuf>> {
         let mut paths = self.list_files(&[CORRUPT_PREFIX, REPLACED_PREFIX])?;
         paths.retain(|path| {
-            ![WAL_SUFFIX, PARTIAL_EXTENSION].iter().any(|suffix| path.to_string_lossy().ends_with(suffix))
+            ![WAL_SUFFIX, PARTIAL_EXTENSION, ERASURE_MARKER_EXTENSION]
+                .iter()
+                .any(|suffix| path.to_string_lossy().ends_with(suffix))
         });
         Ok(paths)
     }
@@ -314,7 +322,9 @@ impl StoreFiles {
     /// leave no file that is salvaged in part, so they first get the name of an image, which is never read at a start.
     pub fn erase_database(&self, path: &Path, record_progress: &dyn Fn()) -> io::Result<()> {
         let target = self.directory.join(format!("{IMAGE_NAME}-{:016x}", rand::random::<u64>()));
-        let list_paths = |path: &Path| [get_wal_path(path), path.to_owned(), get_partial_state_path(path)];
+        let list_paths = |path: &Path| {
+            [get_wal_path(path), path.to_owned(), get_partial_state_path(path), get_erasure_marker_path(path)]
+        };
         for (source, target) in list_paths(path).into_iter().zip(list_paths(&target)) {
             if source.try_exists()? {
                 fs::rename(source, target)?;

@@ -308,8 +308,8 @@ impl<D: Database> Store<D> {
             StoreCommand::ListExpired { retention_ms } => {
                 return self.list_expired(*retention_ms).map(StoreReply::Summaries);
             }
-            StoreCommand::PrepareLocalExpiry { retention_ms } => {
-                return self.prepare_local_expiry(*retention_ms).map(StoreReply::Records);
+            StoreCommand::ExpireLocally { retention_ms } => {
+                return self.expire_requests_locally(*retention_ms).map(StoreReply::Records);
             }
             &StoreCommand::ConfirmExpiries { step, first_id } => {
                 return self.confirm_expiries(step, first_id).map(StoreReply::NextId);

@@ -22,7 +22,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::retry::RETRY_INTERVAL;
 use self::retry::{RetryResult, start_retries};
-use super::files::{BLOCK_BYTE_COUNT, StoreFiles, get_partial_state_path, is_corrupt_database, open_private_file};
+use super::files::{
+    BLOCK_BYTE_COUNT, StoreFiles, get_erasure_marker_path, get_partial_state_path, is_corrupt_database,
+    open_private_file,
+};
 use super::salvage::{SalvageReport, SourceFile, erase_frames, is_any_block_readable, salvage_records};
 use super::sqlite::{SqliteDatabase, read_format_versions};
 use super::{Database, Store, StoreError, StoreResult};
@@ -43,7 +46,7 @@ const MAX_SKIPPED_FORMAT_VERSION: u32 = 4;
 
 /// Saved beside a file that may hold records which the store lacks.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 struct PartialState {
     /// The uptime since the file's first salvage.
     age: Duration,
@@ -53,6 +56,9 @@ struct PartialState {
     is_merged: bool,
     /// The store has taken a deletion, or the retention has ended, so the file is erased as soon as `READ_TIMEOUT` allows.
     is_erasure_due: bool,
+    /// Only version 0.6.0 saved this. Any other unknown name is damage.
+    #[serde(rename = "is_superseded", skip_serializing)]
+    _is_superseded: bool,
 }
 
 impl PartialState {
@@ -63,9 +69,11 @@ impl PartialState {
             Err(error) if is_unreadable_block(&error) => return Ok(None),
             result => result?,
         };
-        // This ignores the padding.
+        // This ignores the padding. A state is saved only after a salvage, and is empty after a crash in its first save.
         let state = Self::deserialize(&mut serde_json::Deserializer::from_slice(&bytes)).unwrap_or_else(|_| Self {
-            skips_salvage: String::from_utf8_lossy(&bytes).contains(r#""skips_salvage":true"#),
+            skips_salvage: !bytes.is_empty()
+                && !String::from_utf8_lossy(&bytes).contains(r#""skips_salvage":false"#)
+                && may_skip_salvage(database_path),
             ..Self::default()
         });
         Ok(Some(state))
@@ -112,7 +120,10 @@ struct QuarantinedFile {
 impl QuarantinedFile {
     fn open(path: PathBuf, store: &mut Store<SqliteDatabase>, record_progress: &dyn Fn()) -> StoreResult<Self> {
         let mut file = Self {
-            state: PartialState::default(),
+            state: PartialState {
+                is_erasure_due: get_erasure_marker_path(&path).try_exists()?,
+                ..PartialState::default()
+            },
             is_state_loaded: false,
             path,
             report: SalvageReport::default(),
@@ -212,11 +223,13 @@ impl QuarantinedFile {
     fn save_state(&mut self) -> io::Result<()> {
         let now = Instant::now();
         (self.state.age, self.state_updated_at) = (self.compute_age(now), now);
-        self.write_state(self.state)
+        // The age must grow across restarts, also if the saved state stays unreadable.
+        self.is_state_loaded = self.is_state_loaded || self.has_timed_out && !may_skip_salvage(&self.path);
+        if self.is_state_loaded { self.state.save_file(&self.path) } else { Ok(()) }
     }
 
-    fn write_state(&self, state: PartialState) -> io::Result<()> {
-        if self.is_state_loaded { state.save_file(&self.path) } else { Ok(()) }
+    fn save_erasure_marker(&self, store_files: &StoreFiles) -> io::Result<()> {
+        open_private_file(&get_erasure_marker_path(&self.path)).and_then(|_| store_files.sync_directory())
     }
 
     fn receive_retry_results(&mut self) {
@@ -310,6 +323,9 @@ impl Quarantine {
         }
         self.erase_due_files(record_progress)?;
         for file in &mut self.files {
+            if file.state.is_erasure_due {
+                file.save_erasure_marker(&self.store_files)?;
+            }
             file.save_state()?;
             tracing::error!(
                 file = %file.path.display(),
@@ -351,7 +367,7 @@ impl Quarantine {
         for file in &mut self.files {
             if !file.state.is_erasure_due && file.compute_age(Instant::now()) >= retention {
                 if file.is_within_read_timeout() {
-                    file.write_state(PartialState { is_erasure_due: true, ..file.state })?;
+                    file.save_erasure_marker(&self.store_files)?;
                 }
                 file.state.is_erasure_due = true;
             }

@@ -238,7 +238,9 @@ impl StoreWorker {
         let record_progress = &|| counters.record_progress();
         self.recover_records(&mut store, record_progress)?;
         for command in commands {
-            if matches!(command, StoreCommand::Write(_)) && self.token_log.needs_replay() {
+            if matches!(command, StoreCommand::Write(_) | StoreCommand::ExpireLocally { .. })
+                && self.token_log.needs_replay()
+            {
                 self.replay_token_log(&mut store)?;
             }
             let mut reply = StoreReply::Done;
@@ -272,6 +274,13 @@ impl StoreWorker {
                     self.quarantine.erase_expired_files(Duration::from_millis(*retention_ms), record_progress)?;
                     reply = store.execute_command(command)?;
                 }
+                &StoreCommand::ExpireLocally { retention_ms } => {
+                    self.discard_image()?;
+                    if let Some(retention_ms) = store.get_local_retention_ms(retention_ms) {
+                        self.quarantine.erase_expired_files(Duration::from_millis(retention_ms), record_progress)?;
+                    }
+                    reply = store.execute_command(command)?;
+                }
                 StoreCommand::BeginEpoch { .. } => {
                     self.replay_token_log(&mut store)?;
                     reply = store.execute_command(command)?;
@@ -292,6 +301,7 @@ impl StoreWorker {
                     | StoreCommand::BeginEpoch { .. }
                     | StoreCommand::CompleteUpgrade
                     | StoreCommand::ConfirmExpiries { .. }
+                    | StoreCommand::ExpireLocally { .. }
             )
         }) {
             store.database.verify_file_ids()?;
@@ -299,13 +309,14 @@ impl StoreWorker {
             store.database.preallocate_space()?;
             self.counters.reusable_byte_count.store(store.database.get_reusable_byte_count()?, Ordering::Relaxed);
         }
-        for command in commands {
-            match command {
-                StoreCommand::Write(updates) => {
+        for (command, reply) in commands.iter().zip(&replies) {
+            match (command, reply) {
+                (StoreCommand::Write(updates), _)
+                | (StoreCommand::ExpireLocally { .. }, StoreReply::Records(updates)) => {
                     self.token_log.erase_saved_runs(store.select_saved_updates(updates)?)?;
                     self.quarantine.add_tombstones(updates);
                 }
-                StoreCommand::Image(ImageCommand::Install) | StoreCommand::FinishMerge => {
+                (StoreCommand::Image(ImageCommand::Install) | StoreCommand::FinishMerge, _) => {
                     self.quarantine.schedule_full_check()
                 }
                 _ => {}

@@ -257,3 +257,23 @@ fn raised_retention_keeps_a_request_that_a_cut_off_node_expires() {
     group.form_epoch();
     assert_eq!(count_requests_after(&mut group, 0), 1, "the raised retention did not keep the request");
 }
+
+#[test]
+fn healthy_node_expires_its_requests_while_every_epoch_fails() {
+    for reaches_serving in [false, true] {
+        let mut group = Group::start(2);
+        group.submit_request(0, create_request(1, 2)).unwrap();
+        group.run_steps(10);
+        group.advance_clock(Duration::from_secs(RETENTION_S - 100));
+        group.deliver_all();
+        let mut counts = Vec::new();
+        for _ in 0..161 {
+            group.start_epoch();
+            group.deliver_all_except(if reaches_serving { usize::MAX } else { 1 });
+            counts.push(group.get_disk(0).bodies.len());
+            // The epoch ends before the leader's search for expired requests has its reply.
+            group.advance_clock(Duration::from_secs(1));
+        }
+        assert_eq!([counts[98], counts[160]], [1, 0], "reaches_serving = {reaches_serving}");
+    }
+}

@@ -199,3 +199,20 @@ fn image_with_a_flipped_bit_in_content_or_in_any_index_is_not_installed() {
     }
     assert_eq!((offsets.len(), reported_count), (6, 4));
 }
+
+#[test]
+fn local_expiry_erases_an_interrupted_image() {
+    for has_restart in [false, true] {
+        let [source_directory, directory] = [(); 2].map(|()| tempdir().unwrap());
+        let [mut source, mut target] = [&source_directory, &directory].map(|directory| open_worker(directory.path()));
+        execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(1, 3)]));
+        write_image(&mut target, &read_image(&mut source).unwrap());
+        assert_eq!(find_canaries(directory.path()), BTreeSet::from([1]));
+        if has_restart {
+            drop(target);
+            target = open_worker(directory.path());
+        }
+        execute_command(&mut target, StoreCommand::ExpireLocally { retention_ms: u64::MAX });
+        assert_eq!(find_canaries(directory.path()), BTreeSet::new());
+    }
+}

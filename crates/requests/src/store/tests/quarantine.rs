@@ -415,3 +415,74 @@ fn expiry_within_the_read_timeout_erases_its_text_at_the_timeout() {
     let indexes = find_canaries(directory.path());
     assert!(!indexes.contains(&2) && indexes.contains(&HIDDEN_INDEX), "{indexes:?}");
 }
+
+fn get_state_path(directory: &Path) -> std::path::PathBuf {
+    let [path] = get_files(directory).list_quarantined_databases().unwrap().try_into().unwrap();
+    files::get_partial_state_path(&path)
+}
+
+#[test]
+fn due_erasure_survives_a_restart_with_an_unreadable_state() {
+    for has_deletion in [false, true] {
+        let directory = tempdir().unwrap();
+        let _fault = hide_one_record(directory.path());
+        let mut worker = open_merged_worker(directory.path());
+        has_deletion.then(|| execute_command(&mut worker, create_deletion(&[HIDDEN_INDEX])));
+        drop(worker);
+        let _state_fault = ReadFault::inject(&get_state_path(directory.path()), 0..1);
+        let mut worker = open_merged_worker(directory.path());
+        pass_read_timeout(&mut worker);
+        execute_command(&mut worker, StoreCommand::MaintainQuarantine);
+        assert_eq!(find_canaries(directory.path()).contains(&HIDDEN_INDEX), !has_deletion);
+    }
+}
+
+#[test]
+fn state_that_stays_unreadable_is_overwritten_with_the_age() {
+    let directory = tempdir().unwrap();
+    let _fault = hide_one_record(directory.path());
+    drop(open_merged_worker(directory.path()));
+    let state_fault = ReadFault::inject(&get_state_path(directory.path()), 0..1);
+    let mut worker = open_worker(directory.path());
+    pass_read_timeout(&mut worker);
+    salvage::run_merge(&mut worker, Vec::new());
+    drop((worker, state_fault));
+    open_worker(directory.path()).quarantine.erase_expired_files(Duration::from_secs(60), &|| {}).unwrap();
+    assert!(!has_quarantined_file(directory.path()));
+}
+
+#[test]
+fn local_expiry_erases_its_text_in_a_quarantined_file_and_then_the_expired_file() {
+    let directory = tempdir().unwrap();
+    let _fault = hide_one_record(directory.path());
+    let mut worker = open_merged_worker(directory.path());
+    execute_command(&mut worker, StoreCommand::SetMerged);
+    pass_read_timeout(&mut worker);
+    let record = read_one_record(&mut worker, 2).unwrap().unwrap();
+    let state = State { run_count: 2, ..record.state.clone() };
+    execute_command(&mut worker, StoreCommand::Write(vec![Update { state, age_ms: 1_000_000, ..record }]));
+    execute_command(&mut worker, StoreCommand::ExpireLocally { retention_ms: 1_000_000 });
+    assert_eq!(find_canaries(directory.path()), (0..RECORD_COUNT).filter(|&index| index != 2).collect());
+    worker.quarantine.advance_ages(Duration::from_secs(1000));
+    execute_command(&mut worker, StoreCommand::ExpireLocally { retention_ms: 1_000_000 });
+    assert!(!has_quarantined_file(directory.path()));
+}
+
+#[test]
+fn damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it() {
+    let cases = [
+        ("\0".repeat(128), false),
+        (r#"{"skips_salvagd":true}"#.into(), false),
+        (r#"{"skips_salvage":trud}"#.into(), false),
+        (r#"{"agd":{},"skips_salvage":false}"#.into(), true),
+        (String::new(), true),
+    ];
+    for (state, is_imported) in cases {
+        let directory = tempdir().unwrap();
+        fs::write(write_skipped_file(directory.path()), &state).unwrap();
+        for _ in 0..2 {
+            let record = read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap();
+            assert_eq!(record.is_some(), is_imported, "{state:?}");
+        }
+    }
+}
