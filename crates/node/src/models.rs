@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use caldera_checkpoint::{Checkpoint, OpenOptions, is_generated_model};
-use caldera_cluster::ClusterConfig;
+use caldera_cluster::{ClusterConfig, NodeConfig, Settings};
 use caldera_hub::{Content, HubOptions, delete_partial_files, fetch_model, has_unreferenced_copy};
 use caldera_kernels::WeightType;
 use caldera_slices::{Discovery, ModelOptions, ModelProvider, ModelSettings, Share, SliceService};
@@ -57,26 +57,39 @@ impl NodeModels {
 impl ModelEntries {
     pub fn new(config: &ClusterConfig, rank: usize) -> Result<Self> {
         let settings = config.get_settings(rank);
-        let create_entry = |location: PathBuf,
-                            shared_name: &Option<PathBuf>,
-                            open_options: OpenOptions,
-                            is_draft: bool| {
-            let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
-            let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
-            let settings = ModelSettings {
-                name: shared_name.as_ref().unwrap_or(&location).display().to_string(),
-                quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
-                sha256: hashes.map(|hashes| hashes.into_iter().map(normalize_hash).collect()),
+        let create_entry =
+            |location: PathBuf, shared_name: &Option<PathBuf>, open_options: OpenOptions, is_draft: bool| {
+                let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
+                let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
+                let settings = ModelSettings {
+                    name: shared_name.as_ref().unwrap_or(&location).display().to_string(),
+                    quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
+                    sha256: hashes.map(|hashes| hashes.into_iter().map(normalize_hash).collect()),
+                };
+                let (data_directory, cache_directory) =
+                    (config.get_data_directory(rank), config.get_cache_directory(rank));
+                let get_name = |settings: &Settings| {
+                    let path = if is_draft { &settings.draft_model } else { &settings.model };
+                    path.as_ref().map(|path| path.display().to_string())
+                };
+                let local_path = get_name(&config.nodes[rank].settings).unwrap_or_else(|| settings.name.clone());
+                let get_entry = |node: &NodeConfig| {
+                    Some((node.name.clone(), get_name(&config.settings).or_else(|| get_name(&node.settings))?))
+                };
+                let configured_names = config.nodes.iter().filter_map(get_entry).collect();
+                ModelEntry {
+                    location,
+                    options: ModelOptions {
+                        settings,
+                        local_path,
+                        configured_names,
+                        open_options,
+                        is_draft,
+                        data_directory,
+                        cache_directory,
+                    },
+                }
             };
-            let (data_directory, cache_directory) = (config.get_data_directory(rank), config.get_cache_directory(rank));
-            let own_settings = &config.nodes[rank].settings;
-            let own_path = if is_draft { &own_settings.draft_model } else { &own_settings.model };
-            let local_path = own_path.as_ref().map_or_else(|| settings.name.clone(), |path| path.display().to_string());
-            ModelEntry {
-                location,
-                options: ModelOptions { settings, local_path, open_options, is_draft, data_directory, cache_directory },
-            }
-        };
         let options = OpenOptions { quantize: settings.quantize.as_deref().map(parse_quantized_type).transpose()? };
         let model =
             create_entry(settings.model.clone().context("no model is set")?, &config.settings.model, options, false);

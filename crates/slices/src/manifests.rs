@@ -1,5 +1,6 @@
 //! The manifests in a node's data directory, one file for each revision of which it may have slices.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -23,6 +24,8 @@ pub struct ModelOptions {
     pub settings: ModelSettings,
     /// This node's path of the model. It differs from `settings.name` if `[node.settings]` has one.
     pub local_path: String,
+    /// By node name, the model as it is written in `[settings]`, or without that in the node's `[node.settings]`.
+    pub configured_names: BTreeMap<String, String>,
     pub open_options: OpenOptions,
     pub is_draft: bool,
     pub data_directory: PathBuf,
@@ -162,9 +165,7 @@ impl ModelOptions {
     /// Returns the model of the saved manifest without its weights, if the node would start with it.
     pub fn describe_saved_model(&self) -> Option<Checkpoint> {
         let offers = Default::default();
-        let candidate =
-            select_revisions(&self.settings, &self.list_saved_revisions(), &offers, true, self.has_changed_name())
-                .pop()?;
+        let candidate = select_revisions(self, &self.list_saved_revisions(), &offers, true).pop()?;
         Checkpoint::open_manifest(&self.load_manifest(&candidate.revision.digest)?, self.open_options).ok()
     }
 }

@@ -51,6 +51,10 @@ pub enum Offer {
         is_source: bool,
         /// Whether the node is in a group that serves this revision.
         is_serving: bool,
+        /// Whether the node has ever been in a group, with any model.
+        has_joined_group: bool,
+        /// The node's own entry of `ModelOptions::configured_names`.
+        configured_name: Option<String>,
     },
 }
 

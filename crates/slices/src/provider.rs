@@ -89,10 +89,13 @@ impl ModelProvider {
 
     pub(crate) fn get_offer(self: &Arc<Self>, is_from_source: bool) -> Offer {
         self.update_state(|state| state.is_requested |= !is_from_source);
-        let is_serving = self.context.peers.is_serving();
+        let peers = &self.context.peers;
+        let (is_serving, has_joined_group) = (peers.is_serving(), peers.has_joined_group());
+        let configured_name = self.options.configured_names.get(&peers.get_own_name()).cloned();
         match (self.slices.get(), lock_mutex(&self.state)) {
             (Some(slices), _) => {
-                Offer::Ready { revision: slices.revision.clone(), is_source: slices.is_source(), is_serving }
+                let (revision, is_source) = (slices.revision.clone(), slices.is_source());
+                Offer::Ready { revision, is_source, is_serving, has_joined_group, configured_name }
             }
             (None, state) if state.source.is_some() && !state.is_requested => Offer::Unrequested,
             (None, state) if state.is_preparing || state.source.is_some() => Offer::Preparing,
@@ -190,8 +193,7 @@ impl ModelProvider {
         let offer_count = offers.values().filter(|offer| !matches!(offer, Offer::Preparing)).count();
         // A draft model changes no token, and must not cause a second restart while peers restart for a new model.
         let has_all_offers = options.is_draft || offer_count == self.context.list_peer_names().len();
-        let mut candidates =
-            select_revisions(&options.settings, &saved, offers, has_all_offers, options.has_changed_name());
+        let mut candidates = select_revisions(options, &saved, offers, has_all_offers);
         if candidates.len() > 1 {
             let holders = Vec::from_iter(candidates.iter().map(|candidate| candidate.holder.unwrap_or("this node")));
             bail!(

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::manifests::ModelOptions;
 use crate::protocol::Offer;
 
 /// `Manifest::compute_digest`.
@@ -103,21 +104,36 @@ impl Candidate<'_> {
     }
 }
 
-/// Returns the revisions that a node with `settings` may use, one for each digest.
+/// Returns whether `name` is another path of the model of `options`, and not the value that the operator has replaced.
+fn is_alias(name: &str, options: &ModelOptions, saved: &[SavedRevision], offers: &BTreeMap<String, Offer>) -> bool {
+    let mut is_first_start = true;
+    for offer in offers.values() {
+        let Offer::Ready { revision, is_source, has_joined_group, configured_name, .. } = offer else { continue };
+        let has_same_setting = options.configured_names.values().any(|own| Some(own) == configured_name.as_ref());
+        if has_same_setting && revision.settings.name == name {
+            return true;
+        }
+        is_first_start &= *is_source && !has_joined_group;
+    }
+    // There is no previous model at the first start, and a draft model changes no token.
+    is_first_start || options.is_draft || saved.iter().any(|saved| saved.revision.settings.name == name)
+}
+
+/// Returns the revisions that a node with `options` may use, one for each digest.
 fn list_candidates<'a>(
-    settings: &ModelSettings,
+    options: &ModelOptions,
     saved: &[SavedRevision],
     offers: &'a BTreeMap<String, Offer>,
-    has_changed_name: bool,
 ) -> Vec<Candidate<'a>> {
+    let settings = &options.settings;
     let configured = Vec::from_iter(saved.iter().filter(|saved| saved.is_configured(settings)));
     let has_configured_name = |revision: &Revision| {
         let name = &revision.settings.name;
         *name == settings.name || configured.iter().any(|saved| saved.revision.settings.name == *name)
     };
     // A source's cluster file may have another path. But once a node has had a model, another name means another model.
-    let accepts_any_name = configured.is_empty()
-        && !has_changed_name
+    let accepts_aliases = configured.is_empty()
+        && !options.has_changed_name()
         && saved.iter().all(|saved| saved.local_name.is_none())
         && offers.values().all(|offer| match offer {
             Offer::Ready { revision, .. } => !has_configured_name(revision),
@@ -135,8 +151,9 @@ fn list_candidates<'a>(
         candidates.insert(revision.digest, create_candidate(revision, Some(*sequence_number)));
     }
     for (name, offer) in offers {
-        let Offer::Ready { revision, is_source, is_serving } = offer else { continue };
-        if revision.find_conflict(settings).is_some() || !(accepts_any_name || has_configured_name(revision)) {
+        let Offer::Ready { revision, is_source, is_serving, .. } = offer else { continue };
+        let has_alias = accepts_aliases && is_alias(&revision.settings.name, options, saved, offers);
+        if revision.find_conflict(settings).is_some() || !(has_alias || has_configured_name(revision)) {
             continue;
         }
         let candidate = candidates.entry(revision.digest).or_insert_with(|| create_candidate(revision, None));
@@ -152,22 +169,20 @@ fn list_candidates<'a>(
 }
 
 /// Returns the best revisions for a node without the files. There are several only if nothing decides between them.
-/// `has_changed_name` is the result of `ModelOptions::has_changed_name`.
 pub fn select_revisions<'a>(
-    settings: &ModelSettings,
+    options: &ModelOptions,
     saved: &[SavedRevision],
     offers: &'a BTreeMap<String, Offer>,
     has_all_offers: bool,
-    has_changed_name: bool,
 ) -> Vec<Candidate<'a>> {
-    let candidates = list_candidates(settings, saved, offers, has_changed_name);
+    let candidates = list_candidates(options, saved, offers);
     let priorities = Vec::from_iter(candidates.iter().map(|candidate| {
         let is_current = !candidates.iter().any(|other| other.replaces(candidate, has_all_offers));
         // The revisions that serve together are equivalent, or are of a draft model, so any of them will do.
         let serving_digest = candidate.is_serving.then_some(candidate.revision.digest);
         // An empty node may have taken the previous model during a change of `model`. Such a revision has another name,
         // and loses to one with the configured name once a node has accepted that, or no peer has the previous one.
-        let has_exact_name = candidate.revision.settings.name == settings.name;
+        let has_exact_name = candidate.revision.settings.name == options.settings.name;
         let is_abandoned = !has_exact_name && has_all_offers && candidate.holder.is_none();
         let is_accepted = candidate.revision.is_accepted && !is_abandoned;
         (is_current, candidate.is_serving, is_accepted, has_exact_name, candidate.sequence_number, serving_digest)

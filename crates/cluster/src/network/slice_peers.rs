@@ -101,6 +101,12 @@ impl Peers for SlicePeers {
         self.read_membership(Membership::is_serving)
     }
 
+    fn has_joined_group(&self) -> bool {
+        self.read_membership(|membership| {
+            membership.lock_state().formation.get_own_announcement().last_epoch_counter > 0
+        })
+    }
+
     fn is_group_complete(&self) -> bool {
         self.read_membership(|membership| {
             let state = membership.lock_state();

@@ -25,6 +25,7 @@ pub struct Network {
     /// The next large read has a wrong bit.
     pub has_bit_error: AtomicBool,
     pub is_complete: AtomicBool,
+    pub has_formed_group: AtomicBool,
     /// Lower ranks cannot dial the last rank.
     pub has_nat: AtomicBool,
 }
@@ -97,6 +98,10 @@ impl Peers for TestPeers {
         false
     }
 
+    fn has_joined_group(&self) -> bool {
+        self.network.has_formed_group.load(SeqCst)
+    }
+
     fn is_group_complete(&self) -> bool {
         self.network.is_complete.load(SeqCst)
     }
@@ -164,6 +169,7 @@ impl Group {
         let options = ModelOptions {
             settings: self.settings.clone(),
             local_path: self.local_path.clone().unwrap_or_else(|| self.settings.name.clone()),
+            configured_names: BTreeMap::from([(rank.to_string(), self.settings.name.clone())]),
             open_options: OpenOptions::default(),
             is_draft: false,
             data_directory: self.get_directory(rank),

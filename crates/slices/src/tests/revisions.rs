@@ -193,11 +193,22 @@ fn path_that_moves_to_the_node_settings_selects_the_saved_slices() {
 }
 
 #[test]
-#[should_panic(expected = "Discovery::Absent")]
-fn known_issue_empty_node_with_a_mistyped_model_takes_the_previous_one() {
+fn empty_node_with_a_mistyped_model_waits() {
     let mut group = start_group(3);
     group.stop_node(2);
     fs::remove_dir_all(group.get_directory(2)).unwrap();
     group.settings.name = "mistyped.gguf".to_owned();
     assert_model_is_absent(&group, 2);
+}
+
+#[test]
+fn empty_node_takes_another_name_after_the_first_start_only_from_a_peer_with_its_own_setting() {
+    let mut group = Group::new(&get_shape(), 3);
+    group.settings.name = "other-path.gguf".to_owned();
+    group.load_node(1);
+    group.network.has_formed_group.store(true, SeqCst);
+    group.stop_node(1);
+    assert_model_is_absent(&group, 2);
+    group.open_node(1);
+    assert_opens_model(&group, 2, &group.model);
 }

@@ -141,6 +141,38 @@ fn node_waits_for_a_mistyped_model_while_its_peers_offer_the_previous_one() {
 }
 
 #[test]
+fn empty_node_waits_for_a_mistyped_model_while_a_source_offers_the_previous_one() {
+    let mut site = start_site(2, 2, "");
+    site.stop_node(1, Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    site.edit_config(1, |config| config.settings.model = Some("mistyped".into()));
+    site.start_node(1);
+    wait_until(TIMEOUT, "the node names both models", || {
+        read_log(&site, 1).contains("no reachable node has mistyped, and the slices on ws0 are of model")
+    });
+}
+
+#[test]
+fn empty_node_gets_its_slices_if_each_node_has_its_own_model_path() {
+    let mut site = install_site(2, "");
+    for index in 0..2 {
+        site.edit_config(index, |config| {
+            config.settings.model = None;
+            config
+                .nodes
+                .iter_mut()
+                .zip(["model", "absent"])
+                .for_each(|(node, path)| node.settings.model = Some(path.into()));
+        });
+    }
+    copy_path(&get_fixture_path("llama"), &get_model_path(&site, 0));
+    (0..2).for_each(|index| site.start_node(index));
+    wait_for_slices(&site);
+    restart_nodes(&mut site, |site| fs::remove_dir_all(site.get_path("data/ws1")).unwrap());
+    assert_recorded_reply(&site, "safetensors");
+}
+
+#[test]
 fn last_node_keeps_its_slices_and_restarts_if_its_open_files_are_deleted() {
     let mut site = start_site(2, 1, "");
     fs::remove_dir_all(get_model_path(&site, 0)).unwrap();
