@@ -136,6 +136,10 @@ impl LocalNode for Observer {
         self.lock_sources().plan.as_ref().map(|(plan, _)| plan.checkpoint.get_name().to_owned())
     }
 
+    fn get_context_length(&self) -> Option<usize> {
+        self.lock_sources().plan.as_ref().map(|(plan, _)| plan.checkpoint.get_config().context_length)
+    }
+
     fn get_configurator(&self) -> Option<Arc<Configurator>> {
         self.configurator.clone()
     }

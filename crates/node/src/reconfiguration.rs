@@ -116,7 +116,9 @@ impl SetupSwitcher {
         let mut prepared = self.start_loading(config.clone(), true).await?;
         if let Some(rank_thread) = &mut prepared.rank_thread {
             rank_thread.wait_for_standby_copies().await?;
-            change.report_new_rank(prepared.setup.plan.rank_options.has_standby_copies);
+            let monitor = rank_thread.get_state().borrow().monitor.clone().context("the rank did not load")?;
+            let has_standby_copies = prepared.setup.plan.rank_options.has_standby_copies;
+            change.report_new_rank(has_standby_copies, monitor.get_statistics().kv_page_count);
         }
         let identity = prepared.setup.list_identity();
         *self.lock_prepared() = Some(prepared);

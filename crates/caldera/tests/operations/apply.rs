@@ -388,17 +388,22 @@ fn stopping_node_finishes_its_stream_during_a_change() {
 }
 
 #[test]
-#[should_panic(expected = "the change ended the stream")]
-fn known_issue_smaller_kv_memory_ends_no_stream() {
-    let mut site = Site::install(2, "mesh", &format!("{SLOW_LINKS}\noutage_grace_s = 5"));
-    (0..2).for_each(|index| install_machine(&mut site, index));
-    site.wait_until_serving();
-    let mut stream = site.open_stream(1, 4000, 20_000);
+fn kv_memory_that_is_too_small_for_a_running_request_is_refused() {
+    let mut site = start_site(2, 0);
+    let set_kv_memory = |site: &Site, mib_count| {
+        edit_site_config(site, |config| config.settings.kv_memory = Some(caldera_cluster::ByteSize::mib(mib_count)));
+    };
+    // The prompt alone fits in 1 MiB.
+    let mut stream = site.open_stream(1, 100, 4000);
     stream.read_tokens(5).unwrap();
-    edit_site_config(&site, |config| config.settings.kv_memory = Some(caldera_cluster::ByteSize::mib(1)));
-    if site.run_command(APPLY_COMMAND).status.success() {
-        stream.read_tokens(20_000).expect("the change ended the stream");
-    }
+    set_kv_memory(&site, 1);
+    assert_apply(&site, false, "nothing has changed: a running request can reach 4");
+    set_kv_memory(&site, 16);
+    assert_apply(&site, true, "serves with configuration 1");
+    site.finish_stream(stream);
+    set_kv_memory(&site, 1);
+    assert_apply(&site, true, "serves with configuration 2");
+    site.verify_outputs();
 }
 
 #[test]

@@ -60,6 +60,10 @@ pub trait LocalNode: Send + Sync {
         None
     }
 
+    fn get_context_length(&self) -> Option<usize> {
+        None
+    }
+
     fn get_slice_service(&self) -> Option<Arc<caldera_slices::SliceService>> {
         None
     }

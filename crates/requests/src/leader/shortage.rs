@@ -25,6 +25,16 @@ impl Leader {
             .or_else(|| entry.shortage_refusal.clone())
     }
 
+    /// See `RequestService::find_max_running_length`.
+    pub fn find_max_running_length(&self) -> usize {
+        let get_length_limit = |entry: &Entry| {
+            let request = &entry.body.request;
+            request.max_token_count.map_or(usize::MAX, |count| request.prompt.len() + count as usize)
+        };
+        let length = self.entries.values().filter(|entry| entry.state.is_running()).map(get_length_limit).max();
+        length.unwrap_or(0).min(self.groups.get_kv_token_capacity())
+    }
+
     /// Returns whether the group lacks the memory for the lost tokens of an interrupted request that is being cancelled.
     pub(super) fn is_cancellation_blocked(&self, entry: &Entry) -> bool {
         // One of several groups may return with more memory in this epoch, so `end_shortages` must learn of the request.

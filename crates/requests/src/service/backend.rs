@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::RequestService;
 use super::open_call::OpenCall;
 use crate::api::*;
-use crate::leader::CANCEL_REPLY_TIMEOUT;
+use crate::leader::{CANCEL_REPLY_TIMEOUT, Leader};
 use crate::listing::{RequestFilter, RequestListing};
 use crate::message::Operation;
 use crate::store::{StoreCommand, StoreReply};
@@ -28,6 +28,12 @@ impl RequestService {
     /// key in one listing, however long a call took from its authentication to the leader.
     pub fn set_revocation_probe(&self, is_revoked: impl Fn(&RequestMetadata) -> bool + Send + Sync + 'static) {
         self.shared.update_node(|node| node.set_revocation_probe(Arc::new(is_revoked)));
+    }
+
+    /// Returns the most tokens, with its prompt, that its own limit and the KV memory allow a running request. It is 0
+    /// on a follower.
+    pub fn find_max_running_length(&self) -> usize {
+        self.shared.lock_node().node.get_leader().map_or(0, Leader::find_max_running_length)
     }
 
     /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.

@@ -177,11 +177,35 @@ impl<'a> Change<'a> {
     }
 
     /// Returns the counter of the epoch in which the change can be committed. It may have changed during the preparation.
-    pub async fn check_epoch(&self, leader_session: &mut ConfigurationSession) -> Result<u64> {
-        let state = leader_session.get_state().await?;
+    /// `sessions` is the result of `prepare_nodes`.
+    pub async fn check_epoch(&self, sessions: &mut [ConfigurationSession]) -> Result<u64> {
+        let (name, kv_token_capacity) = self.find_min_kv_capacity(sessions).await?;
+        let state = sessions[0].get_state().await?;
         let (_, members) = state.group.context("the group is changing its epoch")?;
+        ensure!(
+            state.max_running_length <= kv_token_capacity,
+            "a running request can reach {} tokens, and {name} would have KV memory for {kv_token_capacity}; raise \
+             kv_memory or memory_limit, or run `caldera drain` first",
+            state.max_running_length
+        );
         ensure!(self.may_lack_writes || !state.may_lack_writes, "the group has restarted; repeat the command");
         self.check_fenced_stores(members, state.may_lack_writes).map(|()| state.epoch_counter)
+    }
+
+    /// Returns the ranks in `old` of the members, the leader's first.
+    fn list_member_ranks(&self) -> Vec<NodeId> {
+        Vec::from_iter([self.leader].into_iter().chain(self.members.without(self.leader)))
+    }
+
+    /// Returns the name and the capacity in tokens of the loaded node of `new` that will have the least KV memory.
+    async fn find_min_kv_capacity(&self, sessions: &mut [ConfigurationSession]) -> Result<(&str, usize)> {
+        let member_states = try_join_all(sessions.iter_mut().map(ConfigurationSession::get_state)).await?;
+        let kept_states = (self.list_member_ranks().into_iter().zip(member_states))
+            .filter_map(|(rank, state)| Some((self.new.find_node(&(&self.old.nodes[rank]).into())?, state)));
+        let new_states = self.get_new_node_states().await;
+        let states = kept_states.chain(new_states.into_iter().filter(|(_, state)| state.is_loaded));
+        let capacities = states.map(|(rank, state)| (self.new.nodes[rank].name.as_str(), state.kv_token_capacity));
+        capacities.min_by_key(|&(_, capacity)| capacity).context("no member of the group remains")
     }
 
     /// Returns the state of each added or replacing node that runs, by its rank in `new`.
@@ -217,7 +241,7 @@ impl<'a> Change<'a> {
     /// Returns when every node has loaded what `new` needs, with the sessions that keep the members prepared. The leader's
     /// is the first. It adds to `absent_nodes` each new node that has only now reported that it lacks the model.
     pub async fn prepare_nodes(&self, absent_nodes: &mut NodeSet) -> Result<Vec<ConfigurationSession>> {
-        let ranks = Vec::from_iter([self.leader].into_iter().chain(self.members.without(self.leader)));
+        let ranks = self.list_member_ranks();
         let stage_change = async |&rank: &NodeId| {
             let stage = async {
                 let mut session = ConfigurationSession::connect(self.credentials, &self.old.nodes[rank]).await?;

@@ -86,7 +86,7 @@ pub async fn run(
     }
     ensure!(yes || ask_for_confirmation()?, REFUSAL);
     let mut sessions = change.prepare_nodes(&mut absent_nodes).await.context(REFUSAL)?;
-    let epoch_counter = change.check_epoch(&mut sessions[0]).await.context(REFUSAL)?;
+    let epoch_counter = change.check_epoch(&mut sessions).await.context(REFUSAL)?;
     let commit_result = match sessions[0].commit_change(epoch_counter).await {
         Ok(CommitReply::Refused(cause)) => bail!("{REFUSAL}: {cause}"),
         result => result.map(drop),

@@ -45,8 +45,14 @@ pub struct StagedChange {
     /// With the hash of its cluster authority. `None` if the change fences this node.
     config: Option<(ClusterConfig, u64)>,
     identity: OnceLock<Result<Vec<(String, String)>, String>>,
-    /// Of the new rank, if the change needs one.
-    has_standby_copies: OnceLock<bool>,
+    /// If the change needs one.
+    new_rank: OnceLock<PreparedRank>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PreparedRank {
+    pub has_standby_copies: bool,
+    pub kv_page_count: usize,
 }
 
 impl StagedChange {
@@ -61,8 +67,8 @@ impl StagedChange {
     }
 
     /// Must precede `finish_preparation` if the node has loaded a new rank.
-    pub fn report_new_rank(&self, has_standby_copies: bool) {
-        self.has_standby_copies.get_or_init(|| has_standby_copies);
+    pub fn report_new_rank(&self, has_standby_copies: bool, kv_page_count: usize) {
+        self.new_rank.get_or_init(|| PreparedRank { has_standby_copies, kv_page_count });
     }
 
     pub(super) fn get_preparation(&self) -> Result<Preparation> {
@@ -199,15 +205,15 @@ impl Configurator {
             is_orphaned: AtomicBool::new(false),
             config: staged_config,
             identity: OnceLock::new(),
-            has_standby_copies: OnceLock::new(),
+            new_rank: OnceLock::new(),
         });
         self.staged.send_replace(Some(Arc::clone(&change)));
         Ok(change)
     }
 
     /// Returns `None` unless a new rank is prepared.
-    pub(super) fn has_staged_standby_copies(&self) -> Option<bool> {
-        self.staged.borrow().as_ref()?.has_standby_copies.get().copied()
+    pub(super) fn get_prepared_rank(&self) -> Option<PreparedRank> {
+        self.staged.borrow().as_ref()?.new_rank.get().copied()
     }
 
     pub(super) fn is_staged(&self, record: &ConfigurationRecord) -> bool {

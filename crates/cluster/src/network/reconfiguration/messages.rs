@@ -73,6 +73,10 @@ pub struct ConfigurationState {
     pub is_loaded: bool,
     /// The node has loaded standby copies, for the staged change if that is prepared.
     pub has_standby_copies: bool,
+    /// The tokens that the node's KV memory holds, after the staged change if that is prepared. 0 while the node loads.
+    pub kv_token_capacity: usize,
+    /// `RequestService::find_max_running_length`, within the model's context.
+    pub max_running_length: usize,
     /// The node cannot load until it gets the model from its peers.
     pub needs_slices: bool,
     /// The leader and the members of the epoch in which the node serves.

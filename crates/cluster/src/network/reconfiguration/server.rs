@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
+use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::get_monotonic_ns;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
@@ -101,7 +102,9 @@ impl Membership {
         let configurator = self.get_configurator()?;
         let (record, file_text) = (configurator.saved.borrow().record.clone(), configurator.file.format_text()?);
         let saved_epoch_counter = configurator.served_epoch_file.get_counter();
-        let has_staged_copies = configurator.has_staged_standby_copies();
+        let new_rank = configurator.get_prepared_rank();
+        let max_running_length = self.local.get_requests().map_or(0, |requests| requests.find_max_running_length());
+        let max_running_length = max_running_length.min(self.local.get_context_length().unwrap_or(usize::MAX));
         let resolve_config = move || {
             configurator.resolve_config().map(|(config, rank)| (compute_certificate_digest(&config, rank), config))
         };
@@ -110,6 +113,7 @@ impl Membership {
         let problem = self.get_status().problem;
         let mut state = self.lock_state();
         let (report, formation) = (self.get_own_report(&mut state).clone(), &state.formation);
+        let kv_page_count = report.statistics.as_ref().map_or(0, |statistics| statistics.kv_page_count);
         // A repeated command must wait for the change of an interrupted one.
         let leader = formation
             .get_leader()
@@ -126,7 +130,9 @@ impl Membership {
                 identity: report.identity,
             },
             is_loaded: formation.get_own_announcement().stage != Stage::Loading,
-            has_standby_copies: has_staged_copies.unwrap_or(!report.covered_absences.is_empty()),
+            has_standby_copies: new_rank.map_or(!report.covered_absences.is_empty(), |rank| rank.has_standby_copies),
+            kv_token_capacity: PAGE_TOKEN_COUNT * new_rank.map_or(kv_page_count, |rank| rank.kv_page_count),
+            max_running_length,
             needs_slices: report.slices.is_some_and(|slices| !slices.is_source && slices.problem.is_some()),
             group: leader.map(|leader| (leader, formation.get_members())),
             epoch_counter: formation.get_own_announcement().last_epoch_counter,
