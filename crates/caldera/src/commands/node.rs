@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use caldera_cluster::configuration::AmbiguousFileError;
 use caldera_cluster::network::Configurator;
 use caldera_cluster::{ClusterConfig, OwnCertificate};
 use caldera_node::{ModelReplaced, Node, NodeOptions};
@@ -61,7 +62,14 @@ fn run_until_stopped(arguments: NodeArguments) -> Result<()> {
     }
     let validate_config =
         |config: &ClusterConfig, rank| Ok(ServerOptions::from_config(config, rank)?.create_tls_acceptor().map(drop)?);
-    let configurator = Configurator::open(ClusterConfig::load(&arguments.config)?, &arguments.name, validate_config)?;
+    let file = ClusterConfig::load(&arguments.config)?;
+    let open_configurator = || Configurator::open(file.clone(), &arguments.name, validate_config);
+    let configurator = match open_configurator() {
+        Err(error) if error.is::<AmbiguousFileError>() => {
+            block_on(Configurator::adopt_record_of_file(&file, &arguments.name)).and_then(|()| open_configurator())
+        }
+        result => result,
+    }?;
     let (mut config, rank) = configurator.resolve_config()?;
     KeyFile::new(&config.get_data_directory(rank)).flag_legacy_list()?;
     block_on(async {

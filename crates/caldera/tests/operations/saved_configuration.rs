@@ -376,3 +376,90 @@ fn second_upgrade_follows_the_change_that_version_0_7_0_made_after_a_rollback() 
         assert_eq!(list_retentions(&site), [800_000]);
     }
 }
+
+/// Returns a site whose stopped ws2 has missed the second of two changes, which has set `request_retention_s` to 7200.
+fn miss_second_change(edit_before_stop: fn(&mut ClusterConfig)) -> (Site, ClusterConfig) {
+    let mut site = start_site(3, 1);
+    let first_file = site.load_config(2);
+    edit_site_config(&site, |config| config.settings.peak_sessions = Some(5));
+    assert_apply(&site, true, "serves with configuration 1");
+    site.edit_config(2, edit_before_stop);
+    restart_nodes(&mut site, 3);
+    wait_until_covered(&site);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    edit_site_config(&site, |config| config.settings.request_retention_s = Some(7200));
+    assert_apply(&site, true, "serves with configuration 2");
+    (site, first_file)
+}
+
+#[test]
+fn node_that_missed_a_change_refuses_its_edited_file_until_the_operator_confirms_it() {
+    let (mut site, _) = miss_second_change(|_| {});
+    site.edit_config(2, |config| config.settings.queue_limit = Some(9));
+    let path = site.get_path("machines/ws2/cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    // The first start learns of the change from a peer, and the second from its own disk.
+    for _ in 0..2 {
+        assert_start_fails(&mut site, 2, "queue_limit: default -> 9; settings.request_retention_s: 7200 -> default");
+        assert_eq!(fs::read_to_string(&path).unwrap(), text);
+    }
+    fs::write(&path, format!("# Applied configuration 2\n{text}")).unwrap();
+    site.start_node(2);
+    wait_until_full(&site, 0, 3);
+    assert_eq!(list_retentions(&site), [7200, 7200, 86_400]);
+}
+
+#[test]
+fn node_that_missed_a_change_refuses_a_restored_file_and_takes_the_latest_bundle() {
+    let (mut site, first_file) = miss_second_change(|_| {});
+    first_file.save(&first_file.directory).unwrap();
+    assert_start_fails(&mut site, 2, "settings.peak_sessions: 5 -> default");
+    run_init(&site, "");
+    install_machine(&mut site, 2);
+    wait_until_full(&site, 0, 3);
+    assert_eq!(list_retentions(&site), [7200; 3]);
+}
+
+#[test]
+fn node_that_missed_a_change_runs_an_edit_of_the_shown_configuration() {
+    let (mut site, _) = miss_second_change(|_| {});
+    let text = get_text(site.run_on_machine(0, "apply --show"), true).replace("= 7200", "= 600");
+    fs::write(site.get_path("machines/ws2/cluster.toml"), &text).unwrap();
+    site.start_node(2);
+    wait_until_full(&site, 0, 3);
+    assert_eq!(list_retentions(&site), [7200, 7200, 600]);
+    assert_eq!(fs::read_to_string(site.get_path("machines/ws2/cluster.toml")).unwrap(), text);
+}
+
+#[test]
+fn missed_change_replaces_an_edit_with_which_the_node_had_served() {
+    let (mut site, _) = miss_second_change(|config| config.settings.request_retention_s = Some(600));
+    site.start_node(2);
+    wait_until_full(&site, 0, 3);
+    assert_eq!(list_retentions(&site), [7200; 3]);
+}
+
+#[test]
+fn node_with_a_record_of_version_0_7_0_starts_with_the_bundle_of_a_change_that_it_missed() {
+    let mut site = start_site(2, 0);
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    let configs = [None, Some(600), Some(7200)].map(|retention_s| {
+        let mut config = site.load_config(0);
+        config.settings.request_retention_s = retention_s;
+        config
+    });
+    for (index, config_count) in [(0, 3), (1, 2)] {
+        let (record, file_text) =
+            (create_record(&configs.each_ref()[..config_count]), configs[0].format_text().unwrap());
+        write_saved_configuration(
+            &site,
+            index,
+            &toml::toml! { record = record
+            file_text = file_text },
+        );
+    }
+    site.edit_config(1, |config| config.settings.request_retention_s = Some(7200));
+    restart_nodes(&mut site, 2);
+    assert_eq!(list_retentions(&site), [7200; 2]);
+}

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::certificate_files::CertificateFiles;
 use super::differences::{keep_local_settings, keep_own_model, list_differences};
+use super::resolution::is_equivalent;
 use super::saved::SavedConfiguration;
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
@@ -205,6 +206,13 @@ impl SavedConfiguration {
         let config = keep_own_model(config, &installed, &file.nodes[rank].name);
         let differences = list_differences(&installed, &config)?;
         if !differences.is_empty() {
+            let superseded = self.file_text.as_deref().map(ClusterConfig::parse).transpose()?;
+            ensure!(
+                superseded.is_some_and(|superseded| is_equivalent(superseded, &installed)),
+                "{} has later edits, so the next start will refuse it; `caldera apply` would change {}",
+                path.display(),
+                differences.join("; ")
+            );
             // After a rollback, the header of `caldera apply --show` could match a later record with the same version.
             let text = format!("# Written by `caldera apply`.\n{}", config.format_text()?);
             replace_file(&path, &text, path.metadata()?.permissions().mode() & 0o777)?;

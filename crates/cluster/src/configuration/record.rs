@@ -83,6 +83,12 @@ impl ConfigurationRecord {
         self.texts.iter().filter_map(|text| ClusterConfig::parse(text).ok())
     }
 
+    /// Like `list_configs`, without those that `earlier` has too.
+    pub(super) fn list_configs_since(&self, earlier: &Self) -> impl Iterator<Item = ClusterConfig> {
+        let texts = self.texts.iter().filter(|text| !earlier.texts.contains(text));
+        texts.filter_map(|text| ClusterConfig::parse(text).ok())
+    }
+
     /// Returns one entry of the machine `identity` for each control address that it has had.
     pub(crate) fn list_node_addresses(&self, identity: &NodeIdentity) -> Vec<NodeConfig> {
         let find_node = |config: ClusterConfig| Some(config.nodes[config.find_node(identity)?].clone());

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 
 use super::differences::{keep_local_settings, keep_model_settings, list_differences};
 use super::record::NodeIdentity;
@@ -10,18 +10,23 @@ use super::saved::SavedConfiguration;
 use crate::config::ClusterConfig;
 use crate::installation::has_saved_data;
 
+/// The cluster file is neither the node's record nor a file that the record has superseded.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster file has been edited, but has never had the configuration of the last `caldera apply`. {0}")]
+pub struct AmbiguousFileError(String);
+
 /// Returns the first line of `caldera apply --show`. A cluster file that has it replaces the configuration `version`.
 pub fn format_applied_header(version: u64) -> String {
     format!("# Applied configuration {version}")
 }
 
 /// Returns `config` with everything that only `file` determines.
-fn adapt_config(config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
+pub(super) fn adapt_config(config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
     keep_model_settings(keep_local_settings(config, file), file)
 }
 
 /// Returns whether `file` differs from `config` only in what `caldera apply` cannot change.
-fn is_equivalent(config: ClusterConfig, file: &ClusterConfig) -> bool {
+pub(crate) fn is_equivalent(config: ClusterConfig, file: &ClusterConfig) -> bool {
     list_differences(&adapt_config(config, file), file).is_ok_and(|differences| differences.is_empty())
 }
 
@@ -31,7 +36,7 @@ impl SavedConfiguration {
         self.applied_text.as_ref().map_or_else(|| self.record.parse_config(), |text| ClusterConfig::parse(text))
     }
 
-    fn has_applied_header(&self, file: &ClusterConfig) -> bool {
+    pub(super) fn has_applied_header(&self, file: &ClusterConfig) -> bool {
         let (header, text) =
             (format_applied_header(self.record.version), std::fs::read_to_string(file.find_file_path()));
         text.is_ok_and(|text| text.lines().any(|line| line.trim_start_matches('\u{feff}').trim() == header))
@@ -98,10 +103,7 @@ impl SavedConfiguration {
             if older_files.into_iter().any(|older| is_equivalent(older, file)) {
                 return Ok(());
             }
-            bail!(
-                "the cluster file has been edited, but has never had the configuration of the last `caldera apply`. It would \
-                 change {differences}; {advice}"
-            );
+            return Err(AmbiguousFileError(format!("It would change {differences}; {advice}")).into());
         }
         self.record.check_no_fenced_node(file)?;
         // Such nodes would serve an empty store beside the others.

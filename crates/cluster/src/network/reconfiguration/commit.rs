@@ -52,7 +52,7 @@ impl Membership {
     async fn save_served_epoch(&self) -> Result<()> {
         let counter = self.lock_state().formation.get_own_announcement().served_epoch_counter;
         let configurator = self.get_configurator()?;
-        spawn_blocking(move || configurator.served_epoch_file.save_counter(counter)).await?
+        spawn_blocking(move || configurator.save_served_epoch(counter)).await?
     }
 
     /// Returns the current epoch, if this node leads it and its merge is complete.

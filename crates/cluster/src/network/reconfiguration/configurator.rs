@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -35,6 +35,8 @@ pub struct Configurator {
     /// Held during each write.
     write_lock: Mutex<()>,
     staged: watch::Sender<Option<Arc<StagedChange>>>,
+    /// Why the node must stop: an adopted record conflicts with the edits with which it has started.
+    edit_conflict: OnceLock<String>,
 }
 
 /// A change for which the node prepares, and that has no effect yet.
@@ -116,13 +118,33 @@ impl Configurator {
         let saved = if file.has_several_groups() { SavedConfiguration::default() } else { saved };
         let (saved, staged) = (watch::Sender::new(saved), watch::Sender::default());
         let (served_epoch_file, write_lock) = (ServedEpochFile::open(&data_directory), Mutex::default());
-        Ok(Arc::new(Self { file, rank, name, validate_config, saved, served_epoch_file, write_lock, staged }))
+        let edit_conflict = OnceLock::new();
+        Ok(Arc::new(Self {
+            file,
+            rank,
+            name,
+            validate_config,
+            saved,
+            served_epoch_file,
+            write_lock,
+            staged,
+            edit_conflict,
+        }))
     }
 
-    /// Returns the latest adopted configuration, and this node's rank in it. Fails if the node is fenced. It blocks.
+    /// Saves that this node has served in the epoch `counter`. It blocks.
+    pub(super) fn save_served_epoch(&self, counter: u64) -> Result<()> {
+        let saved = self.saved.borrow().clone();
+        self.served_epoch_file.save_epoch(counter, self.get_running_config(&saved)?.format_text()?)
+    }
+
+    /// Returns the latest adopted configuration, and this node's rank in it. Fails if the node must stop. It blocks.
     pub fn resolve_config(&self) -> Result<(ClusterConfig, usize)> {
         // An adoption moves the certificates.
         let _lock = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(conflict) = self.edit_conflict.get() {
+            bail!("{conflict}");
+        }
         let saved = self.saved.borrow().clone();
         self.resolve_saved(&saved)
     }
@@ -140,8 +162,26 @@ impl Configurator {
     fn derive_successor(&self, record: ConfigurationRecord, peer: &ClusterConfig) -> Result<SavedConfiguration> {
         let saved = self.saved.borrow().clone();
         let config = record.derive_config(&self.get_running_config(&saved)?, &self.name, peer)?;
-        let file = ClusterConfig::load(&self.file.get_path()).unwrap_or_else(|_| self.file.clone());
-        saved.create_successor(record, &config, &file)
+        saved.create_successor(record, &config, &self.load_installed_file())
+    }
+
+    fn load_installed_file(&self) -> ClusterConfig {
+        ClusterConfig::load(&self.file.get_path()).unwrap_or_else(|_| self.file.clone())
+    }
+
+    /// Calls `SavedConfiguration::keep_hand_edits` on `successor`, and returns why the node must stop.
+    fn find_edit_conflict(
+        &self,
+        saved: &SavedConfiguration,
+        successor: &mut SavedConfiguration,
+    ) -> Result<Option<String>> {
+        let (running, installed) = (self.get_running_config(saved)?, self.load_installed_file());
+        let served_text = self.served_epoch_file.get_config_text();
+        if !successor.keep_hand_edits(saved, served_text.as_deref(), &running, &installed)? {
+            return Ok(None);
+        }
+        let result = installed.get_rank(&self.name).and_then(|rank| successor.check_file(&installed, rank));
+        Ok(result.err().map(|error| format!("{error:#}")))
     }
 
     fn resolve_change(&self, record: ConfigurationRecord) -> Result<(ClusterConfig, usize)> {
@@ -270,8 +310,13 @@ impl Configurator {
             if record.version > saved.record.version {
                 let peer = running_text.map_or_else(|| record.parse_config(), |text| ClusterConfig::parse(&text))?;
                 let mut successor = configurator.derive_successor(record, &peer)?;
+                let conflict = match configurator.is_staged(&successor.record) {
+                    true => None,
+                    false => configurator.find_edit_conflict(&saved, &mut successor)?,
+                };
                 // No peer learns of the change from this node before its bundle has it.
                 successor.save_and_install(&configurator.file, configurator.rank)?;
+                conflict.map(|conflict| configurator.edit_conflict.set(conflict));
                 configurator.saved.send_replace(successor);
                 configurator.staged.send_replace(None);
             }

@@ -4,6 +4,7 @@ mod address_check;
 mod client;
 mod commit;
 mod configurator;
+mod file_origin;
 mod messages;
 mod served_epoch;
 mod server;
