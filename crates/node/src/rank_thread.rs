@@ -9,8 +9,8 @@ use caldera_engine::{
     EpochControl, EpochError, KvDisk, LoadError, Rank, RankMonitor, RepairError, RetiredRank, StandbyLoader,
 };
 use caldera_requests::LeaderScheduler;
-use caldera_system::NodeSet;
 use caldera_system::panic_guard::PanicGuard;
+use caldera_system::{NodeSet, restrict_service_threads};
 use tokio::sync::{oneshot, watch};
 
 use crate::plan::NodePlan;
@@ -53,20 +53,22 @@ pub struct RankThread {
 impl RankThread {
     /// The rank runs no epoch before `kv_disk` has its value, which depends on the model's hash.
     pub fn spawn(plan: Arc<NodePlan>, kv_disk: oneshot::Receiver<std::io::Result<Option<KvDisk>>>) -> Result<Self> {
-        Self::spawn_with_threads(plan.rank_options.pool.thread_count, plan, kv_disk)
+        let service_cores = plan.settings.service_cores.clone();
+        Self::spawn_with_threads(plan.rank_options.pool.thread_count, plan, kv_disk, service_cores)
     }
 
-    /// Returns an argument for `replace_rank`.
+    /// Returns an argument for `replace_rank`. It moves no service thread, because its change may be abandoned.
     pub fn spawn_successor(plan: Arc<NodePlan>, is_in_background: bool) -> Result<Self> {
         let divisor = if is_in_background { THREADS_PER_STANDBY_THREAD } else { 1 };
         let (_, kv_disk) = oneshot::channel();
-        Self::spawn_with_threads(plan.rank_options.pool.thread_count.div_ceil(divisor), plan, kv_disk)
+        Self::spawn_with_threads(plan.rank_options.pool.thread_count.div_ceil(divisor), plan, kv_disk, None)
     }
 
     fn spawn_with_threads(
         load_thread_count: usize,
         plan: Arc<NodePlan>,
         kv_disk: oneshot::Receiver<std::io::Result<Option<KvDisk>>>,
+        service_cores: Option<Vec<usize>>,
     ) -> Result<Self> {
         let ((jobs, job_receiver), (state_sender, state)) = (mpsc::channel(), watch::channel(RankState::default()));
         let standby_sender = spawn_standby_thread(Arc::clone(&plan), state_sender.clone())?;
@@ -92,9 +94,7 @@ impl RankThread {
                     // Loading reuses large blocks, which the default thresholds keep mapped.
                     caldera_system::fix_allocator_thresholds();
                     caldera_system::release_free_memory();
-                    if let Some(cores) = &plan.settings.service_cores {
-                        caldera_system::restrict_unpinned_threads(std::process::id(), cores);
-                    }
+                    service_cores.into_iter().for_each(|cores| restrict_service_threads(&cores));
                     state_sender.send_modify(|state| state.monitor = Some(rank.get_monitor()));
                     let _ = standby_sender.send(rank.create_standby_loader());
                     run_jobs(rank, &plan, job_receiver);

@@ -170,6 +170,9 @@ impl SetupSwitcher {
             let has_same_limits =
                 (old_settings.kv_memory, old_settings.memory_limit) == (settings.kv_memory, settings.memory_limit);
             rank_thread.replace_rank(successor, has_same_limits);
+            if let Some(cores) = settings.service_cores.clone() {
+                drop(rank_thread.call_rank(move |_| caldera_system::restrict_service_threads(&cores)));
+            }
         } else {
             let options = setup.plan.rank_options.scheduler.clone();
             drop(rank_thread.call_rank(|rank| rank.set_scheduler_options(options)));

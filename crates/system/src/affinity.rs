@@ -1,6 +1,6 @@
 //! Which cores a thread may run on. It only affects speed, so a refusal leaves the thread as it was.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 #[cfg(target_os = "linux")]
@@ -53,8 +53,39 @@ impl SystemThread {
 /// The cores that the main thread had before it pinned itself, which it does only as the driver of a benchmark.
 static UNPINNED_MAIN_THREAD_CORES: OnceLock<Vec<usize>> = OnceLock::new();
 
+/// The running threads of this process that have called `pin_current_thread`.
+fn lock_pinned_threads() -> MutexGuard<'static, Vec<SystemThread>> {
+    static PINNED_THREADS: Mutex<Vec<SystemThread>> = Mutex::new(Vec::new());
+    PINNED_THREADS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Keeps a thread in `lock_pinned_threads` until it ends, since the kernel reuses its ID.
+#[cfg(target_os = "linux")]
+struct PinnedThreadEntry(SystemThread);
+
+#[cfg(target_os = "linux")]
+impl PinnedThreadEntry {
+    fn add_current_thread() -> Self {
+        let thread = SystemThread(rustix::thread::gettid().as_raw_pid());
+        lock_pinned_threads().push(thread);
+        Self(thread)
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl Drop for PinnedThreadEntry {
+    fn drop(&mut self) {
+        lock_pinned_threads().retain(|&thread| thread != self.0);
+    }
+}
+
 pub(crate) fn pin_current_thread(core: Option<usize>) {
     let Some(core) = core else { return };
+    #[cfg(target_os = "linux")]
+    {
+        thread_local!(static ENTRY: PinnedThreadEntry = PinnedThreadEntry::add_current_thread());
+        ENTRY.with(|_| {});
+    }
     if std::thread::current().name() == Some("main") {
         UNPINNED_MAIN_THREAD_CORES.get_or_init(|| SystemThread::CURRENT.list_allowed_cores());
     }
@@ -72,6 +103,17 @@ pub fn restrict_unpinned_threads(process_id: u32, cores: &[usize]) {
     let unpinned_threads =
         SystemThread::list_threads(process_id).filter(|thread| thread.list_allowed_cores().len() > 1);
     unpinned_threads.for_each(|thread| thread.set_allowed_cores(cores));
+}
+
+/// Like `restrict_unpinned_threads` for this process, but also moves the threads that have a single service core.
+pub fn restrict_service_threads(cores: &[usize]) {
+    let (previous_cores, pinned_threads) = (list_service_cores(), lock_pinned_threads().clone());
+    let has_service_cores = |thread: &SystemThread| {
+        let allowed_cores = thread.list_allowed_cores();
+        allowed_cores.len() > 1 || allowed_cores == previous_cores && !pinned_threads.contains(thread)
+    };
+    let threads = SystemThread::list_threads(std::process::id());
+    threads.filter(has_service_cores).for_each(|thread| thread.set_allowed_cores(cores));
 }
 
 /// Gives the calling thread, and the threads that it spawns, the lowest priority. Only Linux has one for each thread.

@@ -31,7 +31,7 @@ mod write_prefetch;
 
 use std::ops::Range;
 
-pub use affinity::{SystemThread, lower_thread_priority, restrict_unpinned_threads};
+pub use affinity::{SystemThread, lower_thread_priority, restrict_service_threads, restrict_unpinned_threads};
 pub use aligned_buffer::AlignedBuffer;
 pub use bad_blocks::{is_unreadable_block, overwrite_blocks};
 pub use barrier::Barrier;

@@ -407,16 +407,22 @@ fn kv_memory_that_is_too_small_for_a_running_request_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the main thread keeps its core")]
-fn known_issue_applied_service_cores_replace_a_single_core() {
+#[cfg(target_os = "linux")]
+fn applied_service_cores_replace_a_single_core() {
     let cores = caldera_system::SystemThread::CURRENT.list_allowed_cores();
-    let mut site = Site::install(1, "mesh", &format!("cores = [{}]\nservice_cores = [{}]", cores[0], cores[1]));
+    let settings = format!("cores = [{}]\nservice_cores = [{}]", cores[0], cores[1]);
+    let mut site = Site::install(1, "mesh", &settings);
     install_machine(&mut site, 0);
     site.wait_until_serving();
     edit_site_config(&site, |config| std::mem::swap(&mut config.settings.cores, &mut config.settings.service_cores));
     assert_apply(&site, true, "settings.service_cores");
-    let status = fs::read_to_string(format!("/proc/{}/status", site.get_pid(0))).unwrap();
-    assert!(status.contains(&format!("Cpus_allowed_list:\t{}\n", cores[0])), "the main thread keeps its core");
+    let tasks = fs::read_dir(format!("/proc/{}/task", site.get_pid(0))).unwrap();
+    let statuses = Vec::from_iter(tasks.flat_map(|task| fs::read_to_string(task.unwrap().path().join("status"))));
+    for (name, core) in [("caldera", cores[0]), ("request-store", cores[0]), ("rank", cores[1])] {
+        let lines = [format!("Name:\t{name}\n"), format!("Cpus_allowed_list:\t{core}\n")];
+        let has_core = statuses.iter().any(|status| lines.iter().all(|line| status.contains(line)));
+        assert!(has_core, "the thread {name} is not on core {core}");
+    }
 }
 
 #[test]
