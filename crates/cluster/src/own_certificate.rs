@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::certificates::{CertificatePaths, CertificateUse, create_private_directory, read_file};
 use crate::config::ClusterConfig;
@@ -28,6 +30,15 @@ impl OwnCertificate {
     /// Returns the path of the copy, if a bundle's certificate has overwritten the original.
     pub fn find_active_copy(&self) -> Option<PathBuf> {
         (self.copy_path.exists() && self.installed.is_issued_by_init().unwrap_or(false)).then(|| self.copy_path.clone())
+    }
+
+    /// Returns the end of the validity of the chain that the server would load, in Unix seconds.
+    pub fn read_expiry(&self) -> Option<i64> {
+        let path = self.find_active_copy().unwrap_or_else(|| self.installed.certificate.clone());
+        let get_expiry = |der: CertificateDer<'_>| {
+            Some(x509_parser::parse_x509_certificate(&der).ok()?.1.validity().not_after.timestamp())
+        };
+        CertificateDer::pem_file_iter(path).ok()?.flatten().filter_map(get_expiry).min()
     }
 
     /// Must be called when the server has loaded its certificate, so that only a usable one is copied.

@@ -249,24 +249,52 @@ fn known_issue_client_of_a_shared_ip_address_trusts_an_added_machine() {
 }
 
 #[test]
-#[should_panic(expected = "doctor does not name the expiry")]
-fn known_issue_doctor_reports_an_expired_api_certificate() {
-    let (site, key) = (install_tls_site(), rcgen::KeyPair::generate().unwrap());
+fn doctor_reports_an_expired_api_certificate_until_the_node_has_loaded_another() {
+    let (mut site, key) = (install_tls_site(), rcgen::KeyPair::generate().unwrap());
     let mut parameters = rcgen::CertificateParams::new(["ws0".to_owned()]).unwrap();
     parameters.not_after = rcgen::date_time_ymd(2000, 1, 1);
     let paths = CertificateUse::Api.get_paths(&site.get_path("site/bundles/ws0/certificates"), "ws0");
-    fs::write(paths.certificate, parameters.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(&paths.certificate, parameters.self_signed(&key).unwrap().pem()).unwrap();
     fs::write(paths.key, key.serialize_pem()).unwrap();
-    let text = String::from_utf8(site.run_on_machine(0, "doctor --local").stdout).unwrap();
-    assert!(text.contains("expired"), "doctor does not name the expiry: {text}");
+    let reports_expiry = |site: &Site, command| {
+        let text = String::from_utf8(site.run_on_machine(0, command).stdout).unwrap();
+        text.contains("FAIL  ws0: its API certificate expired at 2000-01-01")
+    };
+    assert!(reports_expiry(&site, "doctor --local"));
+    restart_node(&mut site);
+    parameters.not_after = rcgen::date_time_ymd(3000, 1, 1);
+    fs::write(paths.certificate, parameters.self_signed(&key).unwrap().pem()).unwrap();
+    assert!(reports_expiry(&site, "doctor"));
+    get_text(site.run_on_machine(0, "apply"), true);
+    assert!(!reports_expiry(&site, "doctor"));
 }
 
 #[test]
-#[should_panic(expected = "a clock at 1970 refuses the certificate")]
-fn known_issue_cluster_certificate_is_valid_from_1970() {
-    let site = Site::install(1, "mesh", "");
-    let pem = fs::read(site.get_path("site/bundles/ws0/certificates/ws0.cluster.crt")).unwrap();
-    let der = <rustls_pki_types::CertificateDer as rustls_pki_types::pem::PemObject>::from_pem_slice(&pem).unwrap();
-    // The start of the validity, as an ASN.1 UTCTime.
-    assert!(der.windows(13).any(|bytes| bytes == b"700101000000Z"), "a clock at 1970 refuses the certificate");
+#[cfg(target_os = "linux")]
+fn node_whose_clock_is_reset_to_1970_joins_and_its_requests_count_in_the_usage() {
+    const LIBRARY_SOURCE: &str = "
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int status = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec -= OFFSET_S;
+            return status;
+        }";
+    let mut site = Site::install(3, "mesh", "");
+    fs::write(site.get_path("clock.c"), LIBRARY_SOURCE).unwrap();
+    let offset_option = format!("-DOFFSET_S={}", std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c", &offset_option]).current_dir(site.get_path("."));
+    assert!(compiler.status().unwrap().success());
+    // The middle node both dials and accepts connections.
+    let mut command = site.create_command("node --config site/bundles/ws1/cluster.toml --name ws1 --exit-with-parent");
+    command.env("LD_PRELOAD", site.get_path("clock.so")).stdin(std::process::Stdio::piped());
+    site.processes[1] = Some(command.stderr(fs::File::create(site.get_path("ws1.log")).unwrap()).spawn().unwrap());
+    [0, 2].into_iter().for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+    let stream = site.open_stream(1, 5, 3);
+    site.finish_stream(stream);
+    let usage = get_text(site.run_on_machine(0, "usage"), true);
+    assert!(usage.contains("1970-01-02"), "{usage}");
 }

@@ -44,6 +44,8 @@ pub struct Diagnosis {
     pub core_count: usize,
     pub available_memory_byte_count: u64,
     pub available_disk_byte_count: Result<u64, String>,
+    /// Of the API certificate in effect.
+    pub api_certificate_expiry_unix_s: Option<i64>,
     /// (peer rank, result) for each cable that this node dials, which are those to lower ranks.
     pub probes: Vec<(usize, Result<CableMeasurement, ProbeFailure>)>,
 }
@@ -220,6 +222,7 @@ pub(super) async fn diagnose_node(membership: &Membership) -> Diagnosis {
         available_disk_byte_count: disk_result
             .unwrap_or_else(|error| Err(error.into()))
             .map_err(|error| format!("{error:#}")),
+        api_certificate_expiry_unix_s: membership.reconfiguration.api_certificate_expiry_unix_s,
         probes,
     }
 }

@@ -3,15 +3,16 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_system::shorten_retransmission_timeout;
 use futures_util::future::{OptionFuture, select_ok};
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -27,6 +28,25 @@ use crate::formation::hash_bytes;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL caldera link keys";
+
+/// 1975-01-01, from which the certificates of `caldera init` are valid.
+const MIN_CERTIFICATE_TIME: Duration = Duration::from_secs(157_766_400);
+
+/// A machine that has lost its real-time clock starts in 1970, and must still join.
+#[derive(Debug)]
+struct CertificateClock;
+
+impl CertificateClock {
+    fn get_time() -> UnixTime {
+        UnixTime::since_unix_epoch(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(MIN_CERTIFICATE_TIME))
+    }
+}
+
+impl TimeProvider for CertificateClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::get_time())
+    }
+}
 
 pub type ClientStream = client::TlsStream<TcpStream>;
 pub type ServerStream = server::TlsStream<TcpStream>;
@@ -118,18 +138,18 @@ impl Credentials {
         let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
         let verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider)).build()?;
-        verifier.verify_client_cert(&certificate, &[], rustls::pki_types::UnixTime::now()).with_context(|| {
+        verifier.verify_client_cert(&certificate, &[], CertificateClock::get_time()).with_context(|| {
             format!("{} was not issued by {}", paths.certificate.display(), paths.authority.display())
         })?;
         verify_name(&certificate, node_name).with_context(|| describe_file(&paths.certificate))?;
 
-        let mut server_config = ServerConfig::builder_with_provider(Arc::clone(&provider))
+        let mut server_config = ServerConfig::builder_with_details(Arc::clone(&provider), Arc::new(CertificateClock))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())
             .with_context(|| describe_file(&paths.key))?;
         server_config.send_tls13_tickets = 0;
-        let mut client_config = ClientConfig::builder_with_provider(provider)
+        let mut client_config = ClientConfig::builder_with_details(provider, Arc::new(CertificateClock))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;

@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::http::StatusCode;
 use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
@@ -25,6 +25,9 @@ use crate::submission::next_turn::PendingConversation;
 use crate::submission::overflow::refuse_certain_overflow;
 use crate::submission::tokenize::join_token_texts;
 use crate::{KeyLimits, Services};
+
+/// Since the Unix epoch. The usage omits day 0, which stands for no creation time, and on which a reset clock starts.
+const MIN_CREATION_TIME: Duration = Duration::from_secs(86_400);
 
 /// How long a request with `store: false` can be resumed after it stops running, unless its key allows a longer cache hint.
 const UNSTORED_RETENTION_S: u32 = 900;
@@ -228,7 +231,7 @@ pub fn prepare_call(
         .unwrap_or_default();
     let presentation = Presentation {
         endpoint,
-        created_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
+        created_unix_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(MIN_CREATION_TIME).as_secs(),
         model_name,
         includes_usage: parsed.includes_usage,
         system_fingerprint: Some(services.system_fingerprint.clone()),

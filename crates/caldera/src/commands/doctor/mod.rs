@@ -12,15 +12,19 @@ use caldera_cluster::network::operator::{
     Diagnosis, OperatorClient, describe_file_mismatch, describe_identity_mismatch,
 };
 use caldera_cluster::resources::get_available_disk;
-use caldera_cluster::{ByteSize, ClusterConfig, ClusterStatus, GroupState, NodeState, check_data_directory};
+use caldera_cluster::{
+    ByteSize, ClusterConfig, ClusterStatus, GroupState, NodeState, OwnCertificate, check_data_directory,
+};
 use caldera_node::{ModelEntries, NodePlan};
 use caldera_server::ServerOptions;
 use clap::Args;
 use futures_util::future::join_all;
+use jiff::{SignedDuration, Timestamp};
 
 use super::status::ClusterArguments;
 
 const MIN_DISK: ByteSize = ByteSize::gib(1);
+const MIN_CERTIFICATE_LIFETIME: SignedDuration = SignedDuration::from_hours(14 * 24);
 /// The unit's `PrivateTmp` replaces these with empty directories.
 const PRIVATE_DIRECTORIES: [&str; 2] = ["/tmp", "/var/tmp"];
 
@@ -107,12 +111,36 @@ fn check_store(status: &ClusterStatus, findings: &mut Findings) {
     }
 }
 
+/// Returns whether clients accept the validity period of the API certificate of the node `rank`.
+fn check_certificate_expiry(
+    config: &ClusterConfig,
+    rank: usize,
+    expiry_unix_s: Option<i64>,
+    findings: &mut Findings,
+) -> bool {
+    const FIX: &str = "install a new certificate on that machine, and run `caldera apply` or restart its node";
+    let uses_tls = ServerOptions::from_config(config, rank).is_ok_and(|options| options.tls.is_some());
+    let expiry = expiry_unix_s.filter(|_| uses_tls).and_then(|unix_s| Timestamp::from_second(unix_s).ok());
+    let Some(expiry) = expiry else { return true };
+    let (name, remaining_time) = (&config.nodes[rank].name, expiry.duration_since(Timestamp::now()));
+    if remaining_time.is_negative() {
+        findings.add_failure(name, format_args!("its API certificate expired at {expiry}"), FIX);
+    } else if remaining_time < MIN_CERTIFICATE_LIFETIME {
+        findings.add_warning(name, format_args!("its API certificate expires at {expiry}"), FIX);
+    }
+    !remaining_time.is_negative()
+}
+
 /// Checks what a node needs in order to start.
 fn check_local_machine(config: &ClusterConfig, rank: usize, findings: &mut Findings) {
     let name = &config.nodes[rank].name;
     let options = ServerOptions::from_config(config, rank);
     match options.and_then(|options| options.tls.map(|files| files.create_acceptor()).transpose()) {
-        Ok(_) => findings.add_success(name, "the cluster file and the certificates are valid"),
+        Ok(_) => {
+            if check_certificate_expiry(config, rank, OwnCertificate::new(config, rank).read_expiry(), findings) {
+                findings.add_success(name, "the cluster file and the certificates are valid");
+            }
+        }
         Err(error) => {
             findings.add_failure(name, error, "copy this machine's bundle again, or correct [api] in the cluster file")
         }
@@ -306,6 +334,7 @@ fn check_node(
     } else {
         findings.add_success(name, description);
     }
+    check_certificate_expiry(config, *rank, diagnosis.api_certificate_expiry_unix_s, findings);
     if let Some(mismatch) = describe_file_mismatch(
         (name, &diagnosis.membership_entries),
         ("this machine", &config.list_membership_entries()),

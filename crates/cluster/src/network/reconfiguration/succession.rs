@@ -19,6 +19,7 @@ use crate::configuration::{check_availability, list_kept_nodes, list_nodes_by_na
 use crate::formation::{EndCause, Waiver};
 use crate::network::membership::Membership;
 use crate::network::wire::NodeReport;
+use crate::own_certificate::OwnCertificate;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -33,6 +34,8 @@ fn is_listening(address: SocketAddr) -> bool {
 pub struct Reconfiguration {
     /// Of the certificates in effect.
     pub(super) certificate_digest: String,
+    /// `OwnCertificate::read_expiry` when the configuration took effect.
+    pub api_certificate_expiry_unix_s: Option<i64>,
     pub epoch_joined: Notify,
     is_superseded: AtomicBool,
     can_serve_without_new_nodes: AtomicBool,
@@ -43,6 +46,7 @@ impl Reconfiguration {
     pub fn new(config: &ClusterConfig, rank: usize) -> Self {
         Self {
             certificate_digest: compute_certificate_digest(config, rank),
+            api_certificate_expiry_unix_s: OwnCertificate::new(config, rank).read_expiry(),
             epoch_joined: Notify::new(),
             is_superseded: AtomicBool::new(false),
             can_serve_without_new_nodes: AtomicBool::new(false),
