@@ -8,11 +8,7 @@
 | A correct change of `model` left the group with "the model hash differs", also after restarts | The same, or an empty node. The revision that it saved then outranked the one with the configured name | The configured name wins once a node has accepted that revision, or once all peers have answered and none has the other |
 | After the changelog's move of a source's path to `[node.settings]`, no node opened its slices | The manifests had the source's path as their name, and no node had that name any more | A manifest whose name is the node's own path is of the configured model |
 
-**Open.** An empty node with a mistyped `model` takes the model of its peers. It cannot tell this from a source whose
-`[settings]` has another path, which 0.7.0 accepted. Nodes that had a model wait, so the group serves the previous model only
-if those are no more than `max_missing_nodes`, or have not restarted yet.
-
-**Tests.** The last five in `crates/slices/src/tests/revisions.rs`.
+**Tests.** Several in `crates/slices/src/tests/revisions.rs`.
 
 **Wrong guesses.** Refusing every other name stops groups whose source has another path. If the configured name always won,
 one returning node with a damaged file would replace the slices of such a group.

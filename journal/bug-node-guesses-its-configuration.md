@@ -23,9 +23,6 @@ file. A file alone does not show whether a missing line was removed or is old.
 **Rejected.** Letting a changed file win without replacing it. An edit of `model` in a stale file would then drop added
 machines, and shorten an applied retention.
 
-**Limit.** An edit that only an absent node's file has is replaced when that node adopts a change that it had missed. Its
-log lists the differences. Nothing shows which of the two came last.
-
 **Tests.** `second_upgrade_follows_the_change_that_version_0_7_0_made_after_a_rollback`,
 `adoption_keeps_an_edit_of_the_model_in_every_file`,
 `restarted_nodes_run_an_edited_or_restored_file_whatever_was_applied`,
