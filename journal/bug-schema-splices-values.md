@@ -40,5 +40,4 @@ With 0.7.0, three of those had a duration such as `P15000000000000D`. The client
 models under numeric bounds, so two tests that used them had to change. The API
 histories' schema now has strings in place of numbers, since no request of a history may fail.
 
-**Still open.** A model that tested the fix showed that a byte outside JSON's numbers still ends a valid one, so `2/3` gives `2`, and `0x1F` gives `0`.
-A sign before a quote, or inside one where a number is due, is replaced like any token that begins nothing. In `1,500`, the comma validly ends the number.
+[Notations that JSON lacks](bug-foreign-number-is-cut.md) needed a second fix.

@@ -318,22 +318,25 @@ fn cancellation_after_all_nodes_died_keeps_the_delivered_tokens() {
     wait_until_idle(&group);
 }
 
-/// The model prefers a digit above the maximum, so the first number starts with a run of tentative tokens. The request fails
-/// at the end of that run, which it must reach.
-#[test]
-fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_capacity() {
-    const FREE_TOKEN_COUNT: usize = 20;
+const FREE_TOKEN_COUNT: usize = 20;
+
+/// Cancels a request under `schema` after a crash, where the KV has room for `FREE_TOKEN_COUNT` of its tokens. Returns the
+/// number of tokens that it keeps, which must start with the delivered ones, and the code of its error.
+fn cancel_near_kv_capacity(
+    schema: Value,
+    frequency_penalty: u32,
+    biases: &[(&str, u32)],
+    expected_status: &str,
+) -> (usize, Value) {
     let options = [&SLOW_LINKS[..], &["--kv-memory", "64KiB"]].concat();
     let mut group = TestGroup::start(2, &options);
     let tokenize_text = |text| group.send_post(0, "/tokenize", &json!({"prompt": text})).json::<Value>().unwrap();
     let kv_token_capacity = tokenize_text("9")["max_model_len"].as_u64().unwrap() as u32;
     let mut body = create_body(2, kv_token_capacity - FREE_TOKEN_COUNT as u32, LONG_TOKEN_COUNT);
-    // The penalty ends each run with `x` after about 22 tokens, before the limit at which an undecided number fails.
-    body["frequency_penalty"] = json!(2);
-    for (text, bias) in [("9", 100), ("x", 57), ("[", 50), (",", 50), ("1", 25)] {
+    body["frequency_penalty"] = json!(frequency_penalty);
+    for &(text, bias) in biases {
         body["logit_bias"][tokenize_text(text)["tokens"][0].to_string()] = json!(bias);
     }
-    let schema = json!({"type": "array", "items": {"type": "number", "minimum": 1, "maximum": 5}, "minItems": 50});
     body["response_format"] = json!({"type": "json_schema", "json_schema": {"name": "ratings", "schema": schema}});
     body["ignore_eos"] = json!(false);
     let (mut stream, mut delivered_ids) = (group.open_stream(0, &body), Vec::new());
@@ -343,11 +346,34 @@ fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_c
     assert!(
         group.send_post(1, &format!("/v1/requests/{}/cancel", stream.request_id), &json!({})).status().is_success()
     );
-    wait_until("the request has ended", || get_request(&group, 1, &stream.request_id)["status"] == "failed");
+    wait_until("the request has ended", || get_request(&group, 1, &stream.request_id)["status"] == expected_status);
     let (mut replay, mut kept_ids) = (group.resume_stream(1, &stream.request_id, -1), Vec::new());
     replay.read_tokens(&mut kept_ids, delivered_ids.len());
     assert_eq!(kept_ids, delivered_ids);
-    assert_eq!(replay.last().unwrap()["error"]["code"], "constraint_failed");
+    let last_event = replay.last().unwrap();
+    let last_index = last_event["error"]["last_delivered_index"].as_u64().unwrap();
+    (last_index as usize + 1, last_event["error"]["code"].clone())
+}
+
+/// The model prefers a digit above the maximum, so the first number starts with a run of tentative tokens. The request fails
+/// at the end of that run, which it must reach.
+#[test]
+fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_capacity() {
+    let schema = json!({"type": "array", "items": {"type": "number", "minimum": 1, "maximum": 5}, "minItems": 50});
+    // The penalty ends the run with `x` after about 22 tokens, before the limit at which an undecided number fails.
+    let biases = [("9", 100), ("x", 57), ("[", 50), (",", 50), ("1", 25)];
+    assert_eq!(cancel_near_kv_capacity(schema, 2, &biases, "failed"), (1, json!("constraint_failed")));
+}
+
+/// In `[[1],[1],...`, each `]` replaces a tentative comma, also the last token for which the KV has room.
+#[test]
+fn cancellation_after_a_crash_keeps_the_substitutes_of_tentative_tokens_up_to_the_kv_capacity() {
+    let schema = json!({"type": "array", "items": {"type": "array", "items": {"type": "integer"}, "maxItems": 1}});
+    let biases = [(",", 100), ("[", 75), ("1", 50), ("]", 25)];
+    assert_eq!(
+        cancel_near_kv_capacity(schema, 0, &biases, "cancelled"),
+        (FREE_TOKEN_COUNT, json!("request_cancelled"))
+    );
 }
 
 /// The test plays the crash: it kills a node each time the request reports that its prefill has started.

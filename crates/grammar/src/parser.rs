@@ -15,9 +15,11 @@ use llguidance::toktrie::{InferenceCapabilities, SimpleVob, TokTrie};
 use llguidance::{Logger, TokenParser};
 
 use crate::call_ends::CallEndTokens;
-use crate::durations::{is_duration_open, list_negations};
+use crate::durations::is_duration_open;
 use crate::numbers::{NumberRules, OpenNumber};
-use crate::open_values::{OpenValue, list_invalid_tokens, protect_value};
+use crate::open_values::{
+    GROUP_SEPARATORS, OpenValue, create_masked_comma_mask, list_invalid_tokens, list_negations, protect_value,
+};
 use crate::recognizer::{SpellingLevel, ValueRecognizer};
 use crate::saved_schemas::restore_parsed_numbers;
 use crate::terminators::TagSuffix;
@@ -117,6 +119,10 @@ struct Position {
     number: Option<OpenNumber>,
     /// Only with `MaskOptions::preserves_values`.
     is_in_duration: bool,
+    /// Only with that option: the last token is one of `GROUP_SEPARATORS`, and follows a valid number.
+    is_after_separator: bool,
+    /// That separator is a tentative comma, which the parser has not read.
+    is_after_masked_comma: bool,
 }
 
 struct ParserState {
@@ -186,14 +192,22 @@ impl ParserState {
         for &token_id in &generated[common_length..] {
             let mut item_count = self.get_position().item_count;
             // A draft may be an ID with which the model pads its vocabulary.
-            if item_count > self.max_item_count || token_id >= factory.token_count {
+            if item_count > self.max_item_count
+                || token_id >= factory.token_count
+                || self.get_position().is_after_masked_comma
+            {
                 return Ok(false);
             }
             self.refill_fuel(factory);
             let (token, was_in_duration) = (factory.get_trie().token(token_id), self.get_position().is_in_duration);
             let is_in_duration = options.preserves_values
                 && self.probe_position(|recognizer| is_duration_open(recognizer, was_in_duration, token)) == Some(true);
-            let Some((parser_token_ids, number)) = self.translate_token(factory, token_id) else {
+            let is_after_separator = options.preserves_values
+                && matches!(token, [byte] if GROUP_SEPARATORS.contains(byte))
+                && self.ends_with_valid_number();
+            let translation = self.translate_token(factory, token_id);
+            let is_after_masked_comma = is_after_separator && token == b"," && translation.is_none();
+            let Some((parser_token_ids, number)) = translation.or(is_after_masked_comma.then(Default::default)) else {
                 return self.check_limits().map(|()| false);
             };
             for parser_token_id in parser_token_ids {
@@ -207,6 +221,8 @@ impl ParserState {
                 parser_token_count: self.parser.num_tokens(),
                 number,
                 is_in_duration,
+                is_after_separator,
+                is_after_masked_comma,
             });
             self.consumed_token_ids.push(token_id);
         }
@@ -215,6 +231,11 @@ impl ParserState {
 
     fn get_position(&self) -> &Position {
         &self.positions[self.consumed_token_ids.len()]
+    }
+
+    fn ends_with_valid_number(&self) -> bool {
+        let number = self.number_rules.as_ref().zip(self.get_position().number.as_ref());
+        number.is_some_and(|(rules, number)| rules.format_tag(number).is_some())
     }
 
     /// Calls `probe` at the end of the consumed tokens. Returns `None` for a grammar without `number_rules`.
@@ -291,6 +312,10 @@ impl ParserState {
 
     fn compute_mask(&mut self, factory: &MaskFactory, options: &MaskOptions) -> Result<TokenMask> {
         let convert_tokens = |tokens| factory.convert_to_model_tokens(tokens).context("no token is allowed");
+        if self.get_position().is_after_masked_comma {
+            self.check_limits()?;
+            return create_masked_comma_mask(factory).context("the model has no digit");
+        }
         let (mut parser_mask, number) = (self.compute_parser_mask(factory)?, self.get_position().number.clone());
         let Some(rules) = &self.number_rules else { return Ok(convert_tokens(parser_mask)?.into()) };
         parser_mask.sub(&factory.checked_tokens);
@@ -309,7 +334,11 @@ impl ParserState {
         if let Some(number) = number.as_ref().filter(|number| number.is_tentative) {
             let allowed = check_tokens(SpellingLevel::Tentative).0;
             let invalid = options.preserves_values.then(|| match is_redundant_run {
-                true => list_invalid_tokens(factory, check_tokens(SpellingLevel::Invalid).0, &allowed),
+                true => {
+                    let mut tokens = check_tokens(SpellingLevel::Invalid).0;
+                    tokens.or(&factory.foreign_number_tokens);
+                    list_invalid_tokens(factory, tokens, &allowed)
+                }
                 false => InvalidTokens::AllMasked,
             });
             self.check_limits()?;
@@ -347,11 +376,16 @@ impl ParserState {
             });
             token_ids.into_iter().for_each(|token_id| tentative.allow_token(token_id));
         }
+        let comma_id = factory.byte_token_ids[usize::from(b',')];
+        if options.preserves_values && self.ends_with_valid_number() && !allowed.is_allowed(comma_id) {
+            tentative.allow_token(comma_id);
+        }
         let tentative = factory.convert_to_model_tokens(tentative);
         if options.preserves_values {
-            let is_in_duration = self.get_position().is_in_duration;
+            let &Position { is_in_duration, is_after_separator, .. } = self.get_position();
             let value = match &number {
                 Some(number) => number.has_digit().then_some(OpenValue::Number),
+                None if is_after_separator => Some(OpenValue::SeparatedNumber),
                 None => is_in_duration.then_some(OpenValue::Duration),
             };
             self.parser.parser.with_recognizer(|parser| {

@@ -85,6 +85,13 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
         count == bytes.len()
     }
 
+    /// Returns whether a number may start after `prefix`. The recognizer keeps its state.
+    pub fn allows_number_after(&mut self, prefix: &[u8]) -> bool {
+        let is_number_open = prefix.is_empty() && self.frames[0].number.is_some();
+        let starts_number = |&byte: &u8| self.accepts_bytes(&[prefix, &[byte]].concat()) && self.is_in_number;
+        !is_number_open && b"-0123456789".iter().any(starts_number)
+    }
+
     /// Returns whether any text may follow `token`. No other part of a grammar accepts two such control characters.
     pub fn is_in_free_text(&mut self, token: &[u8]) -> bool {
         self.accepts_bytes(&[token, &[TAG_START; 2]].concat())

@@ -7,8 +7,9 @@ use llguidance::ParserFactory;
 use llguidance::api::ParserLimits;
 use llguidance::toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTrie};
 
-use crate::durations::{find_negation_prefix, may_continue_duration};
+use crate::durations::may_continue_duration;
 use crate::numbers::is_number_byte;
+use crate::open_values::{continues_foreign_number, find_negation_prefix};
 use crate::recognizer::needs_value_check;
 use crate::terminators::{may_overlap_tag, spans_end_tag};
 
@@ -25,6 +26,10 @@ pub struct MaskFactory {
     pub point_tokens: SimpleVob,
     /// The tokens that start with any byte of a number.
     pub number_continuation_tokens: SimpleVob,
+    /// The tokens that start with a digit.
+    pub digit_tokens: SimpleVob,
+    /// The tokens for which `continues_foreign_number` holds.
+    pub foreign_number_tokens: SimpleVob,
     /// The tokens for which `may_continue_duration` holds.
     pub duration_continuation_tokens: SimpleVob,
     /// The tokens that have a `find_negation_prefix`.
@@ -71,6 +76,8 @@ impl MaskFactory {
         let closing_brace_token_ids = select_tokens(|word| word.contains(&b'}')).to_list();
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
+        let digit_tokens = select_tokens(|word| word.first().is_some_and(u8::is_ascii_digit));
+        let foreign_number_tokens = select_tokens(continues_foreign_number);
         let duration_continuation_tokens = select_tokens(may_continue_duration);
         let negation_token_ids = select_tokens(|word| find_negation_prefix(word).is_some()).to_list();
         // Without a canonical tokenizer, llguidance forces no tokenization, so a mask depends on the token table alone.
@@ -97,6 +104,8 @@ impl MaskFactory {
             checked_trie,
             point_tokens,
             number_continuation_tokens,
+            digit_tokens,
+            foreign_number_tokens,
             duration_continuation_tokens,
             negation_token_ids,
             markup_tokens,

@@ -242,8 +242,55 @@ fn a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_
 }
 
 #[test]
-#[should_panic(expected = "the denominator is dropped")]
-fn known_issue_fraction_with_a_slash_fails_the_reply() {
-    let result = try_generate_item(&json!({"type": "number"}), "2/3", DecodingVersion::default());
-    assert_eq!(result, Err(MaskError::Failed), "the denominator is dropped");
+fn a_number_in_a_notation_that_json_lacks_fails_the_reply() {
+    for schema in [json!({"type": "number"}), json!({"type": "integer"})] {
+        for text in ["2/3", "2.0/3", "0x1F", "12:30", "2^10", "1_000", "5k", "1 500", "1 1/2"] {
+            let result = try_generate_item(&schema, text, DecodingVersion::default());
+            assert_eq!(result, Err(MaskError::Failed), "{schema}: {text}");
+        }
+    }
+    assert_eq!(generate_saved_item(&json!({"type": "number"}), "2/3"), "2.3");
+}
+
+#[test]
+fn a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit() {
+    let integer = json!({"type": "integer"});
+    let array = json!({"type": "array", "items": integer, "maxItems": 1});
+    let object = json!({"type": "object", "properties": {"a": integer, "b": integer}, "required": ["a", "b"]});
+    for (schema, text) in [(&array, "[1,500]"), (&object, r#"{"a":1,500,"b":2}"#)] {
+        assert_eq!(try_generate_item(schema, text, DecodingVersion::default()), Err(MaskError::Failed), "{text}");
+    }
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&array).unwrap());
+    let token_ids = fixture.generate_until_substitute(&constraint, &encode_bytes("[1, 500]")).unwrap();
+    assert!(token_ids.len() == 3 && token_ids[2] != u32::from(b','), "{token_ids:?}");
+    assert_eq!(generate_item(&integer, "1,500"), "1,500");
+}
+
+#[test]
+fn a_sign_before_the_quote_of_a_duration_fails_the_reply() {
+    let result =
+        try_generate_item(&json!({"type": "string", "format": "duration"}), "-P3D", DecodingVersion::default());
+    assert_eq!(result, Err(MaskError::Failed));
+}
+
+#[test]
+fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
+    let fixture = Fixture::with_pieces(&[" \"-", " -", ",500", " million", " kg", "//"], &[]);
+    let duration = json!({"type": "string", "format": "duration"});
+    for (schema, text, piece_index, is_expected_to_fail) in [
+        (json!({"type": "integer"}), r#"{"a":"#, 0, true),
+        (json!({"type": "boolean"}), r#"{"a":"#, 0, false),
+        (duration, r#"{"a":"#, 1, true),
+        (json!({"type": "string"}), r#"{"a":"#, 1, false),
+        (json!({"type": "integer"}), r#"{"a":1"#, 2, true),
+        (json!({"type": "number"}), r#"{"a":4.5"#, 3, true),
+        (json!({"type": "number"}), r#"{"a":4.5"#, 4, false),
+        (json!({"type": "number"}), r#"{"a":4.5"#, 5, false),
+    ] {
+        let definition = fixture.define_content(&json!({"type": "object", "properties": {"a": schema}})).unwrap();
+        let intended = [encode_bytes(text), vec![PLAIN_FIRST_PIECE_ID + piece_index]].concat();
+        let result = fixture.generate_until_substitute(&fixture.compiler.start_constraint(&definition), &intended);
+        assert_eq!(result.is_err(), is_expected_to_fail, "{schema}: piece {piece_index}");
+    }
 }

@@ -1,0 +1,25 @@
+# A schema cut a number in a notation that JSON lacks
+
+**Found by** a model that tested [the rule against spliced values](bug-schema-splices-values.md). With SmolLM2-360M, `2/3` arrived as `2`,
+`0x1F` as `0`, `-P3D` as `"P3D"` and `"-250"` as `250`, each with `stop`. By reading, `1,500` gave `1`.
+
+**Cause.** Only JSON's own number bytes continued a number. A sign counted only after a duration's quote.
+
+**Fix.** These masked tokens now fail the request:
+
+| Position | Token |
+|---|---|
+| After a number | An operator such as `/`, `x`, `:` or `_`, alone or before a digit. A multiplier such as `k` or `million`. A comma or a space with a digit |
+| After a number and a comma or a space | A digit |
+| Where a number or a duration may start | A sign on the other side of a quote |
+
+A masked comma is common, since models often want another property. It is therefore a tentative token: the model's next choice shows
+whether a digit follows, and otherwise the substitute is released as before.
+
+**Rejected.** Failing at every masked letter after a digit needs no list. But `15kg` keeps its value without the unit, and a random model
+would fail nearly every reply with a number. A unit or any other word is still dropped, and `[1,500]` is two valid items.
+
+**Tests.** `a_number_in_a_notation_that_json_lacks_fails_the_reply`, `a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit`,
+`a_sign_before_the_quote_of_a_duration_fails_the_reply` and `a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value`.
+
+**Cost.** One more step for each masked comma after a number. Requests that 0.7.0 saved keep their substitutes.
