@@ -27,8 +27,9 @@ fn format_chinese_name(index: u32) -> String {
 fn every_schema_is_served_or_refused() {
     let group = TestGroup::start(1, &[]);
     let process_id = group.get_process_id(0);
-    let zero_tokens: Value = group.send_post(0, "/tokenize", &json!({"prompt": "0"})).json().unwrap();
-    let zero_token_id = &zero_tokens["tokens"][0];
+    let [zero_id, brace_id] = ["0", "}"].map(|text| {
+        group.send_post(0, "/tokenize", &json!({"prompt": text})).json::<Value>().unwrap()["tokens"][0].to_string()
+    });
     let optional_list = |next: &str| json!({"anyOf": [{"type": "array", "items": {"$ref": next}}, {"type": "null"}]});
     let typed_pair = |next: &str| json!({"properties": {"a": {"$ref": next, "type": "object"}, "b": {"$ref": next, "type": "object"}}});
     for (name, schema, choice_count, is_served) in [
@@ -49,11 +50,11 @@ fn every_schema_is_served_or_refused() {
     ] {
         let response_format = json!({"type": "json_schema", "json_schema": {"name": "test", "schema": schema}});
         let mut body = json!({"prompt": [5], "n": choice_count, "max_tokens": 4, "response_format": response_format});
-        // A random model may write a number that the schema forbids, which fails the reply. Both ranges have 0.
+        // A random model may write a number that the schema forbids, which fails the reply. Both ranges have 0,
+        // which replaces the masked brace.
         body["seed"] = json!(1);
         if ["smallest integer", "large divisor"].contains(&name) {
-            body["logit_bias"][zero_token_id.to_string()] = json!(100);
-            body["max_tokens"] = json!(1);
+            body["logit_bias"] = json!({&brace_id: 100, &zero_id: 50});
         }
         let response = group.send_post(0, "/v1/completions", &body);
         let (status, result) = (response.status().as_u16(), response.json::<Value>().unwrap());

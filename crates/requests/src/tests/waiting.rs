@@ -12,8 +12,9 @@ use crate::message::Operation;
 fn create_suspect(group: &mut Group, step_count: u32) -> RequestId {
     let request = NewRequest { prompt: vec![1; step_count as usize], ..create_request(1, 1) };
     let (id, _) = group.submit_request(1, request).unwrap();
-    // The second epoch counts as progress if it passes the first one's last report, so there may be a fourth.
-    for epoch_count in 0..=4 {
+    // The second epoch of a long prefill counts as progress if it passes the first one's last report.
+    let max_epoch_count = if step_count > 10 { 4 } else { 3 };
+    for epoch_count in 0..=max_epoch_count {
         group.run_steps(5);
         if group.engine.as_ref().unwrap().started_tags.is_empty() {
             assert!(epoch_count >= 3, "the request is a suspect after {epoch_count} epochs");
@@ -22,7 +23,7 @@ fn create_suspect(group: &mut Group, step_count: u32) -> RequestId {
         group.run_steps(step_count - 10);
         group.form_epoch();
     }
-    panic!("the request is no suspect after 4 epochs");
+    panic!("the request is no suspect after {max_epoch_count} epochs");
 }
 
 #[test]
