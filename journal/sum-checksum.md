@@ -60,5 +60,5 @@ A second review found that only the sums were checked before encryption and afte
 at 1 of 18 offsets in gathered rows, and at 8 of 40 in logits and step reports. No token ID changed in those outputs of 4 tokens, but nothing prevented it.
 Rows, logits, plans and reports now carry a checksum, and all offsets pass. Its cost, one pass by the driver thread on each side, was not measured.
 
-An indexer's selections and the headers of exchanged KV pages still have none. A permanent fault makes no node faulty, since a mismatch does not show which
-end of the link caused it. That has an expected failure.
+An indexer's selections and exchanged KV pages, with their headers, have checksums too. A permanent fault
+[disables its cable](bug-link-buffer-fault-fails-requests.md).

@@ -99,6 +99,12 @@ impl Communicator {
         Arc::clone(&self.transport.monitor)
     }
 
+    /// Until the monotonic time `deadline_ns`, each frame that this rank sends has a digest of its plaintext. A memory error
+    /// in the buffers of either end then fails that link, like damage on its cable. It costs a copy and two hashes of each payload.
+    pub fn set_digest_deadline(&mut self, deadline_ns: Option<u64>) {
+        self.transport.borrow_links().1.iter_mut().for_each(|connection| connection.set_digest_deadline(deadline_ns));
+    }
+
     pub fn get_link_model(&self) -> LinkModel {
         *self.routes.estimator.get_link_model()
     }

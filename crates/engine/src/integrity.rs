@@ -5,7 +5,8 @@
 //! pages, which the group recovers like those of a restarted node.
 //!
 //! A mismatch of reduced sums has no known rank. For `REPEAT_WINDOW` after one, every rank verifies its own sums before each
-//! reduction, so a rank whose sums fail again is treated like one with damaged weights.
+//! reduction, so a rank whose sums fail again is treated like one with damaged weights. Frames then have digests too, so
+//! a fault in a link's buffers disables that cable.
 
 use std::collections::HashSet;
 use std::time::Duration;

@@ -93,6 +93,10 @@ impl Connection {
         MonitoredLink { peer_rank: self.peer_rank, stream, counters }
     }
 
+    pub(crate) fn set_digest_deadline(&mut self, deadline_ns: Option<u64>) {
+        self.writer.set_digest_deadline(deadline_ns);
+    }
+
     pub(crate) fn attribute_error(&self, error: LinkError) -> CollectiveError {
         CollectiveError::Link { peer_rank: self.peer_rank, error }
     }

@@ -5,7 +5,7 @@
 //! | 0..4 | payload length |
 //! | 4..6 | round within the operation in the low 6 bits, and the index of a message within that round above them |
 //! | 6 | operation |
-//! | 7 | protocol version, with bit 7 set if the payload is encrypted |
+//! | 7 | protocol version, with bit 7 set if the payload is encrypted, and bit 6 if it ends with an 8-byte XXH3 digest of the rest |
 //! | 8..16 | epoch |
 //! | 16..24 | step ID |
 //! | 24..31 | sequence number of the operation within its step and channel |
@@ -20,7 +20,8 @@ use std::fmt;
 use std::mem;
 
 use aegis::aegis256x4::{Aegis256X4, Key, Nonce};
-use caldera_system::MAX_RANK_COUNT;
+use caldera_system::{MAX_RANK_COUNT, get_monotonic_ns};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bytes::{SLACK_BYTE_COUNT, read_array, reserve_bytes};
 use crate::error::LinkError;
@@ -35,6 +36,8 @@ const _: () = assert!(
     2 * MAX_RANK_COUNT <= 1 << ROUND_INDEX_BIT_COUNT && MAX_RANK_COUNT.pow(2) <= 1 << (16 - ROUND_INDEX_BIT_COUNT)
 );
 const ENCRYPTED_FLAG: u8 = 0x80;
+const DIGEST_FLAG: u8 = 0x40;
+const DIGEST_BYTE_COUNT: usize = size_of::<u64>();
 /// The size of a read while the length of the next frame is unknown. Decode-sized frames need one system call.
 const SPECULATIVE_READ_BYTE_COUNT: usize = 64 << 10;
 /// Buffers above this size are released after use instead of being reused.
@@ -136,6 +139,23 @@ impl Cipher {
     }
 }
 
+/// The payload is built in other memory, since a stuck bit of `body` would otherwise be in the digest too. Returns its length.
+#[cold]
+fn write_with_digest(body: &mut [u8], max_byte_count: usize, write_payload: impl FnOnce(&mut [u8]) -> usize) -> usize {
+    let mut payload = vec![0; max_byte_count + SLACK_BYTE_COUNT];
+    let byte_count = write_payload(&mut payload);
+    body[..byte_count].copy_from_slice(&payload[..byte_count]);
+    body[byte_count..][..DIGEST_BYTE_COUNT].copy_from_slice(&xxh3_64(&payload[..byte_count]).to_le_bytes());
+    byte_count + DIGEST_BYTE_COUNT
+}
+
+/// Verifies the digest of `write_with_digest`, and returns the length of `payload` without it.
+#[cold]
+fn verify_digest(payload: &[u8]) -> Result<usize, LinkError> {
+    let parts = payload.split_last_chunk().filter(|(bytes, digest)| xxh3_64(bytes).to_le_bytes() == **digest);
+    Ok(parts.ok_or(LinkError::Authentication)?.0.len())
+}
+
 /// Builds frames in place, and queues their bytes until they are written.
 pub struct FrameWriter {
     cipher: Cipher,
@@ -143,11 +163,25 @@ pub struct FrameWriter {
     start: usize,
     end: usize,
     last_frame_start: usize,
+    /// Until this monotonic time, payloads end with a digest.
+    digest_deadline_ns: Option<u64>,
 }
 
 impl FrameWriter {
     pub fn new(key: Option<&[u8; 32]>, epoch: u64) -> Self {
-        Self { cipher: Cipher::new(key, epoch), buffer: Vec::new(), start: 0, end: 0, last_frame_start: 0 }
+        Self {
+            cipher: Cipher::new(key, epoch),
+            buffer: Vec::new(),
+            start: 0,
+            end: 0,
+            last_frame_start: 0,
+            digest_deadline_ns: None,
+        }
+    }
+
+    /// See `Communicator::set_digest_deadline`.
+    pub fn set_digest_deadline(&mut self, deadline_ns: Option<u64>) {
+        self.digest_deadline_ns = deadline_ns;
     }
 
     /// Continues a stream that already has `frame_count` frames.
@@ -164,17 +198,22 @@ impl FrameWriter {
         max_byte_count: usize,
         write_payload: impl FnOnce(&mut [u8]) -> usize,
     ) -> usize {
-        let required_count = HEADER_BYTE_COUNT + max_byte_count + SLACK_BYTE_COUNT;
+        let required_count = HEADER_BYTE_COUNT + max_byte_count + DIGEST_BYTE_COUNT + SLACK_BYTE_COUNT;
         if self.end + required_count > self.buffer.len() {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
             reserve_bytes(&mut self.buffer, self.end + required_count, self.end);
         }
         let (header, body) = self.buffer[self.end..].split_at_mut(HEADER_BYTE_COUNT);
-        let payload_count = write_payload(body);
+        let has_digest = self.digest_deadline_ns.is_some_and(|deadline_ns| get_monotonic_ns() < deadline_ns);
+        let payload_count = match has_digest {
+            true => write_with_digest(body, max_byte_count, write_payload),
+            false => write_payload(body),
+        };
         header[..4].copy_from_slice(&(payload_count as u32).to_le_bytes());
         header[4..6].copy_from_slice(&id.round.to_le_bytes());
-        header[6..8].copy_from_slice(&[id.operation, self.cipher.get_version()]);
+        header[6..8]
+            .copy_from_slice(&[id.operation, self.cipher.get_version() | if has_digest { DIGEST_FLAG } else { 0 }]);
         header[8..16].copy_from_slice(&self.cipher.epoch.to_le_bytes());
         header[16..24].copy_from_slice(&id.step_id.to_le_bytes());
         header[24..31].copy_from_slice(&id.sequence.to_le_bytes()[..7]);
@@ -267,10 +306,11 @@ impl FrameReader {
         if self.buffered_count < HEADER_BYTE_COUNT {
             return Ok(None);
         }
-        LinkError::check_field("protocol version", self.buffer[7].into(), self.cipher.get_version().into())?;
+        let (version, has_digest) = (self.buffer[7] & !DIGEST_FLAG, self.buffer[7] & DIGEST_FLAG != 0);
+        LinkError::check_field("protocol version", version.into(), self.cipher.get_version().into())?;
         LinkError::check_field("epoch", u64::from_le_bytes(read_array(&self.buffer, 8)), self.cipher.epoch)?;
         let byte_count = u32::from_le_bytes(read_array(&self.buffer, 0)) as usize;
-        if byte_count > MAX_PAYLOAD_BYTE_COUNT {
+        if byte_count > MAX_PAYLOAD_BYTE_COUNT + usize::from(has_digest) * DIGEST_BYTE_COUNT {
             return Err(LinkError::Oversize { byte_count, limit: MAX_PAYLOAD_BYTE_COUNT });
         }
         Ok(Some(HEADER_BYTE_COUNT + byte_count + TAG_BYTE_COUNT))
@@ -304,7 +344,11 @@ impl FrameReader {
             let result = cipher.decrypt_in_place(payload, tag, &header[..AUTHENTICATED_BYTE_COUNT]);
             result.map_err(|_| LinkError::Authentication)?;
         }
-        (frame.id, frame.payload_byte_count) = parse_header(header);
+        let (id, mut payload_byte_count) = parse_header(header);
+        if header[7] & DIGEST_FLAG != 0 {
+            payload_byte_count = verify_digest(&body[..payload_byte_count])?;
+        }
+        (frame.id, frame.payload_byte_count) = (id, payload_byte_count);
         mem::swap(&mut self.buffer, &mut frame.buffer);
         self.buffered_count -= byte_count;
         reserve_bytes(&mut self.buffer, SPECULATIVE_READ_BYTE_COUNT + SLACK_BYTE_COUNT, 0);

@@ -43,7 +43,7 @@ use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::draft::{DraftModel, DraftModelOptions};
 use crate::error::{EpochError, LoadError};
-use crate::integrity::{ErrorHistory, ErrorLocation, RepairError};
+use crate::integrity::{ErrorHistory, ErrorLocation, REPEAT_WINDOW, RepairError};
 use crate::kv_disk::KvDisk;
 use crate::kv_store::KvStore;
 use crate::monitor::RankMonitor;
@@ -91,6 +91,8 @@ pub struct Rank {
     /// `Some` from the first notice of a divergence until the next epoch: whether this rank still needs a repair for it.
     is_divergence_unrepaired: Option<bool>,
     has_sum_mismatch: bool,
+    /// The end of the `REPEAT_WINDOW` after the group's last checksum mismatch, in which frames have digests.
+    digest_deadline_ns: Option<u64>,
 }
 
 fn load_draft_model(options: &RankOptions, vocabulary_size: usize) -> Result<Option<DraftModel>, LoadError> {
@@ -174,6 +176,7 @@ impl Rank {
             fault: None,
             is_divergence_unrepaired: None,
             has_sum_mismatch: false,
+            digest_deadline_ns: None,
         })
     }
 
@@ -247,6 +250,8 @@ impl Rank {
         let calibration = self.calibration.filter(|(_, end_ns)| get_monotonic_ns() - end_ns < CALIBRATION_LIFETIME_NS);
         communicator.recalibrate(&self.executor.get_context().pool, calibration.map(|(link_model, _)| link_model))?;
 
+        // The members learn of a mismatch only from these messages.
+        communicator.set_digest_deadline(Some(u64::MAX));
         let report = encode_message(&self.take_report());
         let (context, shard) = (self.executor.get_context(), self.executor.get_runner().get_shard());
         let (rank, mut reports) = (context.group.rank, vec![Vec::new(); self.work_shares.len()]);
@@ -274,7 +279,9 @@ impl Rank {
         self.executor.get_kv_store_mut().begin_epoch(&start);
         if start.has_sum_mismatch {
             self.executor.record_sum_mismatch();
+            self.digest_deadline_ns = Some(get_monotonic_ns() + REPEAT_WINDOW.as_nanos() as u64);
         }
+        communicator.set_digest_deadline(self.digest_deadline_ns);
         (self.is_divergence_unrepaired, self.has_sum_mismatch) = (None, false);
         Ok(limits)
     }
@@ -325,7 +332,10 @@ impl Rank {
         };
         self.executor.end_epoch();
         self.calibration = Some((communicator.get_link_model(), get_monotonic_ns()));
-        self.has_sum_mismatch = matches!(error, EpochError::Collective(CollectiveError::ChecksumMismatch));
+        self.has_sum_mismatch = matches!(
+            error,
+            EpochError::Collective(CollectiveError::ChecksumMismatch) | EpochError::InvalidMessage { .. }
+        );
         if matches!(error, EpochError::DamagedMemory) {
             self.error_history.record_failed_step(self.get_monitor().lock_statistics().step_count);
         }

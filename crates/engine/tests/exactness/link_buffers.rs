@@ -1,18 +1,20 @@
 //! A bit flips in a link's buffer before encryption or after decryption, where the cipher cannot detect it.
 //! Unencrypted links that change the written payloads have the same effect.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::TcpStream;
 
 use caldera_collective::frame::{HEADER_BYTE_COUNT, TAG_BYTE_COUNT};
 use caldera_collective::{
-    Communicator, CommunicatorOptions, Interest, Link, LinkEmulation, LinkStream, PollSet, Topology,
-    connect_local_links,
+    CollectiveError, Communicator, CommunicatorOptions, Interest, Link, LinkEmulation, LinkError, LinkStream, PollSet,
+    Topology, connect_local_links,
 };
+use caldera_engine::EpochError;
 use caldera_model::{AttentionSplit, Executor, LayerStates, Segment, StepTimer, count_stages};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
-use crate::group::Group;
+use crate::group::{Group, assert_expected_tokens};
 use crate::layouts::{SCATTERED_ROWS, TestRank, load_ranks};
 use crate::model::{TestModel, create_generation, create_token_ids};
 
@@ -20,6 +22,7 @@ use crate::model::{TestModel, create_generation, create_token_ids};
 #[derive(Clone, Copy, Debug)]
 enum Operation {
     AllReduce = 1,
+    Exchange = 3,
     Gather = 4,
     AllGather = 7,
 }
@@ -144,20 +147,46 @@ fn flips_in_gathered_rows_fail_the_pass() {
     }
 }
 
-/// The request service fails a request after 7 epochs without progress. See journal/sum-checksum.md.
+/// Rank 1 sends its pages to the disk of another rank, from which it gets them back after losing its own.
 #[test]
-#[should_panic(expected = "rank 1 is not faulty")]
-fn known_issue_permanent_fault_in_a_link_buffer_names_its_node_before_a_request_fails() {
-    let (model, topology) = (TestModel::generate("tiny-moe"), Topology::mesh(4).unwrap());
-    let mut group = Group::load(&model, topology.clone(), 16);
-    for _ in 0..6 {
-        let communicators = connect_faulty_group(&topology, (Operation::Gather, 0));
-        let generations = [create_generation(1, 150, 4)];
-        let streams = group.run_connected_epoch(communicators, |client| client.run_generations(&generations));
-        assert!(streams[0].tokens.is_empty(), "a token left the faulty group");
-        if group.ranks[1].get_monitor().get_statistics().memory.fault.is_some() {
-            return;
-        }
+fn flips_in_exchanged_kv_pages_and_their_headers_reach_no_disk() {
+    let (model, topology) = (TestModel::generate("tiny"), Topology::mesh(2).unwrap());
+    let generations = [create_generation(1, 150, 40)];
+    let expected_tokens = model.list_expected_tokens(&generations);
+    for offset in [0, 1, 2, 5, 9, 17, 33, 400] {
+        let mut group = Group::load_edited(&model, topology.clone(), 16, |group| group.disk_byte_count = 1 << 30);
+        let communicators = connect_faulty_group(&topology, (Operation::Exchange, offset));
+        group.run_connected_epoch(communicators, |client| {
+            client.run_generations(&generations);
+            while client.receive_event().is_some() {}
+        });
+        assert!(matches!(group.epoch_errors[0], EpochError::InvalidMessage { rank: 1 }), "offset {offset}");
+        group.replace_rank(&model, 1);
+        assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
     }
-    panic!("rank 1 is not faulty after 6 epochs");
+}
+
+/// A node disables the cable of a link that fails authentication. The request service fails a request only after 7 epochs.
+#[test]
+fn permanent_fault_in_a_link_buffer_names_its_link_in_the_second_epoch() {
+    let (model, topology) = (TestModel::generate("tiny-moe"), Topology::mesh(4).unwrap());
+    let generations = [create_generation(1, 150, 4)];
+    let expected_tokens = model.list_expected_tokens(&generations);
+    for fault in [(Operation::Gather, 30), (Operation::AllReduce, 92)] {
+        let mut group = Group::load(&model, topology.clone(), 16);
+        for epoch_index in 0..2 {
+            let communicators = connect_faulty_group(&topology, fault);
+            let streams = group.run_connected_epoch(communicators, |client| client.run_generations(&generations));
+            assert!(expected_tokens[0].starts_with(&streams[0].tokens) && !streams[0].is_finished, "{fault:?}");
+            let named_ranks = BTreeSet::from_iter(group.epoch_errors.iter().filter_map(|error| match error {
+                &EpochError::Collective(CollectiveError::Link { peer_rank, error: LinkError::Authentication }) => {
+                    Some(peer_rank)
+                }
+                _ => None,
+            }));
+            let expected_ranks = BTreeSet::from_iter((epoch_index == 1).then_some(1));
+            assert_eq!(named_ranks, expected_ranks, "{fault:?}: {:?}", group.epoch_errors);
+        }
+        assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+    }
 }

@@ -254,7 +254,7 @@ impl SnapshotRegistry {
         });
         add(
             "sum_mismatches",
-            "Steps whose sums failed their checksum since the node started, through any node",
+            "Steps whose sums or messages failed their checksum since the node started, through any node",
             &|node| get_size(node, |rank| rank.memory.sum_mismatch_total as usize),
         );
         add("memory_faulty", "1 if the node has stopped computing because of memory errors", &|node| {
