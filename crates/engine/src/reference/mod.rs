@@ -6,6 +6,7 @@ mod replay;
 mod streaming;
 
 use caldera_checkpoint::{Checkpoint, ModelConfig};
+use caldera_collective::CollectiveError;
 use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{
     AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
@@ -31,6 +32,20 @@ fn validate_generation(config: &ModelConfig, generation: &Generation) -> Result<
     let ModelConfig { context_length, vocabulary_size, .. } = *config;
     let limits = GroupLimits { context_length, vocabulary_size, kv_token_capacity: context_length, queue_limit: 0 };
     limits.validate_generation(generation)
+}
+
+/// Panics if the pass with `result` has read damaged data. The reference has no epoch that could repeat the pass.
+fn assert_memory_is_intact(
+    result: Result<(), CollectiveError>,
+    shard: &ModelShard,
+    states: &LayerStates,
+    pool: &ThreadPool,
+) {
+    shard.weights.verify_vectors(shard.kernels, pool);
+    assert!(
+        result.is_ok() && !shard.weights.has_mismatch() && !states.has_mismatch(),
+        "this machine has a memory error"
+    );
 }
 
 fn sample_row(sampler: &mut Sampler, logits: &[f32], row: &RowSampling) -> Result<SampledToken, Refusal> {
@@ -82,7 +97,8 @@ impl<'a> ReferenceSession<'a> {
             };
             let timer = &mut StepTimer::default();
             let mut executor = Executor::with_single_rank(self.shard, &self.pool, &mut self.states, timer);
-            executor.run_step(&mut self.batch, &[segment]).expect("this machine has a memory error");
+            let result = executor.run_step(&mut self.batch, &[segment]);
+            assert_memory_is_intact(result, self.shard, &self.states, &self.pool);
             if self.batch.list_row_failures().any(|has_failed| has_failed) {
                 return Err(Refusal::NonFiniteValue);
             }
@@ -143,5 +159,21 @@ impl Reference {
         }
         let output_count = token_ids.len().saturating_sub(first_output_position);
         ReferenceSession::new(&self.shard, token_ids.len(), thread_count)?.append_tokens(token_ids, output_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use caldera_checkpoint::OpenOptions;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "this machine has a memory error")]
+    fn reference_gives_no_logits_from_damaged_weights() {
+        let checkpoint = Checkpoint::open("generated:tiny", OpenOptions::default()).unwrap();
+        let reference = Reference::load(&checkpoint, Kernels::detect(), Numerics::default(), 1).unwrap();
+        reference.shard.weights.output.get_mismatch_flag().record_check(false);
+        let _ = reference.compute_logits(&[5], 0, 1);
     }
 }

@@ -7,7 +7,7 @@ use caldera_sampling::Sampler;
 use caldera_system::{MAX_THREAD_COUNT, WaitPolicy, release_free_memory};
 
 use super::replay::{Chunk, RecordedGeneration, Replay};
-use super::{Reference, create_pool};
+use super::{Reference, assert_memory_is_intact, create_pool};
 use crate::api::Refusal;
 use crate::error::LoadError;
 
@@ -83,9 +83,9 @@ impl StreamingReference<'_> {
                     attention_split: AttentionSplit::Heads,
                     output_row_count: if keeps_all_rows { chunk.token_ids.len() } else { chunk.output_row_count },
                 };
-                Executor::with_single_rank(&shard, &pool, &mut states, &mut StepTimer::default())
-                    .run_part(&mut batch, part, segment, &mut chunk.state)
-                    .expect("this machine has a memory error");
+                let result = Executor::with_single_rank(&shard, &pool, &mut states, &mut StepTimer::default())
+                    .run_part(&mut batch, part, segment, &mut chunk.state);
+                assert_memory_is_intact(result, &shard, &states, &pool);
                 if part == ModelPart::OutputHead {
                     replay.sample_chunk(&mut sampler, chunk, batch.list_logits());
                 }
