@@ -11,6 +11,7 @@ rank 1 if the leader was wrong, and reloaded no weight, so it recurred.
 
 ## The checksum
 
+This section and the costs below describe version 0.7.0. [Squares](bug-flips-cancel-in-checksum.md) were added later.
 It is the wrapping sum of the 32-bit words, each times an odd factor for its lane in the cache line. A kernel needs one vector
 addition for each line, and one reduction for each comparison.
 
@@ -120,7 +121,7 @@ that reads it, so earlier KV is right and stays cached. A test of the divergence
   in memory for several.
 - The arithmetic itself. Replicas could compare the checksums of their new KV, and standby holders could repeat some experts.
 - Page tables, matrix descriptors, the model's configuration and other program state.
-- `caldera reference`, whose kernels set a flag that nothing reads. A draft model's errors are reported, but not repaired.
+- A draft model's errors are reported, but not repaired.
 
 A [second review](memory-error-check.md) confirmed the repair by reading, and added [checksums to the ranks' messages](sum-checksum.md#link-buffers).
 
@@ -132,7 +133,7 @@ A [second review](memory-error-check.md) confirmed the repair by reading, and ad
 | A KV page | It comes from a replica or a disk, or is computed again. If several are damaged, so do all of the node's pages. If one arrives damaged, all cached KV is discarded |
 | The ranks' hidden states | All cached KV is discarded. The nodes outside the majority, or all if there is none, reload their embedding, norms and routers |
 | Partial sums | The step is repeated, and `sum_mismatches` counts it. Any node may be the cause, so for the next hour each verifies its own sums, and one that fails again is named |
-| Rows, logits, plans or reports in a link's buffers | The step is repeated, and no node counts as faulty |
+| Rows, logits, plans or reports in a link's buffers | The step is repeated, and `sum_mismatches` counts it. For the next hour frames have digests, so a link that fails again is disabled |
 | A draft model's weights, KV or sums | None, since no token changes. The step continues, and drafts may be worse until the node restarts |
 
 A node's memory is **faulty** after three errors within an hour in one panel of a matrix, vector or KV page, or in its sums,

@@ -70,6 +70,11 @@ impl ModelConfig {
         self.experts.as_ref().filter(|experts| layer_index >= experts.leading_dense_layer_count)
     }
 
+    /// Returns whether all RoPE frequencies match their checksums.
+    pub fn is_rope_intact(&self) -> bool {
+        self.rope.is_intact() && !matches!(&self.attention, AttentionKind::Windowed(window) if !window.rope.is_intact())
+    }
+
     /// Returns the width of the dense MLP or shared expert of layer `layer_index`, or 0 if it has neither.
     pub fn get_dense_ffn_size(&self, layer_index: usize) -> usize {
         self.get_layer_experts(layer_index).map_or(self.ffn_size, |experts| experts.shared_ffn_size)

@@ -1,8 +1,8 @@
 //! Checksums that detect memory errors in weights and KV. See `journal/memory-errors.md`.
 //!
-//! A checksum is the wrapping sum of the little-endian 32-bit words, each times an odd factor for its lane in a cache
-//! line. Any change within one word changes it. It is linear, so a kernel adds each line to one vector in any order, one
-//! comparison covers many checksums, and a partial write updates the checksum without hiding earlier damage.
+//! A checksum is the wrapping sum of the terms of the little-endian 32-bit words, each times an odd factor for its lane
+//! in a cache line. Any change within one half of a word changes it. As it is a sum, a kernel adds each line to one vector
+//! in any order, one comparison covers many checksums, and a partial write updates it without hiding earlier damage.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,14 +17,29 @@ pub(crate) const CHECKSUM_BYTE_COUNT: usize = size_of::<u32>();
 pub(crate) type StoredChecksum = [u8; CHECKSUM_BYTE_COUNT];
 
 /// With equal factors, a faulty data pin that sets a bit in one word of a line and clears it in another would cancel.
+/// The sum of any two is an odd multiple of 2, so it shifts only one bit out of two equal changes.
 const LANE_FACTORS: [u32; LANE_COUNT] = {
     let (mut factors, mut lane) = ([0; LANE_COUNT], 0);
     while lane < LANE_COUNT {
-        factors[lane] = (0x9e37_79b9_u32.wrapping_pow(lane as u32 + 1) & !31) | (2 * lane as u32 + 1);
+        factors[lane] = (0x9e37_79b9_u32.wrapping_pow(lane as u32 + 1) & !63) | (4 * lane as u32 + 1);
         lane += 1;
     }
     factors
 };
+
+/// Returns `word` plus the squares of its signed halves. The squares make the effect of a flip depend on the other bits. In a
+/// sum of plain words, opposite flips of one bit in one lane cancel, and so do any two flips of the top bit.
+#[inline(always)]
+pub(crate) fn compute_term(word: u32) -> u32 {
+    let compute_square = |half: u32| i32::from(half as i16).pow(2) as u32;
+    word.wrapping_add(compute_square(word)).wrapping_add(compute_square(word >> 16))
+}
+
+/// Applies `compute_term` to each lane.
+#[inline(always)]
+pub(crate) fn compute_terms<S: Simd>(simd: S, words: S::I32) -> S::I32 {
+    simd.dot_i16(words, words, words)
+}
 
 /// Set when data does not match its checksum. Results computed since the last `take_mismatch` are then invalid. Clones
 /// share the flag.
@@ -50,7 +65,7 @@ impl MismatchFlag {
     }
 }
 
-/// The wrapping sum of some lines.
+/// The wrapping sum of the terms of some lines.
 #[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct LineSum([i32; LANE_COUNT]);
@@ -62,14 +77,19 @@ impl LineSum {
         let (mut sums, (quads, remainder)) = ([simd.splat_i32(0); 4], lines.as_chunks::<4>());
         for quad in quads {
             for (sum, line) in sums.iter_mut().zip(quad) {
-                *sum = simd.add_i32(*sum, simd.load_bytes(line));
+                *sum = simd.add_i32(*sum, compute_terms(simd, simd.load_bytes(line)));
             }
         }
         let mut sum = simd.add_i32(simd.add_i32(sums[0], sums[1]), simd.add_i32(sums[2], sums[3]));
         for line in remainder {
-            sum = simd.add_i32(sum, simd.load_bytes(line));
+            sum = simd.add_i32(sum, compute_terms(simd, simd.load_bytes(line)));
         }
-        self.0 = simd.to_array_i32(simd.add_i32(sum, simd.load_bytes(bytemuck::cast_slice(&self.0))));
+        self.add_terms(simd, sum);
+    }
+
+    #[inline(always)]
+    pub(crate) fn add_terms<S: Simd>(&mut self, simd: S, terms: S::I32) {
+        self.0 = simd.to_array_i32(simd.add_i32(terms, simd.load_bytes(bytemuck::cast_slice(&self.0))));
     }
 
     /// Adds `bytes`, padded with zeros to whole lines.
@@ -90,27 +110,27 @@ impl LineSum {
     }
 }
 
-/// Returns the checksum of lines whose wrapping sum is `lanes`.
+/// Returns the checksum of lines whose terms have the wrapping sum `lanes`.
 #[inline(always)]
 pub(crate) fn combine_lanes(lanes: [i32; LANE_COUNT]) -> u32 {
     let mut checksum = 0_u32;
-    for (lane, word) in lanes.into_iter().enumerate() {
-        checksum = checksum.wrapping_add(weight_word(word as u32, lane));
+    for (lane, term) in lanes.into_iter().enumerate() {
+        checksum = checksum.wrapping_add(weight_term(term as u32, lane));
     }
     checksum
 }
 
-/// Returns what `word` in `lane` of a line adds to a checksum.
+/// Returns what `term` in `lane` of a line adds to a checksum.
 #[inline(always)]
-pub(crate) fn weight_word(word: u32, lane: usize) -> u32 {
-    word.wrapping_mul(LANE_FACTORS[lane % LANE_COUNT])
+pub(crate) fn weight_term(term: u32, lane: usize) -> u32 {
+    term.wrapping_mul(LANE_FACTORS[lane % LANE_COUNT])
 }
 
-/// Overwrites the first word of `target`, and returns the new word minus the old one.
+/// Overwrites the first word of `target`, and returns the new term minus the old one.
 #[inline(always)]
 pub(crate) fn replace_word(target: &mut [u8], word: u32) -> u32 {
     let bytes = &mut target.as_chunks_mut().0[0];
-    word.wrapping_sub(u32::from_le_bytes(std::mem::replace(bytes, word.to_le_bytes())))
+    compute_term(word).wrapping_sub(compute_term(u32::from_le_bytes(std::mem::replace(bytes, word.to_le_bytes()))))
 }
 
 /// Returns the first word of `bytes`.
@@ -180,5 +200,21 @@ impl UnitLayout {
 impl Kernels {
     pub fn compute_checksum(self, bytes: &[u8]) -> u32 {
         dispatch!(self, |simd| sum_bytes(simd, bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    /// A term is the sum of those of its halves.
+    #[test]
+    fn any_change_within_one_half_of_a_word_changes_its_term() {
+        for shift in [0, 16] {
+            let terms = HashSet::<u32>::from_iter((0..1 << 16).map(|half| compute_term(half << shift)));
+            assert_eq!(terms.len(), 1 << 16, "shift {shift}");
+        }
     }
 }

@@ -72,9 +72,8 @@ fn notice_of_a_real_divergence_passes_a_slow_cable() {
     const TOKEN_ID: usize = 1900;
     let mut site = start_site_with_cached_prompt("link_latency_us = 50000");
     let Some(memory) = NodeMemory::open(&site, 0) else { return };
-    // The top bits of two words cancel in the row's checksum, so only the comparison of the ranks shows them.
-    let address = memory.find_embedding(&site, TOKEN_ID);
-    [3, 7].into_iter().for_each(|offset| memory.flip_bits(address + offset, 0x80));
+    // This keeps the row's checksum, so only the comparison of the ranks shows it.
+    memory.exchange_words(memory.find_embedding(&site, TOKEN_ID) + 4);
     let _response = site.send_completion(1, &json!({"prompt": [TOKEN_ID], "max_tokens": 1, "stream": true}));
     wait_until(TIMEOUT, "ws1 has left the epoch", || site.get_status(1).ended_epoch_count > 0);
     site.stop_node(0, Signal::KILL);

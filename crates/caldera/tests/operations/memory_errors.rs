@@ -105,6 +105,14 @@ impl NodeMemory {
         self.find_arena(offset, &model[entry.offset as usize + offset..][..32]) + offset as u64
     }
 
+    /// Exchanges the word at `address` with that in the same lane of the next cache line.
+    pub fn exchange_words(&self, address: u64) {
+        let mut bytes = [0; 68];
+        self.file.read_exact_at(&mut bytes, address).unwrap();
+        (0..4).for_each(|offset| bytes.swap(offset, offset + 64));
+        self.file.write_all_at(&bytes, address).unwrap();
+    }
+
     fn read_byte(&self, address: u64) -> u8 {
         let mut bytes = [0];
         self.file.read_exact_at(&mut bytes, address).unwrap();

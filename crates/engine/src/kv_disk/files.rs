@@ -20,7 +20,7 @@ pub const PAGE_DIRECTORY_NAME: &str = "kv-pages";
 pub const INDEX_NAME: &str = "kv-pages.index";
 
 /// Files of another format, like those of another fingerprint, fail their checks and are removed.
-const FORMAT_CONTEXT: &str = "caldera KV pages on disk, format 3";
+const FORMAT_CONTEXT: &str = "caldera KV pages on disk, format 4";
 
 const SLOT_BYTE_COUNT: usize = 128;
 const CHECKSUM_BYTE_COUNT: usize = 16;

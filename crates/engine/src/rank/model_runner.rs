@@ -82,7 +82,10 @@ impl ModelRunner {
     ) -> Result<Vec<WeightLocation>, ModelError> {
         let ModelShard { config, share, weights, kernels, .. } = &mut self.shard;
         let locations = weights.repair_damage(checkpoint, share, (*kernels, pool), has_diverged)?;
-        *config = checkpoint.get_config().clone();
+        // No step reads the checkpoint's copy, so it may have been damaged for a long time.
+        if checkpoint.get_config().is_rope_intact() {
+            *config = checkpoint.get_config().clone();
+        }
         (self.batch, self.chunk) = Default::default();
         Ok(locations)
     }

@@ -2,7 +2,7 @@
 
 use caldera_collective::Topology;
 use caldera_engine::{EpochError, Generation, Rank, RepairError};
-use caldera_system::NodeSet;
+use caldera_system::{NodeSet, PoolOptions, ThreadPool};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,10 +12,14 @@ use crate::model::{MODEL_NAMES, TestModel, Token, create_generation};
 const RANK_COUNT: usize = 4;
 
 /// Changes the memory without the knowledge of its owner, as a hardware fault does.
-fn flip_bit(byte: &u8, bit: u32) {
+fn overwrite_bytes(target: &u8, bytes: &[u8]) {
     use std::os::unix::fs::FileExt;
     let memory = std::fs::File::options().write(true).open("/proc/self/mem").unwrap();
-    memory.write_all_at(&[byte ^ 1 << bit], std::ptr::from_ref(byte).expose_provenance() as u64).unwrap();
+    memory.write_all_at(bytes, std::ptr::from_ref(target).expose_provenance() as u64).unwrap();
+}
+
+fn flip_bit(byte: &u8, bit: u32) {
+    overwrite_bytes(byte, &[byte ^ 1 << bit]);
 }
 
 fn flip_random_bit(bytes: &[u8], generator: &mut ChaCha8Rng) {
@@ -152,7 +156,7 @@ fn idle_group_finds_damage_in_weights_standby_copies_and_kv() {
     assert_eq!(list_error_totals(&group), [1, 1, 1, 0]);
 }
 
-/// The top bits of two words cancel in the checksum of an embedding row or a KV page.
+/// The checksum of an embedding row or a KV page stays equal if two words that are 64 bytes apart are exchanged.
 fn assert_burst_is_repaired(is_in_kv: bool) {
     let model = TestModel::generate("tiny");
     let (mut group, generation) = (load_group(&model, false), create_generation(1, 250, 6));
@@ -168,7 +172,10 @@ fn assert_burst_is_repaired(is_in_kv: bool) {
         &weights.get_arena()
             [expected_tokens[0].0 as usize * model.checkpoint.get_tensors().embedding.get_row_byte_count()..]
     };
-    [3, 7].into_iter().for_each(|offset| flip_bit(&hidden_bytes[offset], 7));
+    let [first_word, second_word] = [4, 68].map(|offset| hidden_bytes[offset..][..4].to_vec());
+    assert!(first_word != second_word && model.checkpoint.get_tensors().embedding.get_row_byte_count() >= 72);
+    overwrite_bytes(&hidden_bytes[4], &second_word);
+    overwrite_bytes(&hidden_bytes[68], &first_word);
     assert!(run_with_resumption(&mut group, &generation, &expected_tokens));
 }
 
@@ -180,4 +187,48 @@ fn repair_of_a_burst_in_weights_includes_flips_that_cancel() {
 #[test]
 fn repair_of_a_burst_in_kv_includes_flips_that_cancel() {
     assert_burst_is_repaired(true);
+}
+
+#[test]
+fn flips_of_the_top_bit_of_two_words_are_repaired() {
+    let model = TestModel::generate("tiny");
+    let (mut group, generation) = (load_group(&model, false), create_generation(1, 150, 6));
+    let expected_tokens = model.compute_expected_tokens(&generation);
+    assert!(!run_with_resumption(&mut group, &generation, &expected_tokens));
+    for kind in 0..3 {
+        let (weights, cache) = (group.ranks[kind].get_weights(), group.ranks[kind].get_kv_cache());
+        let bytes = [weights.output.get_bytes(), weights.list_buffers().pop().unwrap(), cache.get_bytes()][kind];
+        [131, 139].into_iter().for_each(|offset| flip_bit(&bytes[offset], 7));
+        assert!(run_with_resumption(&mut group, &generation, &expected_tokens), "kind {kind}");
+    }
+    assert_eq!(list_error_totals(&group), [1, 1, 1, 0]);
+}
+
+#[test]
+fn repair_does_not_install_damaged_rope_frequencies() {
+    let model = TestModel::generate("tiny");
+    let (mut group, generation) = (load_group(&model, false), create_generation(1, 150, 6));
+    let expected_tokens = model.compute_expected_tokens(&generation);
+    flip_bit(&bytemuck::cast_slice(&model.checkpoint.get_config().rope.frequencies)[13], 0);
+    flip_bit(&group.ranks[1].get_weights().output.get_bytes()[100], 1);
+    assert!(run_with_resumption(&mut group, &generation, &expected_tokens));
+    assert_eq!(list_error_totals(&group), [0, 1, 0, 0]);
+}
+
+/// See journal/bug-unchecked-transient-data.md.
+#[test]
+#[should_panic(expected = "the flip changed the product without a report")]
+fn known_issue_flip_in_activations_is_reported() {
+    use caldera_kernels::{Activations, Kernels, Matrix, MatrixLayout, MatrixSource, Projection, WeightType};
+    let (kernels, pool) = (Kernels::detect(), ThreadPool::new(&PoolOptions::with_parked_threads(1)));
+    let (values, weight_type) = ([1_f32; 32], WeightType::F32);
+    let source = MatrixSource { bytes: bytemuck::cast_slice(&values), row_byte_count: 0, first_input: 0 };
+    let matrix = &Matrix::from_source(MatrixLayout { weight_type, output_count: 32, input_count: 32 }, source).unwrap();
+    let mut input = Activations::new(1, 32, caldera_kernels::ActivationForms::ALL);
+    kernels.write_row(&mut input, 0, &values);
+    flip_bit(&bytemuck::cast_slice(input.get_float_row(0))[3], 7);
+    let mut output = [0.0; 32];
+    kernels.project(&pool, &input, 1, |_| Projection { matrix, rows: &[0], output_column: 0 }, &mut output, 32);
+    let is_safe = matrix.get_mismatch_flag().has_mismatch() || output == [32.0; 32];
+    assert!(is_safe, "the flip changed the product without a report");
 }

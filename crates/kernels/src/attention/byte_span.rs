@@ -12,6 +12,7 @@ use super::softmax::{
 use super::span::{QUERY_STRIDE, SCALE_LINE_COUNT, Tile, WEIGHT_STRIDE, unroll};
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, SPAN_GROUP_COUNT};
 use crate::activations::BLOCK_WIDTH;
+use crate::checksum::compute_terms;
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
 const MAX_PREFETCH_TILE_COUNT: usize = 4;
@@ -68,7 +69,7 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         let statistics = compute_byte_weights::<S, SIZE>(simd, token_counts, scratch);
         kernel.compute_outputs(scratch, &statistics, partials);
         if IS_LAST {
-            scratch.line_sum.add_lines(simd, &[bytemuck::cast(simd.to_array_i32(kernel.line_sum))]);
+            scratch.line_sum.add_terms(simd, kernel.line_sum);
         }
     }
 
@@ -101,7 +102,7 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
         for (index, column) in columns[..Self::COLUMN_COUNT].iter_mut().enumerate() {
             *column = self.simd.load_operand(&lines[2 * step_index + index]);
             if IS_LAST {
-                self.line_sum = self.simd.add_i32(self.line_sum, *column);
+                self.line_sum = self.simd.add_i32(self.line_sum, compute_terms(self.simd, *column));
             }
         }
         columns
@@ -160,7 +161,7 @@ impl<'a, S: Simd, const SIZE: usize, const IS_LAST: bool> ByteKernel<'a, S, SIZE
                 // SAFETY: a group starts with its scales.
                 let scales = unsafe { &group.get_lines::<SCALE_LINE_COUNT>(0)[first_column + index] };
                 if IS_LAST {
-                    self.line_sum = simd.add_i32(self.line_sum, simd.load_operand(scales));
+                    self.line_sum = simd.add_i32(self.line_sum, compute_terms(simd, simd.load_operand(scales)));
                 }
                 scratch.store_scores(simd, 2 * group_index + first_column + index, scales, queries, (&sums, index));
             }

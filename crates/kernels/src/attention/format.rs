@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{GROUP_TOKEN_COUNT, Line, MAX_HEAD_SIZE, PAGE_TOKEN_COUNT};
 use crate::activations::BLOCK_WIDTH;
-use crate::checksum::{CHECKSUM_BYTE_COUNT, combine_lanes, replace_word, weight_word};
+use crate::checksum::{CHECKSUM_BYTE_COUNT, combine_lanes, compute_terms, replace_word, weight_term};
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
 pub(super) const KEY_QUAD_CHANNEL_COUNT: usize = 8;
@@ -275,15 +275,16 @@ impl GroupLayout {
             let (old, new) = (simd.load_bytes(target), simd.shift_left_i32(simd.widen_i16(integers), shift as u32));
             let merged = simd.xor_i32(old, simd.and_i32(simd.xor_i32(old, new), mask));
             simd.store_bytes(merged, target);
-            value_differences = simd.add_i32(value_differences, simd.sub_i32(merged, old));
+            let difference = simd.sub_i32(compute_terms(simd, merged), compute_terms(simd, old));
+            value_differences = simd.add_i32(value_differences, difference);
         }
         // A token's scales and key are in the same lane.
-        weight_word(scale_difference.wrapping_add(key_difference), token)
+        weight_term(scale_difference.wrapping_add(key_difference), token)
             .wrapping_add(combine_lanes(simd.to_array_i32(value_differences)))
     }
 }
 
-/// Returns the sum of the new words minus that of the old ones.
+/// Returns the sum of the new terms minus that of the old ones.
 #[inline(always)]
 fn store_key<const BITS: usize>(quads: &mut [u8], lane: usize, integers: &[i16]) -> u32 {
     let channels = integers.as_chunks::<KEY_QUAD_CHANNEL_COUNT>().0;

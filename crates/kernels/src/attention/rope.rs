@@ -41,7 +41,7 @@ impl Rope {
         compute_checksum(bytemuck::cast_slice(&self.frequencies)) ^ self.magnitude.to_bits()
     }
 
-    pub(super) fn is_intact(&self) -> bool {
+    pub fn is_intact(&self) -> bool {
         self.compute_checksum() == self.checksum
     }
 

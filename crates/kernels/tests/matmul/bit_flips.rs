@@ -147,10 +147,35 @@ fn every_flipped_bit_of_a_matrix_is_reported_or_changes_no_product() {
     }
 }
 
+/// Returns what a flip of `bit` in each of `words` adds to their checksum.
+fn list_flip_differences(words: &[u32], bit: usize) -> Vec<u32> {
+    let intact_checksum = compute_checksum(bytemuck::cast_slice(words));
+    let compute_difference = |index: usize| {
+        let mut damaged_words = words.to_vec();
+        damaged_words[index] ^= 1 << bit;
+        compute_checksum(bytemuck::cast_slice(&damaged_words)).wrapping_sub(intact_checksum)
+    };
+    (0..words.len()).map(compute_difference).collect()
+}
+
+fn count_cancelling_pairs(differences: &[u32]) -> usize {
+    let count_partners =
+        |index: usize| differences[..index].iter().filter(|other| other.wrapping_add(differences[index]) == 0).count();
+    (0..differences.len()).map(count_partners).sum()
+}
+
 #[test]
-#[should_panic(expected = "the flips cancel")]
-fn known_issue_checksum_detects_flips_of_the_top_bit_of_two_words() {
-    let [intact, damaged] = [[1_u32, 2], [1 | 1 << 31, 2 | 1 << 31]];
-    let [expected, actual] = [intact, damaged].map(|words| compute_checksum(bytemuck::cast_slice(&words)));
-    assert_ne!(actual, expected, "the flips cancel");
+fn checksum_detects_flips_of_the_top_bit_of_two_words() {
+    for words in [vec![0; 32], vec![1_f32.to_bits(); 32], Vec::from_iter(1..=32)] {
+        assert_eq!(count_cancelling_pairs(&list_flip_differences(&words, 31)), 0, "{words:x?}");
+    }
+}
+
+/// 4,096 bits form 8.4 million pairs.
+#[test]
+fn fewer_than_one_in_a_million_pairs_of_flips_cancel() {
+    let words = Vec::from_iter(Random::new(3).draw_values(128).into_iter().map(f32::to_bits));
+    let differences = Vec::from_iter((0..32).flat_map(|bit| list_flip_differences(&words, bit)));
+    let pair_count = count_cancelling_pairs(&differences);
+    assert!(pair_count < 8, "{pair_count} pairs cancel");
 }

@@ -18,7 +18,7 @@ use super::arena::Arena;
 use super::assemble::ArenaPlan;
 
 /// Change the version whenever equal model files and regions give another arena for a reason other than `pack_matrix`.
-const KEY_CONTEXT: &str = "caldera packed shard v4";
+const KEY_CONTEXT: &str = "caldera packed shard v5";
 const FILE_NAME: &str = "weights.shard";
 pub(super) const STANDBY_FILE_NAME: &str = "standby.shard";
 const CHUNK_BYTE_COUNT: usize = 2 << 20;

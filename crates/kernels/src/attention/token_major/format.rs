@@ -11,7 +11,9 @@ use std::ops::Range;
 use super::super::{KvType, PAGE_TOKEN_COUNT};
 use super::heads::Integers;
 use crate::activations::BLOCK_WIDTH;
-use crate::checksum::{CHECKSUM_BYTE_COUNT, read_word, replace_word, sum_bytes, update_checksum, weight_word};
+use crate::checksum::{
+    CHECKSUM_BYTE_COUNT, compute_term, read_word, replace_word, sum_bytes, update_checksum, weight_term,
+};
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
 pub(super) const SCALE_PAIR_BYTE_COUNT: usize = 2 * size_of::<f32>();
@@ -66,7 +68,8 @@ impl VectorFormat {
 /// Returns what the pair of scales at the start of `bytes` adds to its token's checksum.
 #[inline(always)]
 pub(super) fn sum_scales(bytes: &[u8]) -> u32 {
-    weight_word(read_word(bytes), 0).wrapping_add(weight_word(read_word(&bytes[size_of::<f32>()..]), 1))
+    let weight_scale = |lane: usize| weight_term(compute_term(read_word(&bytes[lane * size_of::<f32>()..])), lane);
+    weight_scale(0).wrapping_add(weight_scale(1))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,7 +173,7 @@ impl PageLayout {
             let word = u32::from_le_bytes(unit.map(|byte| byte ^ bias));
             difference = difference.wrapping_add(replace_word(&mut line[token % LANE_COUNT * UNIT_BYTE_COUNT..], word));
         }
-        update_checksum(&mut page[self.get_index_range().end..], weight_word(difference, token));
+        update_checksum(&mut page[self.get_index_range().end..], weight_term(difference, token));
     }
 
     /// Overwrites the tokens of `page` from `first_token` on.
