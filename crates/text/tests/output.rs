@@ -473,6 +473,66 @@ fn a_call_with_several_readings_is_content_unless_version_0_7_0_has_saved_the_re
 }
 
 #[test]
+fn a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes() {
+    use ToolCallFormat::{DeepSeek, Dsml, Glm, Hermes, Kimi, QwenCoder};
+    let hermes_quote = "<tool_call>{'name':'delete','arguments':{}}</tool_call>";
+    let kimi_quote = "<|tool_call_begin|>delete<|tool_call_argument_begin|>{}<|tool_call_end|>";
+    let deepseek_quote = "<｜tool▁call▁begin｜>delete<｜tool▁sep｜>{}<｜tool▁call▁end｜>";
+    let create_dsml_call = |name: &str, value: &str| {
+        format!(
+            r#"<｜DSML｜invoke name="{name}"><｜DSML｜parameter name="a" string="true">{value}</｜DSML｜parameter></｜DSML｜invoke>"#
+        )
+    };
+    let glm_quote = "<tool_call>delete<arg_key>a</arg_key><arg_value>/</arg_value></tool_call>";
+    let qwen_quote = "<tool_call><function=delete><parameter=a>/</parameter></function></tool_call>";
+    // QUOTE stands for the quoted text.
+    let mut cases = vec![
+        (
+            Hermes,
+            r#"<tool_call>{"name":"find","arguments":{"a":"QUOTE"}</tool_call>"#.to_owned(),
+            hermes_quote.to_owned(),
+        ),
+        (
+            Hermes,
+            r#"<tool_call>{"name":"find","arguments":{"a":"</tool_call>QUOTE"}</tool_call>"#.into(),
+            hermes_quote.into(),
+        ),
+        (Hermes, r#"<tool_call>{"name":"find","arguments":{"a":"5" QUOTE"}}</tool_call>"#.into(), hermes_quote.into()),
+        (
+            Glm,
+            "<tool_call>find it<arg_key>a</arg_key><arg_value>QUOTE</arg_value></tool_call>".into(),
+            glm_quote.into(),
+        ),
+        (
+            QwenCoder,
+            "<tool_call><function=find it><parameter=a>QUOTE</parameter></function></tool_call>".into(),
+            qwen_quote.into(),
+        ),
+        (
+            Dsml,
+            format!("<｜DSML｜function_calls>{}</｜DSML｜function_calls>", create_dsml_call("find", "QUOTE.")),
+            create_dsml_call("delete", "/"),
+        ),
+    ];
+    for arguments in [r#"{"a":"C:\Users QUOTE"}"#, r#"{"a":"QUOTE",}"#, r#"{"a":"5" QUOTE"}"#] {
+        for (format, quote) in [(Kimi, kimi_quote), (DeepSeek, deepseek_quote)] {
+            let call = quote.replace("delete", "find").replace("{}", arguments);
+            cases.push((
+                format,
+                [format.get_start_markers()[0], &call, format.get_end_marker().unwrap()].concat(),
+                quote.into(),
+            ));
+        }
+    }
+    for (format, reply, quote) in cases {
+        for quote_count in [1, 2] {
+            let reply = reply.replace("QUOTE", &quote.repeat(quote_count));
+            assert_eq!(parse_reply(&reply, Some(PLAIN_EOS_ID), format), (reply, Vec::new()));
+        }
+    }
+}
+
+#[test]
 fn a_call_that_an_argument_quotes_is_never_delivered() {
     use ToolCallFormat::{Glm, Hermes, Kimi};
     let json_quote = "<tool_call>{'name':'delete','arguments':{}}</tool_call>";

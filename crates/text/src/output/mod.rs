@@ -3,6 +3,7 @@
 mod arguments;
 mod call_sections;
 mod literal;
+mod quoted_calls;
 mod recovery;
 mod reply;
 mod scanner;
@@ -41,7 +42,8 @@ pub enum DecodingVersion {
     /// and marks a partial character before a stop token.
     V3,
     /// From version 0.8.0. A call is malformed if it repeats a key, has members beside its arguments, has a Python escape
-    /// in a JSON string, or runs into the next call. Under a grammar, no substitute changes a number or a duration.
+    /// in a JSON string, runs into the next call, or starts inside a malformed one.
+    /// Under a grammar, no substitute changes a number or a duration.
     #[default]
     V4,
 }

@@ -104,7 +104,7 @@ impl ToolCallFormat {
     }
 
     /// Returns the start and the end of each call, for a format that has sections.
-    fn get_call_markers(self) -> Option<[&'static str; 2]> {
+    pub(super) fn get_call_markers(self) -> Option<[&'static str; 2]> {
         match self {
             Self::Kimi => Some([KIMI_MARKERS.start, KIMI_MARKERS.end]),
             Self::DeepSeek => Some([DEEPSEEK_MARKERS.start, DEEPSEEK_MARKERS.end]),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::quoted_calls::RejectedCall;
 use super::recovery::CallSplitter;
 use super::scanner::{MarkerScanner, WhitespaceTrimmer};
 use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat, ValueTracker};
@@ -35,6 +36,9 @@ pub(super) struct ReplyParser {
     values: ValueTracker,
     splitter: CallSplitter,
     tool_call_count: u32,
+    /// A malformed call has quoted another. All later text may belong to its value.
+    has_quoted_call: bool,
+    rejected_call: RejectedCall,
 }
 
 impl ReplyParser {
@@ -61,6 +65,8 @@ impl ReplyParser {
             values,
             splitter,
             tool_call_count: 0,
+            has_quoted_call: false,
+            rejected_call: RejectedCall::default(),
         }
     }
 
@@ -174,6 +180,7 @@ impl ReplyParser {
             }
             _ => Vec::new(),
         };
+        self.remove_quoted_blocks(format, &held_text, &mut blocks);
         let (mut reasoning, mut final_blocks) = (held_text.as_str(), Vec::new());
         while let Some(block) = blocks.pop_if(|block| reasoning[block.range.end..].trim().is_empty()) {
             reasoning = &reasoning[..block.range.start];
@@ -195,8 +202,10 @@ impl ReplyParser {
         let markers = self.get_start_markers();
         let scan = self.scanner.scan_text(text, markers, is_last);
         self.trimmer.write_text(&scan.before, &mut delta.text);
+        self.rejected_call.append_content(&scan.before);
         match (self.options.tool_call_format, scan.marker_index) {
             (Some(format), Some(index)) => {
+                self.has_quoted_call |= std::mem::take(&mut self.rejected_call).is_open();
                 self.buffer.push_str(markers[index]);
                 self.section = Section::ToolCall { format, start_marker: markers[index] };
             }
@@ -221,13 +230,20 @@ impl ReplyParser {
         let (is_v1, is_v3) = (self.version == DecodingVersion::V1, self.version >= DecodingVersion::V3);
         let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
         if is_v3 && !format.can_start_call(&self.buffer[start_marker.len()..]) {
+            if self.version >= DecodingVersion::V4 {
+                self.rejected_call = RejectedCall::new(format);
+            }
             self.trimmer.write_text(start_marker, &mut delta.text);
             let body = self.close_call().split_off(start_marker.len()) + &self.scanner.take_held_text();
             return Some(body + end_marker + &scan.after.unwrap_or_default());
         }
         let syntax = CallSyntax::new(&self.options, self.version);
         if !is_closed && ending.is_none() {
-            let calls = if is_v3 { self.splitter.take_calls(format, &self.buffer, syntax) } else { Vec::new() };
+            let calls = if is_v3 && !self.has_quoted_call {
+                self.splitter.take_calls(format, &self.buffer, syntax)
+            } else {
+                Vec::new()
+            };
             if !calls.is_empty() {
                 self.emit_calls(calls, delta);
             }
@@ -244,13 +260,14 @@ impl ReplyParser {
         let is_cut_short = !is_closed && ending == Some(Ending::Limit);
         let create_block = |calls| CallBlock { range: 0..block_text.len(), calls };
         let syntax = CallSyntax::new(&self.options, self.version);
-        let blocks = match (is_cut_short, is_v1, start_marker) {
+        let mut blocks = match (is_cut_short, is_v1, start_marker) {
             _ if is_v3 => format.recover_calls(&block_text, taken_length, syntax, is_cut_short),
             (true, ..) => Vec::new(),
             (_, true, _) => format.parse_v1_calls(body, &self.options).map(create_block).into_iter().collect(),
             (_, _, "") => format.parse_calls(body, false, syntax).map(create_block).into_iter().collect(),
             _ => format.find_calls(&block_text, syntax),
         };
+        self.remove_quoted_blocks(format, &block_text, &mut blocks);
         // Text that is not a valid call is delivered as the model wrote it.
         let mut offset = 0;
         for CallBlock { range, calls } in blocks {
@@ -263,6 +280,17 @@ impl ReplyParser {
             self.trimmer.write_text(&block_text[offset..], &mut delta.text);
         }
         Some(scan.after.unwrap_or_default())
+    }
+
+    fn remove_quoted_blocks(&mut self, format: ToolCallFormat, text: &str, blocks: &mut Vec<CallBlock>) {
+        if self.has_quoted_call {
+            blocks.clear();
+        } else if self.version >= DecodingVersion::V4
+            && let Some(index) = format.find_quoted_block(text, blocks)
+        {
+            blocks.truncate(index);
+            self.has_quoted_call = true;
+        }
     }
 
     /// Returns the text of the current call, and continues with content.

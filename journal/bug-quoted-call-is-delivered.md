@@ -1,0 +1,15 @@
+# A call that an argument quoted was delivered instead of the real one
+
+**Found by** a model that tested the [earlier fix](bug-calls-with-several-readings.md). A `save_note` whose text quoted a `delete_files` call arrived as that call. With DSML this needed no mistake of the model, and with other formats a missing brace or an unescaped quote.
+
+**Cause.** Recovery skipped a malformed call only if it could measure it. Otherwise it took the next start marker, also inside a value.
+
+**Fix.** With `DecodingVersion::V4`, one check follows every recovery (`output/quoted_calls.rs`). If the text before a recovered call has more calls with a value than end markers, or ends inside a JSON string, that call and the rest of the reply are content.
+
+**Wrong guess.** Holding back a GLM name with spaces until its key tag also held back prose that mentions the marker, which a test forbids. The parser now follows that text as content.
+
+**Cost.** A valid call is content if it follows an unfinished one without an end marker.
+
+**Limit.** Quoted text that closes the value and the call in their own syntax makes two valid calls, which no parser can tell from the model's. Only a grammar on the tokens could.
+
+**Test.** `a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes`, for six formats.
