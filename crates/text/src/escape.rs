@@ -74,12 +74,12 @@ impl Escaper {
 
     /// Breaks every spelling in `text`, except those in `exempt_spellings`, and every fragment at its edges.
     pub(crate) fn escape_text(&self, text: &str, exempt_spellings: &[&str], rules: &EscapeRules) -> String {
-        let trimmed = text.trim();
+        let trimmed = text.trim_matches(is_python_whitespace);
         let is_fragment = self.starts_with_suffix(trimmed) || rules.broken_fragments.contains(trimmed);
         let mut starts: Vec<usize> = (self.matcher.find_overlapping_iter(text))
             .filter(|found| !exempt_spellings.contains(&&text[found.range()]))
             .map(|found| found.start())
-            .chain(self.find_unfinished_spellings(text.trim_end()))
+            .chain(self.find_unfinished_spellings(text.trim_end_matches(is_python_whitespace)))
             .collect();
         if let Some(tags) = rules.intact_tags {
             let is_intact = |&(_, tag): &(usize, &str)| tags.contains(tag) || exempt_spellings.contains(&tag);
@@ -92,7 +92,7 @@ impl Escaper {
             starts.extend(text.match_indices(is_word_character).map(|(offset, _)| offset));
         }
         // The break of a word follows its first character, which keeps the order of sorted keys.
-        let mut fragment_start = is_fragment.then(|| text.len() - text.trim_start().len());
+        let mut fragment_start = is_fragment.then(|| text.len() - text.trim_start_matches(is_python_whitespace).len());
         if is_word(trimmed) {
             starts.extend(fragment_start.take());
         }
@@ -167,6 +167,11 @@ impl Escaper {
         };
         keys.iter().map(String::as_str).filter(is_reducible).collect()
     }
+}
+
+/// Python's whitespace, which templates strip. It adds four separators to Unicode's.
+pub(crate) fn is_python_whitespace(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '\u{1c}'..='\u{1f}')
 }
 
 pub(crate) fn is_word_character(character: char) -> bool {

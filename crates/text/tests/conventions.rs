@@ -219,24 +219,34 @@ fn content_beside_a_call_reaches_the_prompt_or_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "Jinja2")]
-fn known_issue_trim_removes_the_same_characters_as_in_python() {
-    let messages = [json!({"role": "user", "content": "claim\u{1f}"})];
-    assert_eq!(
-        render_prompt("[{{ messages[0].content | trim }}]", &messages, &[]).unwrap(),
-        "[claim]",
-        "Jinja2 differs"
-    );
+fn whitespace_and_unprintable_characters_are_those_of_python() {
+    for (expression, content, expected) in [
+        ("text | trim", "\u{1c} claim\u{3000}\u{1f}", "claim"),
+        ("text | trim('c')", "claim\u{1f}", "laim\u{1f}"),
+        ("text.strip() ~ text.lstrip() ~ text.rstrip()", "\u{1d}a\u{1e}", "aa\u{1e}\u{1d}a"),
+        ("text", "a\u{a0}b", "a\u{a0}b"),
+        ("{text: [text]}", "a\u{a0}\u{ad}", r"{'a\xa0\xad': ['a\xa0\xad']}"),
+        ("[text]", "'\u{200b}e\u{301}\n\u{e0001}", "[\"'\\u200be\u{301}\\n\\U000e0001\"]"),
+    ] {
+        let template = format!("{{% set text = messages[0].content %}}{{{{ {expression} }}}}");
+        assert_eq!(render_prompt(&template, &[json!({"role": "user", "content": content})], &[]).unwrap(), expected);
+    }
 }
 
 #[test]
-#[should_panic(expected = "text is omitted")]
-fn known_issue_continued_message_keeps_its_text_before_a_mentioned_end_tag() {
-    let template = "{% for message in messages %}{{ message.content.split('</think>')[-1] }}{% endfor %}";
-    let (model, messages) = (
-        TextModel::from_plain_vocabulary(&[], Some(template)),
-        &[json!({"role": "assistant", "content": "500 </think> ends"})],
-    );
-    let prompt = model.encode_chat(&ChatInput { messages, continues_final_message: true, ..ChatInput::default() });
-    assert!(prompt.ok().is_none_or(|prompt| prompt.token_ids.contains(&b'5'.into())), "text is omitted");
+fn text_before_an_end_tag_in_a_continued_message_reaches_the_prompt_or_is_refused() {
+    let splitting_template = "{{ messages[0].content.split('</think>')[-1] }}";
+    for (template, content, expected) in [
+        (splitting_template, "500 </think> ends", Err("messages[0]")),
+        (splitting_template, "500 <think>plan</think>", Err("messages[0]")),
+        (splitting_template, "<think>plan</think>500 </think> ends", Ok("500 </think> ends")),
+        (splitting_template, "</think>500", Ok("500")),
+        ("<think>{{ messages[0].content }}", "plan</think>500", Ok("<think>plan</think>500")),
+    ] {
+        let model = TextModel::from_plain_vocabulary(&[], Some(template));
+        let messages = &[json!({"role": "assistant", "content": content})];
+        let prompt = model.encode_chat(&ChatInput { messages, continues_final_message: true, ..ChatInput::default() });
+        let actual = prompt.map(|prompt| prompt.token_ids).map_err(|error| error.get_parameter().to_owned());
+        assert_eq!(actual, expected.map(|text| Vec::from_iter(text.bytes().map(u32::from))).map_err(String::from));
+    }
 }

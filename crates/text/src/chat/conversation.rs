@@ -6,7 +6,9 @@ use std::io;
 use minijinja::{Error, ErrorKind, Value as TemplateValue};
 
 use super::clock::RequestTime;
-use super::messages::{CallConvention, Message, convert_messages, describe_tools, parse_messages};
+use super::messages::{
+    CallConvention, Message, convert_messages, describe_tools, parse_messages, starts_with_reasoning_tag,
+};
 use super::values::ValueConverter;
 use super::{ChatInput, ChatTemplate, TEMPLATE_NAME};
 use crate::error::TextError;
@@ -161,7 +163,8 @@ impl<'a> Conversation<'a> {
     ///
     /// One more rendering puts a unique marker around each content and after each function name. A template may
     /// shorten a content, so either of its markers suffices. An assistant's content has only the second marker,
-    /// since a template may look for reasoning at its start.
+    /// since a template may look for reasoning at its start. Text before an end tag without a start tag, which only a
+    /// continued message can have, gets a marker of its own.
     pub(super) fn find_omitted_part(&self, convention: CallConvention) -> Result<Option<String>, Error> {
         // Digits pass through changes of letter case and through JSON.
         let nonce = format!("7{:019}", rand::random::<u64>() >> 1);
@@ -175,9 +178,13 @@ impl<'a> Conversation<'a> {
             let index = message.index;
             let is_reply = message.role == "assistant";
             let text = message.content.trim();
+            let has_unopened_reasoning = is_reply && text.contains(REASONING_END) && !starts_with_reasoning_tag(text);
             if !(text.is_empty() || is_reply && text.ends_with(REASONING_END)) {
                 let marker = create_marker(format!("messages[{index}]"));
                 message.content = format!("{}{}{marker}", if is_reply { "" } else { &marker }, message.content);
+            }
+            if has_unopened_reasoning {
+                message.content.insert_str(0, &create_marker(format!("messages[{index}]")));
             }
             for (call_index, call) in message.calls.iter_mut().enumerate() {
                 call.name += &create_marker(format!("messages[{index}].tool_calls[{call_index}]"));

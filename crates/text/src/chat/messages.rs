@@ -96,10 +96,12 @@ pub(super) fn parse_messages<'a>(
         let text = join_content(message, is_assistant, &path)?;
         let mut content = match is_assistant {
             false => converter.escape_text(&text, &[]),
-            true if continues_final_message && index + 1 == messages.len() => {
-                converter.escape_text(&text, &REASONING_TAGS)
+            true => {
+                // The template may have opened the reasoning of a continued message.
+                let has_reasoning = continues_final_message && index + 1 == messages.len()
+                    || message[VERBATIM_MEMBER] != true && starts_with_reasoning_tag(&text);
+                escape_reply(&text, has_reasoning, converter)
             }
-            true => escape_reply(&text, message[VERBATIM_MEMBER] == true, converter),
         };
         for switch in TEMPLATE_SWITCHES {
             if role == "system" && content.contains(switch) && template.has_string_literal(switch) {
@@ -157,12 +159,16 @@ pub(super) fn parse_messages<'a>(
     Ok(merge_system_messages(messages, template.system_convention))
 }
 
-/// Templates remove what precedes a reasoning tag in an assistant's content. So the tags keep their meaning only if one starts
-/// `text`, and only up to the first end tag.
-fn escape_reply(text: &str, is_verbatim: bool, converter: &ValueConverter) -> String {
+pub(super) fn starts_with_reasoning_tag(text: &str) -> bool {
+    REASONING_TAGS.iter().any(|tag| text.trim_start().starts_with(tag))
+}
+
+/// Templates remove what precedes a reasoning tag in an assistant's content. So the tags keep their meaning only if
+/// `has_reasoning` is true, and only up to the first end tag.
+fn escape_reply(text: &str, has_reasoning: bool, converter: &ValueConverter) -> String {
     let escape_answer =
         |text| REASONING_TAGS.into_iter().fold(converter.escape_text(text, &[]), |text, tag| break_tag(&text, tag));
-    if is_verbatim || !REASONING_TAGS.iter().any(|tag| text.trim_start().starts_with(tag)) {
+    if !has_reasoning {
         return escape_answer(text);
     }
     let (reasoning, answer) =

@@ -12,7 +12,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::python::format_float;
-use crate::escape::{EscapeRules, Escaper, KEY_MARKER};
+use crate::escape::{EscapeRules, Escaper, KEY_MARKER, is_python_whitespace};
 
 /// The limits of a request body, applied to all encoded `arguments` of a request together.
 const MAX_ARGUMENT_DEPTH: usize = 64;
@@ -68,8 +68,8 @@ impl<'a> ValueConverter<'a> {
     pub(super) fn escape_text(&self, text: &str, exempt_spellings: &[&str]) -> String {
         self.value_count.update(|count| count + 1);
         self.byte_count.update(|count| count + text.len());
-        if text.trim().len() <= MAX_RECORDED_TEXT_LENGTH {
-            self.short_texts.borrow_mut().insert(text.trim().to_owned());
+        if text.trim_matches(is_python_whitespace).len() <= MAX_RECORDED_TEXT_LENGTH {
+            self.short_texts.borrow_mut().insert(text.trim_matches(is_python_whitespace).to_owned());
         }
         self.has_initial_character.update(|is_found| is_found || text.contains(self.escaper.get_initial_characters()));
         self.escaper.escape_text(text, exempt_spellings, self.rules)
@@ -77,9 +77,10 @@ impl<'a> ValueConverter<'a> {
 
     fn convert_object<'k>(&self, members: impl IntoIterator<Item = (&'k String, TemplateValue)>) -> TemplateValue {
         TemplateValue::from_pairs(members.into_iter().flat_map(|(key, value)| {
-            self.keys.borrow_mut().insert(key.trim().to_owned());
-            let is_marked = self.rules.marked_keys.contains(&key.trim());
-            let marked_copy = is_marked.then(|| (format!("{KEY_MARKER}{}", key.trim()), value.clone()));
+            self.keys.borrow_mut().insert(key.trim_matches(is_python_whitespace).to_owned());
+            let is_marked = self.rules.marked_keys.contains(&key.trim_matches(is_python_whitespace));
+            let marked_copy =
+                is_marked.then(|| (format!("{KEY_MARKER}{}", key.trim_matches(is_python_whitespace)), value.clone()));
             [(self.escape_text(key, &[]), value)].into_iter().chain(marked_copy)
         }))
     }
