@@ -150,11 +150,14 @@ fn expired_key_is_refused_and_listed() {
 }
 
 #[test]
-#[should_panic(expected = "the key file has the matter's name")]
-fn known_issue_name_of_a_withdrawn_scope_leaves_the_key_file() {
+fn name_of_a_scope_leaves_every_key_file_with_its_withdrawal_or_revocation() {
     let site = Site::start(2, "mesh", "");
-    create_key(&site, 0, "alice --name ws0 --cache-scope matter=Acme-takeover");
-    run_command(&site, "keys withdraw alice matter=Acme-takeover --name ws0");
-    let text = std::fs::read_to_string(site.get_path("data/ws0/api-keys.json")).unwrap();
-    assert!(!text.contains("Acme-takeover"), "the key file has the matter's name");
+    for (owner, command) in [("alice", "withdraw alice matter=Acme-takeover"), ("bob", "revoke bob")] {
+        create_key(&site, 0, &format!("{owner} --name ws0 --cache-scope matter=Acme-takeover"));
+        run_command(&site, &format!("keys {command} --name ws0"));
+        for name in ["ws0", "ws1"] {
+            let text = std::fs::read_to_string(site.get_path(&format!("data/{name}/api-keys.json"))).unwrap();
+            assert!(!text.contains("Acme-takeover"), "the key file of {name} has the matter's name after `{command}`");
+        }
+    }
 }

@@ -142,7 +142,6 @@ impl KeyRecord {
         let has_two_owners = (&self.name, &self.identity_header) != (&other.name, &other.identity_header);
         let [own_limits, other_limits] = [self.limits, other.limits];
         let get_minimum = |own: Option<u32>, other| own.into_iter().chain(other).min();
-        self.cache_scopes.merge_grants(&other.cache_scopes);
         *self = Self {
             name: (&self.name).min(&other.name).clone(),
             identity_header: (&self.identity_header).min(&other.identity_header).clone(),
@@ -159,6 +158,19 @@ impl KeyRecord {
             generation: self.generation.max(other.generation),
             cache_scopes: std::mem::take(&mut self.cache_scopes),
         };
+        self.merge_scopes(&other.cache_scopes);
+    }
+
+    /// A revoked key has no scopes, since no command could withdraw them, and their names would stay in the file.
+    fn merge_scopes(&mut self, other: &ScopeGrants) {
+        match self.is_revoked {
+            true => self.cache_scopes = ScopeGrants::default(),
+            false => self.cache_scopes.merge_grants(other),
+        }
+    }
+
+    fn revoke_key(&mut self) {
+        (self.is_revoked, self.cache_scopes) = (true, ScopeGrants::default());
     }
 }
 
@@ -179,8 +191,9 @@ impl TryFrom<BTreeMap<String, StoredKeyRecord>> for KeyList {
     type Error = &'static str;
 
     fn try_from(records: BTreeMap<String, StoredKeyRecord>) -> Result<Self, Self::Error> {
-        let verify_record = |(hash, StoredKeyRecord { record, checksum }): (String, _)| {
+        let verify_record = |(hash, StoredKeyRecord { mut record, checksum }): (String, _)| {
             let is_intact = checksum.is_none_or(|checksum| checksum == record.compute_checksum(&hash));
+            record.merge_scopes(&ScopeGrants::default());
             is_intact.then_some((hash, record)).ok_or("a record does not match its checksum")
         };
         records.into_iter().map(verify_record).collect::<Result<_, _>>().map(Self)
@@ -264,7 +277,7 @@ impl KeyList {
         let records = self.select_records(name_or_id);
         let active_counts = records.map(|record| {
             let was_active = record.is_active();
-            record.is_revoked = true;
+            record.revoke_key();
             usize::from(was_active)
         });
         active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
@@ -291,7 +304,7 @@ impl KeyList {
     /// Like `merge`, but changes only the cache scopes, and adds no record.
     pub fn merge_cache_scopes(&mut self, other: &Self) {
         for (hash, record) in &mut self.0 {
-            other.0.get(hash).inspect(|other_record| record.cache_scopes.merge_grants(&other_record.cache_scopes));
+            other.0.get(hash).inspect(|other_record| record.merge_scopes(&other_record.cache_scopes));
         }
     }
 
@@ -319,7 +332,10 @@ impl KeyList {
 
     /// Undoes the creation of every key in this list. Other nodes may have the records, so they stay, but no longer count.
     pub fn withdraw_keys(&mut self) {
-        self.0.values_mut().for_each(|record| (record.is_revoked, record.created_unix_s) = (true, 0));
+        for record in self.0.values_mut() {
+            record.revoke_key();
+            record.created_unix_s = 0;
+        }
     }
 
     /// Returns a hash of all records, which is equal for two lists that have merged each other.

@@ -27,11 +27,30 @@ impl FromStr for ScopeName {
 }
 
 /// By scope, a count that each grant, withdrawal and confirmation raises, and that is odd while the key has the scope. A merge
-/// takes the maximum.
+/// takes the maximum. A scope with an even count appears as its `hash_scope`, because its name may be that of a deleted matter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScopeGrants(BTreeMap<String, u32>);
 
+/// No scope's name has a control character, so none starts with this.
+const HASH_PREFIX: char = '\u{1}';
+
+/// Returns `scope` unchanged if it is already a hash.
+fn hash_scope(scope: &str) -> String {
+    match scope.starts_with(HASH_PREFIX) {
+        true => scope.into(),
+        false => format!("{HASH_PREFIX}{}", blake3::hash(scope.as_bytes())),
+    }
+}
+
 impl ScopeGrants {
+    fn get_count(&self, scope: &str) -> u32 {
+        self.0.get(scope).or_else(|| self.0.get(&hash_scope(scope))).copied().unwrap_or(0)
+    }
+
+    fn increase_count(&mut self, scope: &str, increment: u32) {
+        self.merge_grants(&Self([(scope.into(), self.get_count(scope) + increment)].into()));
+    }
+
     /// Returns whether no scope was ever granted.
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -47,7 +66,7 @@ impl ScopeGrants {
 
     /// Also true after a withdrawal.
     pub fn has_had_scope(&self, ScopeName(scope): &ScopeName) -> bool {
-        self.0.contains_key(scope)
+        self.get_count(scope) > 0
     }
 
     fn find_default_scope(&self) -> Option<&str> {
@@ -77,25 +96,31 @@ impl ScopeGrants {
     pub(super) fn toggle_scope(&mut self, scope: &ScopeName, is_granted: bool) -> bool {
         let is_change = self.is_granted(scope) != is_granted;
         if is_change {
-            *self.0.entry(scope.0.clone()).or_default() += 1;
+            self.increase_count(&scope.0, 1);
         }
         is_change
     }
 
     /// Makes the state of `scope`, which a group has confirmed, prevail over the unconfirmed changes on any absent node.
     pub(super) fn confirm_state(&mut self, ScopeName(scope): &ScopeName) {
-        *self.0.entry(scope.clone()).or_default() += CONFIRMATION_INCREMENT;
+        self.increase_count(scope, CONFIRMATION_INCREMENT);
     }
 
     pub(super) fn is_granted(&self, ScopeName(scope): &ScopeName) -> bool {
         self.has_scope(scope)
     }
 
+    /// Also hashes the names of withdrawn scopes, which versions before 0.8.0 kept.
     pub(super) fn merge_grants(&mut self, other: &Self) {
-        for (scope, &other_count) in &other.0 {
-            let change_count = self.0.entry(scope.clone()).or_default();
-            *change_count = other_count.max(*change_count);
+        let mut latest_entries = BTreeMap::new();
+        for (scope, &count) in self.0.iter().chain(&other.0) {
+            let entry = latest_entries.entry(hash_scope(scope)).or_insert((count, scope));
+            *entry = (count, scope).max(*entry);
         }
+        let select_name = |(hash, (count, scope)): (String, (u32, &String))| {
+            (if count % 2 == 1 { scope.clone() } else { hash }, count)
+        };
+        self.0 = latest_entries.into_iter().map(select_name).collect();
     }
 
     /// Returns the scope of a request with `labels`: that of its first granted label by name, or else the default one.
@@ -135,6 +160,16 @@ mod tests {
         assert_eq!(create_grants(&["matter=*"]).select_scope(&BTreeMap::new()), None);
         assert!(grants.clone().set_scope(&"other".parse().unwrap(), true).is_err());
         assert!(["", "=a", "a= ", "a\nb", &"a".repeat(257)].iter().all(|text| text.parse::<ScopeName>().is_err()));
+    }
+
+    #[test]
+    fn withdrawn_scope_of_version_0_7_0_loses_its_name_and_keeps_its_count() {
+        let mut grants: ScopeGrants = serde_json::from_str(r#"{"matter=Acme": 2, "team": 1}"#).unwrap();
+        grants.merge_grants(&create_grants(&["matter=Acme"]));
+        assert!(!serde_json::to_string(&grants).unwrap().contains("Acme"));
+        assert_eq!(Vec::from_iter(grants.list_scopes()), ["team"]);
+        grants.set_scope(&"matter=Acme".parse().unwrap(), true).unwrap();
+        assert_eq!(serde_json::to_string(&grants).unwrap(), r#"{"matter=Acme":3,"team":1}"#);
     }
 
     #[test]
