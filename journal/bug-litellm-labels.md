@@ -22,3 +22,19 @@ The server cannot detect a label that it does not receive. The first guess, that
 
 `test_litellm_forwards_the_labels_of_every_api` failed with the old configuration. A reproduction that has that
 configuration built in cannot show the fix.
+
+## Compactions, and more than 16 labels
+
+A model that tested the clients found that a deletion by label also missed these. A mock server recorded what LiteLLM 1.116.0 sends for
+a call with 17 labels:
+
+| Provider in the configuration | Chat | Responses | Compaction | Other effect |
+|---|---|---|---|---|
+| `openai/` | 16 | 16 | 0 | |
+| `hosted_vllm/` | 0 | 16 | 16 | |
+| `litellm_proxy/` | 16 | 16 | 16 | A completion becomes a chat |
+
+A compaction without labels now takes those of its `previous_response_id`
+(`compaction_without_labels_has_those_of_its_previous_response`). For the rest, no server can have a fix: the upstream body has no
+trace of a dropped label, so it equals that of a valid call without it. Refusing every such body would refuse all compactions, and every
+call with exactly 16 labels.

@@ -9,7 +9,7 @@ log-probabilities.
 the second step only for the first chunk of the whole stream. Caldera sends the role with the first token, so that chunk
 has a log-probability.
 
-**Fix.** For this helper, each choice after the first starts with a chunk that has only the role. The server recognizes
+**Fix.** For this helper, each choice after the first starts with an empty chunk. The server recognizes
 the helper by its headers, as it does [that of the Node.js SDK](bug-calls-in-one-chunk.md).
 
 **Wrong guess.** That earlier fix left out the Python SDK, whose result is right for one choice.
@@ -28,5 +28,5 @@ retry by this helper gets the additional chunks, also for an older request, and 
 
 The stream helpers of OpenAI's SDKs list the log-probabilities of a choice's first chunk twice: in Node.js for every
 choice, and in Python for each after the first. For these helpers alone, such a choice of a chat with `logprobs` starts
-with a chunk that has only the role. Caldera recognizes them by their `X-Stainless-*` headers, which a gateway must
+with an empty chunk. Caldera recognizes them by their `X-Stainless-*` headers, which a gateway must
 forward.

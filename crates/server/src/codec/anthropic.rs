@@ -28,6 +28,10 @@ pub fn render_anthropic_error(error: &ApiError) -> Value {
         status if status.is_server_error() => "api_error".into(),
         _ => members["type"].take(),
     };
+    if error.parameter.as_deref() == Some("thread") {
+        // The SDK's tool runner then sends the whole conversation without `thread`.
+        members["details"] = json!({"error_code": "thread_unsupported_request"});
+    }
     json!({"type": "error", "error": members})
 }
 
@@ -145,6 +149,33 @@ impl BlockProtocol for MessagesFormat {
 
     fn render_error(error: &ApiError) -> Value {
         render_anthropic_error(error)
+    }
+
+    /// Claude Code resubmits the call unless a block has ended before the error. After a tool call it starts the next turn
+    /// despite any error event, and only the stop reason `refusal` prevents that.
+    fn render_agent_error(blocks: &[Block], error: &ApiError) -> Vec<Value> {
+        let is_call = |block: &Block| matches!(block.kind, BlockKind::ToolCall { .. });
+        let create_stop_event = |index: usize| json!({"type": "content_block_stop", "index": index});
+        let mut events = match blocks.last() {
+            None => {
+                let content_block = json!({"type": "text", "text": ""});
+                vec![
+                    json!({"type": "content_block_start", "index": 0, "content_block": content_block}),
+                    create_stop_event(0),
+                ]
+            }
+            Some(block) if is_call(block) => Vec::new(),
+            Some(block) => vec![create_stop_event(block.index)],
+        };
+        if blocks.iter().any(is_call) {
+            let details = json!({"type": "refusal", "category": null, "explanation": error.message});
+            let delta = json!({"stop_reason": "refusal", "stop_sequence": null, "stop_details": details});
+            events.push(json!({"type": "message_delta", "delta": delta, "usage": {"output_tokens": 0}}));
+            events.push(json!({"type": "message_stop"}));
+        } else {
+            events.push(Self::render_error(error));
+        }
+        events
     }
 
     fn render_result(blocks: &[Block], summary: &OutputSummary, extra_members: Value) -> Box<RawValue> {

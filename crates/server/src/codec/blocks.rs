@@ -6,6 +6,7 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use caldera_text::{DecodingVersion, OutputDelta};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -47,6 +48,8 @@ pub trait BlockProtocol: Send {
     fn render_heartbeat(request: &RequestView, blocks: &[Block]) -> Value;
     fn render_end(blocks: &[Block], summary: &OutputSummary) -> Vec<Value>;
     fn render_error(error: &ApiError) -> Value;
+    /// Returns events for `error` after which a client with `ResumePoint::resubmits_failed_streams` reports a failure and stops.
+    fn render_agent_error(blocks: &[Block], error: &ApiError) -> Vec<Value>;
     /// The result includes the members of the object `extra_members`.
     fn render_result(blocks: &[Block], summary: &OutputSummary, extra_members: Value) -> Box<RawValue>;
 }
@@ -221,9 +224,13 @@ impl<F: BlockProtocol> Codec for BlockCodec<F> {
         Some(self.encode_unsaved_event(F::render_heartbeat(&self.request, &self.blocks.0)))
     }
 
-    fn encode_error(&mut self, error: ApiError) -> SseEvent {
+    fn encode_error(&mut self, error: ApiError) -> Vec<SseEvent> {
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
         let error = if self.request.presentation.prevents_resubmission { error.prevent_resubmission() } else { error };
-        self.encode_unsaved_event(F::render_error(&error))
+        let events = match self.resume_point.resubmits_failed_streams && error.status == StatusCode::GONE {
+            true => F::render_agent_error(&self.blocks.0, &error),
+            false => vec![F::render_error(&error)],
+        };
+        events.into_iter().map(|event| self.encode_unsaved_event(event)).collect()
     }
 }

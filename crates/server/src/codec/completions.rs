@@ -211,12 +211,10 @@ impl Codec for CompletionCodec {
             token_id: Some(token.token.id),
             ..Choice::new(&self.request, std::slice::from_ref(token))
         };
-        let needs_opening = self.needs_opening_chunk && choice.logprobs.is_some();
-        let role = choice.delta.as_ref().filter(|_| needs_opening).and_then(|delta| delta.role);
-        let opening = role.map(|_| Choice {
-            delta: Some(Message { role, ..Message::new(&self.request, &[]) }),
-            ..Choice::new(&self.request, &[])
-        });
+        // The role stays in the token's chunk alone, because the Python helper concatenates the strings of all deltas.
+        let has_role = choice.delta.as_ref().is_some_and(|delta| delta.role.is_some());
+        let opening = (self.needs_opening_chunk && has_role && choice.logprobs.is_some())
+            .then(|| Choice::new(&self.request, &[]));
         let encode_chunk = |choice| SseEvent::from_data(&Completion::new(&self.request, true, vec![choice]));
         opening.into_iter().chain([choice]).map(encode_chunk).collect()
     }
@@ -232,12 +230,12 @@ impl Codec for CompletionCodec {
         })]
     }
 
-    fn encode_error(&mut self, error: ApiError) -> SseEvent {
+    fn encode_error(&mut self, error: ApiError) -> Vec<SseEvent> {
         let error = error.with_position(self.request.id, self.last_delivered_index.map_or(-1, i64::from));
         let error = match self.request.presentation.prevents_resubmission {
             true => error.prevent_resubmission().with_type_in_message(),
             false => error,
         };
-        SseEvent::from_data(&json!({"error": error.to_json()}))
+        vec![SseEvent::from_data(&json!({"error": error.to_json()}))]
     }
 }

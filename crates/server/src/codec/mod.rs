@@ -43,8 +43,10 @@ pub struct ResumePoint {
     pub token_index: Option<u32>,
     /// As in `EventId`. A codec encodes these events, and the stream's writer omits them.
     pub later_event_count: u32,
-    /// From this choice index on, a chat with log-probabilities starts with a chunk that has only the role.
+    /// From this choice index on, a chat with log-probabilities starts with an empty chunk.
     pub min_opening_choice_index: Option<u32>,
+    /// The client is Claude Code or Codex CLI, which resubmit a call after an ordinary error event.
+    pub resubmits_failed_streams: bool,
     /// The Responses API numbers its events.
     pub sequence_number: Option<u64>,
     /// The event of `sequence_number` is beyond the saved tokens, so `token_index` is only a lower bound.
@@ -74,8 +76,8 @@ pub trait Codec: Send {
     fn encode_heartbeat(&self) -> Option<SseEvent> {
         None
     }
-    /// The frame names the request and its last delivered index.
-    fn encode_error(&mut self, error: ApiError) -> SseEvent;
+    /// The frames name the request and its last delivered index.
+    fn encode_error(&mut self, error: ApiError) -> Vec<SseEvent>;
 }
 
 pub fn create_codec(request: Arc<RequestView>, resume_point: ResumePoint) -> Box<dyn Codec> {

@@ -160,6 +160,13 @@ impl BlockProtocol for ResponsesFormat {
         json!({"type": "error", "code": error.code, "message": error.message, "param": error.parameter, "error": error.to_json()})
     }
 
+    /// Codex CLI reads only the nested code, and resubmits the call unless it knows that code as a final one.
+    fn render_agent_error(_: &[Block], error: &ApiError) -> Vec<Value> {
+        let mut event = Self::render_error(error);
+        event["error"]["code"] = "invalid_prompt".into();
+        vec![event]
+    }
+
     fn render_result(blocks: &[Block], summary: &OutputSummary, extra_members: Value) -> Box<RawValue> {
         encode_json(&merge_objects(render_response(blocks, summary), extra_members))
     }

@@ -46,7 +46,7 @@ pub struct StreamOptions {
 
 impl StreamOptions {
     /// Returns the options of a submission with `headers`.
-    pub fn from_headers(headers: &HeaderMap) -> Self {
+    pub fn from_headers(headers: &HeaderMap, resubmits_failed_streams: bool) -> Self {
         // The stream helpers of OpenAI's Node.js SDK count the log-probabilities of a choice's first chunk twice.
         // Those of its Python SDK do so for every choice but the first.
         let min_opening_choice_index = match headers.get("x-stainless-lang") {
@@ -55,7 +55,8 @@ impl StreamOptions {
             Some(language) if language == "python" => Some(1),
             _ => None,
         };
-        Self { resume_point: ResumePoint { min_opening_choice_index, ..ResumePoint::default() }, ..Self::default() }
+        let resume_point = ResumePoint { min_opening_choice_index, resubmits_failed_streams, ..ResumePoint::default() };
+        Self { resume_point, ..Self::default() }
     }
 }
 
@@ -65,7 +66,7 @@ enum StreamPiece {
     Heartbeat(SseEvent),
     Frames { frames: Vec<SseEvent>, token_index: Option<u32> },
     Finished { frames: Vec<SseEvent>, summary: OutputSummary },
-    Failed { frame: SseEvent, is_retryable: bool, choice_index: u32 },
+    Failed { frames: Vec<SseEvent>, is_retryable: bool, choice_index: u32 },
 }
 
 /// Ticks at a fixed rate, so that a token costs no timer operation.
@@ -132,7 +133,7 @@ async fn encode_next_piece(
             OutputEvent::Failed(error) => StreamPiece::Failed {
                 choice_index: source.request.presentation.choice.map_or(0, |choice| choice.index),
                 is_retryable: error.is_retryable(),
-                frame: codec.encode_error(error.with_choice_ids(choice_ids)),
+                frames: codec.encode_error(error.with_choice_ids(choice_ids)),
             },
         });
     }
@@ -176,7 +177,7 @@ struct EventWriter {
     /// Of the choices that have finished.
     summaries: Vec<OutputSummary>,
     /// By choice index. Clients stop reading at the first error, so these are sent when every choice has ended.
-    error_frames: BTreeMap<u32, SseEvent>,
+    error_frames: BTreeMap<u32, Vec<SseEvent>>,
     has_event_ids: bool,
     /// The client has the events up to this one. Only a stream of one choice is resumed or has event IDs.
     resumed_event_id: EventId,
@@ -194,8 +195,8 @@ impl EventWriter {
             tokio::select! {
                 biased;
                 piece = self.choices.next() => match piece? {
-                    StreamPiece::Failed { frame, choice_index, .. } if self.count_unfinished_choices() > 1 => {
-                        self.error_frames.insert(choice_index, frame);
+                    StreamPiece::Failed { frames, choice_index, .. } if self.count_unfinished_choices() > 1 => {
+                        self.error_frames.insert(choice_index, frames);
                     }
                     piece => break piece,
                 },
@@ -237,13 +238,13 @@ impl EventWriter {
                 self.write_output(&mut text, frames, None);
                 write_frame(&mut text, last_frame, self.has_event_ids.then_some(&FINAL_EVENT_ID));
             }
-            StreamPiece::Failed { frame, is_retryable, choice_index } => {
-                self.error_frames.insert(choice_index, frame);
+            StreamPiece::Failed { frames, is_retryable, choice_index } => {
+                self.error_frames.insert(choice_index, frames);
                 is_final = !is_retryable;
             }
         }
         if self.count_unfinished_choices() == 0 {
-            for frame in std::mem::take(&mut self.error_frames).values() {
+            for frame in std::mem::take(&mut self.error_frames).values().flatten() {
                 write_frame(&mut text, frame, (self.has_event_ids && is_final).then_some(&FINAL_EVENT_ID));
             }
         }

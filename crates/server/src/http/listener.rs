@@ -22,6 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::http::disconnect::DisconnectDetector;
 use crate::http::idle::{ConnectionActivity, IdleConnections, MIN_IDLE_DURATION, TrackedStream};
 use crate::limits::{HEADER_TIMEOUT, MAX_CONNECTION_COUNT, TLS_HANDSHAKE_TIMEOUT};
 
@@ -164,7 +165,7 @@ async fn serve_http(
     activity: Arc<ConnectionActivity>,
     open_responses: TaskTracker,
 ) -> io::Result<()> {
-    let stream = TrackedStream { stream, activity: Arc::clone(&activity) };
+    let stream = TrackedStream { stream: DisconnectDetector::new(stream), activity: Arc::clone(&activity) };
     let service = service_fn(move |request| {
         let guard = (activity.start_request(), open_responses.token());
         let keep_guard = move |frame| {

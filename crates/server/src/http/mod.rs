@@ -1,6 +1,7 @@
 //! The HTTP transport: connections, TLS, request bodies, routing and the embedded pages.
 
 pub(crate) mod body;
+mod disconnect;
 pub(crate) mod headers;
 pub(crate) mod idle;
 pub(crate) mod listener;

@@ -267,11 +267,17 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .allow_methods([Method::GET, Method::POST, Method::DELETE])
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers(
-            [REQUEST_ID_HEADER, "request-id", "x-should-retry", crate::parse::OMITTED_TOOLS_HEADER]
-                .map(HeaderName::from_static)
-                .into_iter()
-                .chain([RETRY_AFTER])
-                .collect::<Vec<_>>(),
+            [
+                REQUEST_ID_HEADER,
+                "request-id",
+                "x-should-retry",
+                crate::parse::OMITTED_TOOLS_HEADER,
+                crate::parse::OMITTED_ATTACHMENTS_HEADER,
+            ]
+            .map(HeaderName::from_static)
+            .into_iter()
+            .chain([RETRY_AFTER])
+            .collect::<Vec<_>>(),
         );
     let add_endpoint = |router: Router<_>, endpoint: Endpoint| {
         router.route(

@@ -7,7 +7,8 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::content::{
-    append_text_after_call, convert_content, convert_part, count_answered_messages, create_text_part, list_parts,
+    Omission, append_text_after_call, convert_content, convert_part, count_answered_messages, create_text_part,
+    list_parts,
 };
 use super::fields::Fields;
 use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
@@ -136,7 +137,8 @@ fn convert_tool(path: &str, mut tool: Value) -> Result<Value, ApiError> {
 /// Returns the parts of `system`, without Claude Code's attribution line, which differs in each conversation.
 fn parse_system_prompt(body: &Fields) -> Result<Vec<Value>, ApiError> {
     let system = body.get_structured::<Value>("system", "a string or an array of text blocks")?;
-    let mut parts = list_parts(convert_content(system.filter(|system| system != "").into(), "system", false)?);
+    let mut parts =
+        list_parts(convert_content(system.filter(|system| system != "").into(), "system", Omission::Nothing)?);
     if let Some(line) = parts.first().and_then(|part| part["text"].as_str()?.strip_prefix(ATTRIBUTION_PREFIX)) {
         let rest = line.split_once('\n').map(|(_, rest)| create_text_part(rest));
         parts.splice(..1, rest);
@@ -165,6 +167,7 @@ fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTool
     let roles = Vec::from_iter(sources.iter().map(|(role, _)| role.as_str()));
     let (answered_count, last_user_index) =
         (count_answered_messages(&roles), roles.iter().rposition(|&role| role == "user"));
+    let last_text_index = sources.iter().rposition(|(role, source)| role == "user" && has_text(source));
     for (index, (role, source)) in sources.iter().enumerate() {
         if source.get_raw("tool_calls")?.is_some() {
             return Err(ApiError::unsupported_parameter(&source.get_path("tool_calls"), "use `tool_use` blocks"));
@@ -175,7 +178,7 @@ fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTool
             _ => return Err(source.create_error("clear_at", "`never`, or `next_user_message` in a system message")),
         };
         if !is_cleared {
-            convert_message(source, role, index < answered_count, &mut conversation)?;
+            convert_message(source, role, index < answered_count, Some(index) <= last_text_index, &mut conversation)?;
         }
         conversation.effort = parse_output_effort(source)?.or(conversation.effort);
     }
@@ -183,11 +186,23 @@ fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTool
     Ok(conversation)
 }
 
+/// Returns whether the content of the message `source` is a string, or has a text block.
+fn has_text(source: &Fields) -> bool {
+    let is_text = |json: &&RawValue| {
+        let block_type = Fields::parse_object(json, String::new()).and_then(|block| block.get_keyword("type"));
+        matches!(block_type.as_ref().map(Option::as_deref), Ok(Some("text")))
+    };
+    let Ok(Some(content)) = source.get_raw("content") else { return false };
+    content.get().starts_with('"')
+        || serde_json::from_str(content.get()).is_ok_and(|blocks: Vec<&RawValue>| blocks.iter().any(is_text))
+}
+
 /// Each tool result becomes a message of its own, before the rest of the user's message.
 fn convert_message(
     source: &Fields,
     role: &str,
     is_answered: bool,
+    are_results_superseded: bool,
     Conversation { messages, loaded_tool_names, deferred_definitions, .. }: &mut Conversation,
 ) -> Result<(), ApiError> {
     let mut message = json!({"role": role, "name": source.get_string("name")?});
@@ -228,7 +243,8 @@ fn convert_message(
                 let content = get_value("content")?;
                 let references = content.as_array().into_iter().flatten().filter_map(|part| part["tool_name"].as_str());
                 let mut definitions = Vec::from_iter(references.filter_map(&mut load_tool));
-                let mut content = convert_content(content, &block.get_path("content"), is_answered)?;
+                let omission = Omission::select_for_message(is_answered, are_results_superseded);
+                let mut content = convert_content(content, &block.get_path("content"), omission)?;
                 content.as_array_mut().into_iter().for_each(|parts| parts.append(&mut definitions));
                 let content = prepend_outcome(content, &get_value("is_error")?, &get_value("status")?, &path)?;
                 messages.push(json!({"role": "tool", "tool_call_id": get_value("tool_use_id")?, "content": content}));
@@ -243,7 +259,7 @@ fn convert_message(
             }
             _ => {
                 let part = json.get().parse().map_err(|_| ApiError::invalid_parameter(&path, "valid JSON"))?;
-                let later_parts = convert_part(part, &path, is_answered)?;
+                let later_parts = convert_part(part, &path, Omission::select_for_message(is_answered, false))?;
                 match calls.last().filter(|_| std::mem::take(&mut follows_call)) {
                     Some(call) => append_text_after_call(&mut parts, call, later_parts),
                     None => parts.extend(later_parts),

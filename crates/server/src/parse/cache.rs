@@ -104,7 +104,7 @@ fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8;
 
 /// Returns what identifies the user in Claude Code's `user_id`, or `None` for any other value. That client sends an
 /// encoded object with a `device_id`, and its earlier versions send `user_HASH_account_UUID_session_UUID`.
-fn remove_session_id(user_id: &str) -> Option<Value> {
+pub fn remove_session_id(user_id: &str) -> Option<Value> {
     if let Some((prefix, _)) = user_id.split_once("_session_").filter(|_| user_id.starts_with("user_")) {
         return prefix.contains("_account_").then(|| prefix.into());
     }

@@ -6,10 +6,49 @@ use super::fields::normalize_object;
 use crate::delivery::presentation::is_v3_call_id;
 use crate::error::ApiError;
 
-/// Tells the model that an earlier turn had an image.
-const OMITTED_IMAGE_TEXT: &str = "[An attachment was omitted, because only text is supported.]";
+/// The response header with the result of `count_omitted_attachments`, unless that is 0.
+pub const OMITTED_ATTACHMENTS_HEADER: &str = "x-caldera-omitted-attachments";
+/// Replaces a part that `Omission` covers.
+const OMITTED_ATTACHMENT_TEXT: &str = "[An attachment was omitted, because only text is supported.]";
 /// (member, label) of the texts that precede the content of a document or a search result.
 const HEADER_MEMBERS: [(&str, &str); 3] = [("title", "Title"), ("context", "Context"), ("source", "Source")];
+
+/// The parts of a message that become a note. Any other part without text is refused.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Omission {
+    Nothing,
+    /// So that a conversation with another model can continue.
+    Images,
+    /// Images, audio and files. Agents never remove a tool result, so a refusal would block all later turns.
+    Attachments,
+}
+
+impl Omission {
+    /// `is_answered`: a reply follows the message. `is_superseded_result`: it is a tool result that a user's text follows.
+    pub fn select_for_message(is_answered: bool, is_superseded_result: bool) -> Self {
+        match (is_answered, is_superseded_result) {
+            (_, true) => Self::Attachments,
+            (true, false) => Self::Images,
+            (false, false) => Self::Nothing,
+        }
+    }
+}
+
+/// Returns the `Omission` of each message with one of `roles`.
+pub fn list_omissions(roles: &[&str]) -> Vec<Omission> {
+    let (answered_count, last_user_index) =
+        (count_answered_messages(roles), roles.iter().rposition(|&role| role == "user"));
+    let select_omission = |(index, &role)| {
+        Omission::select_for_message(index < answered_count, role == "tool" && Some(index) < last_user_index)
+    };
+    roles.iter().enumerate().map(select_omission).collect()
+}
+
+/// Counts the parts of converted `messages` that are the note for an attachment.
+pub fn count_omitted_attachments(messages: &[Value]) -> usize {
+    let parts = messages.iter().filter_map(|message| message["content"].as_array()).flatten();
+    parts.filter(|part| part["text"] == OMITTED_ATTACHMENT_TEXT).count()
+}
 
 pub fn create_text_part(text: impl Into<Value>) -> Value {
     Value::from_iter([("type", "text".into()), ("text", text.into())])
@@ -43,9 +82,8 @@ pub fn count_answered_messages(roles: &[&str]) -> usize {
     roles[..input_index].iter().rposition(|&role| role == "assistant").map_or(0, |index| index + 1)
 }
 
-/// Converts an array of parts, and returns a string or `null` unchanged. `is_answered` turns each image into a note, so that a
-/// conversation with another model can continue.
-pub fn convert_content(content: Value, path: &str, is_answered: bool) -> Result<Value, ApiError> {
+/// Converts an array of parts, and returns a string or `null` unchanged.
+pub fn convert_content(content: Value, path: &str, omission: Omission) -> Result<Value, ApiError> {
     let parts = match content {
         Value::Array(parts) => parts,
         Value::Null | Value::String(_) => return Ok(content),
@@ -53,14 +91,15 @@ pub fn convert_content(content: Value, path: &str, is_answered: bool) -> Result<
     };
     let mut text_parts = Vec::new();
     for (index, part) in parts.into_iter().enumerate() {
-        text_parts.extend(convert_part(part, &format!("{path}[{index}]"), is_answered)?);
+        text_parts.extend(convert_part(part, &format!("{path}[{index}]"), omission)?);
     }
     Ok(text_parts.into())
 }
 
 /// Returns the text parts that stand for `part`.
-pub fn convert_part(mut part: Value, path: &str, is_answered: bool) -> Result<Vec<Value>, ApiError> {
+pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<Vec<Value>, ApiError> {
     let create_error = || ApiError::invalid_parameter(path, "a text part; images, audio and files are not supported");
+    let create_note = || Ok(vec![create_text_part(OMITTED_ATTACHMENT_TEXT)]);
     if !part.is_object() {
         return Err(create_error());
     }
@@ -70,9 +109,8 @@ pub fn convert_part(mut part: Value, path: &str, is_answered: bool) -> Result<Ve
             (part["text"].take(), "text")
         }
         Some("refusal") => (part["refusal"].take(), "refusal"),
-        Some("image" | "image_url" | "input_image") if is_answered => {
-            return Ok(vec![create_text_part(OMITTED_IMAGE_TEXT)]);
-        }
+        Some("image" | "image_url" | "input_image") if omission != Omission::Nothing => return create_note(),
+        Some("file" | "input_file" | "input_audio") if omission == Omission::Attachments => return create_note(),
         Some("tool_reference") => {
             (part["tool_name"].as_str().map(|name| format!("[The tool {name} is now available.]")).into(), "tool_name")
         }
@@ -83,6 +121,7 @@ pub fn convert_part(mut part: Value, path: &str, is_answered: bool) -> Result<Ve
             match source["type"].as_str() {
                 Some("text") => (source["data"].take(), "source.data"),
                 Some("content") => (source["content"].take(), "source.content"),
+                Some("base64" | "url" | "file") if omission == Omission::Attachments => return create_note(),
                 _ => return Err(create_error()),
             }
         }
@@ -99,7 +138,7 @@ pub fn convert_part(mut part: Value, path: &str, is_answered: bool) -> Result<Ve
             _ => return Err(ApiError::invalid_parameter(&format!("{path}.{name}"), "a string")),
         }
     }
-    text_parts.extend(list_parts(convert_content(content, &format!("{path}.{content_member}"), is_answered)?));
+    text_parts.extend(list_parts(convert_content(content, &format!("{path}.{content_member}"), omission)?));
     Ok(text_parts)
 }
 

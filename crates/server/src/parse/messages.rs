@@ -3,7 +3,7 @@
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::content::{convert_content, count_answered_messages, gather_content};
+use super::content::{convert_content, gather_content, list_omissions};
 use super::fields::{normalize_object, replace_unpaired_surrogates};
 use super::tool_results::prepend_outcome;
 use crate::error::ApiError;
@@ -21,10 +21,10 @@ pub fn normalize_messages(messages: &mut [Value]) -> Result<(), ApiError> {
             ));
         }
     }
-    let answered_count = count_answered_messages(&list_roles(messages));
+    let omissions = list_omissions(&list_roles(messages));
     for (index, message) in messages.iter_mut().enumerate().filter(|(_, message)| message.is_object()) {
         let path = format!("messages[{index}]");
-        let mut content = convert_content(gather_content(message), &format!("{path}.content"), index < answered_count)?;
+        let mut content = convert_content(gather_content(message), &format!("{path}.content"), omissions[index])?;
         if message["role"] == "tool" {
             content = prepend_outcome(content, &message["is_error"], &message["status"], &path)?;
         }

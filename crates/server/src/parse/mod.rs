@@ -22,6 +22,7 @@ mod verdicts;
 
 use std::collections::BTreeMap;
 
+use axum::http::HeaderMap;
 use caldera_grammar::{OutputRules, ToolChoice};
 use caldera_sampling::SamplingParameters;
 use caldera_text::SamplingDefaults;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 pub use self::cache::{CacheParameters, parse_duration_s};
+pub use self::content::OMITTED_ATTACHMENTS_HEADER;
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
@@ -123,12 +125,30 @@ pub struct CompletionRequest {
     /// `false` shortens the retention.
     pub is_stored: bool,
     pub includes_usage: bool,
+    /// As in `ResumePoint`.
+    pub resubmits_failed_streams: bool,
     /// Thinking blocks have their text only in their signature.
     pub omits_reasoning: bool,
     pub labels: BTreeMap<String, String>,
     pub cache: CacheParameters,
     pub omitted_tools: OmittedTools,
     pub responses_parameters: Option<ResponsesParameters>,
+}
+
+impl CompletionRequest {
+    /// Returns the response headers that report input which the prompt lacks.
+    pub fn create_omission_headers(&self) -> HeaderMap {
+        let mut headers = HeaderMap::new();
+        if let Some(value) = self.omitted_tools.create_header_value() {
+            headers.insert(OMITTED_TOOLS_HEADER, value);
+        }
+        if let [Prompt::Chat(chat)] = &self.prompts[..]
+            && let attachment_count @ 1.. = content::count_omitted_attachments(&chat.messages)
+        {
+            headers.insert(OMITTED_ATTACHMENTS_HEADER, attachment_count.into());
+        }
+        headers
+    }
 }
 
 /// `defaults` has the values of omitted sampling parameters.
@@ -164,6 +184,7 @@ pub fn parse_request(
         includes_usage: body
             .get_object("stream_options")?
             .map_or(Ok(false), |options| options.get_flag("include_usage"))?,
+        resubmits_failed_streams: delivery::is_agent_call(endpoint, &body),
         omits_reasoning: thinking::parse_display(endpoint, &body)?,
         labels: labels::parse_labels(&body, endpoint)?,
         cache: CacheParameters::parse_body(endpoint, &body, &json)?,

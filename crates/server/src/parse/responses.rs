@@ -4,7 +4,7 @@ use caldera_grammar::ToolChoice;
 use caldera_requests::RequestId;
 use serde_json::{Map, Value, json};
 
-use super::content::{append_text_after_call, convert_content, count_answered_messages, create_text_part, list_parts};
+use super::content::{append_text_after_call, convert_content, create_text_part, list_omissions, list_parts};
 use super::fields::Fields;
 use super::messages::{create_tool_call, repair_history};
 use super::openai::{parse_output_format, parse_tool_rules};
@@ -175,14 +175,14 @@ fn parse_input(body: &Fields, tools: &mut ToolSet) -> Result<Vec<Value>, ApiErro
         Ok(text) => Vec::from_iter(text.map(|text| json!({"role": "user", "content": text}))),
         Err(_) => body.get_objects("input", "a string or an array of items")?,
     };
-    let answered_count = count_answered_messages(&Vec::from_iter(items.iter().map(get_item_role)));
+    let omissions = list_omissions(&Vec::from_iter(items.iter().map(get_item_role)));
     let mut messages: Vec<Value> = Vec::new();
     let mut is_call = false;
     for (index, mut item) in items.into_iter().enumerate() {
         let follows_call = is_call;
         is_call = item["type"] == "function_call" || item["type"] == "custom_tool_call";
         let take_content = |item: &mut Value, name: &str| {
-            convert_content(item[name].take(), &format!("input[{index}].{name}"), index < answered_count)
+            convert_content(item[name].take(), &format!("input[{index}].{name}"), omissions[index])
         };
         let open_reply = messages.last_mut().filter(|message| message["role"] == "assistant");
         match (item["type"].as_str().unwrap_or("message"), open_reply) {

@@ -1,15 +1,17 @@
 //! Handles the calls that create a request, for every API.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
 use caldera_text::VERBATIM_MEMBER;
 use futures_util::future::try_join_all;
-use serde_json::Value;
+use serde::Deserialize;
+use serde_json::{Value, json};
 
 use crate::Services;
 use crate::access::{Caller, get_identifier};
@@ -27,7 +29,7 @@ use crate::memory::{
     MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE, WorkPermit, estimate_rendering_bytes, estimate_value_bytes,
 };
 use crate::monitoring::trace::CallStart;
-use crate::parse::{CompletionRequest, Delivery, Endpoint, OMITTED_TOOLS_HEADER, parse_request};
+use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
 use crate::submission::choices::{join_choices, submit_choices};
 use crate::submission::compaction::{create_summary_message, extract_summary};
 use crate::submission::next_turn::prefill_after_reply;
@@ -39,21 +41,21 @@ pub async fn create_request(
     endpoint: Endpoint,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let mut omitted_tools = None;
-    let mut response = submit_and_respond(state, caller, endpoint, request, &mut omitted_tools)
+    let mut omission_headers = HeaderMap::new();
+    let mut response = submit_and_respond(state, caller, endpoint, request, &mut omission_headers)
         .await
         .map_err(ApiError::prevent_resubmission)?;
-    response.headers_mut().extend(omitted_tools.map(|value| (HeaderName::from_static(OMITTED_TOOLS_HEADER), value)));
+    response.headers_mut().extend(omission_headers);
     Ok(response)
 }
 
-/// Sets `omitted_tools` to the value of `OMITTED_TOOLS_HEADER`.
+/// Sets `omission_headers` once the body is parsed.
 async fn submit_and_respond(
     state: Arc<ServerState>,
     caller: Caller,
     endpoint: Endpoint,
     request: Request,
-    omitted_tools: &mut Option<HeaderValue>,
+    omission_headers: &mut HeaderMap,
 ) -> Result<Response, ApiError> {
     let (start, headers) = (CallStart::new(request.headers()), request.headers().clone());
     let (memory, account) = (state.get_memory(), MemoryAccount::from_headers(&caller, &headers));
@@ -75,8 +77,8 @@ async fn submit_and_respond(
             Ok((parsed, delivery, idempotency, body))
         })
         .await?;
-    *omitted_tools = parsed.as_ref().ok().and_then(|parsed| parsed.omitted_tools.create_header_value());
-    let Delivery { is_streamed, is_background, choice_count } = delivery;
+    *omission_headers = parsed.as_ref().map(CompletionRequest::create_omission_headers).unwrap_or_default();
+    let Delivery { is_streamed, is_background, choice_count, resubmits_failed_streams } = delivery;
     let is_accepted = !is_streamed && prefers_async_response(&headers);
     // The Responses API answers a background request at once, with a response in progress.
     let responds_early = is_accepted || !is_streamed && endpoint == Endpoint::Responses && is_background;
@@ -85,13 +87,21 @@ async fn submit_and_respond(
         return Err(ApiError::unsupported_parameter("Prefer", "`respond-async` allows only one prompt and one choice"));
     }
     let preparation = async {
-        let parsed = parsed?;
+        let mut parsed = parsed?;
         let body_byte_count = body.get_bytes().len();
         // Each choice has a copy of the prompt, and another in transit.
         let copied_byte_count = (2 * size_of::<u32>() * body_byte_count * choice_count).min(2 * MAX_SAVED_BYTE_COUNT);
         let work_byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * body_byte_count + copied_byte_count;
-        let History { messages: history, parsed_byte_count, permit } =
+        let History { messages: history, labels, parsed_byte_count, permit } =
             load_history(&state, owner, &parsed, work_byte_count).await?;
+        // The SDKs have no `metadata` for a compaction, and LiteLLM removes it. A deletion by label must find it anyway.
+        if let Some(parameters) = &mut parsed.responses_parameters
+            && endpoint == Endpoint::Compaction
+            && parsed.labels.is_empty()
+        {
+            parameters.settings.insert("metadata".into(), json!(labels));
+            parsed.labels = labels;
+        }
         let parsed_byte_count = parsed_byte_count + body.estimate_parsed_bytes();
         let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
         let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
@@ -159,7 +169,11 @@ async fn submit_and_respond(
     };
     let sources = streams.into_iter().map(create_source).collect::<Result<Vec<_>, ApiError>>()?;
     if is_streamed {
-        return Ok(respond_with_events(state, sources, StreamOptions::from_headers(&headers)));
+        return Ok(respond_with_events(
+            state,
+            sources,
+            StreamOptions::from_headers(&headers, resubmits_failed_streams),
+        ));
     }
     if !responds_early {
         drop(permit);
@@ -200,6 +214,8 @@ async fn submit_and_respond(
 
 pub struct History {
     pub messages: Vec<Value>,
+    /// Of the previous response.
+    pub labels: BTreeMap<String, String>,
     /// The memory of `messages`.
     pub parsed_byte_count: usize,
     /// For tokenizing the whole call.
@@ -216,7 +232,7 @@ pub async fn load_history(
 ) -> Result<History, ApiError> {
     let Some(id) = request.responses_parameters.as_ref().and_then(|parameters| parameters.previous_id) else {
         let permit = state.get_memory().work.acquire_bytes(owner, work_byte_count).await;
-        return Ok(History { messages: Vec::new(), parsed_byte_count: 0, permit });
+        return Ok(History { messages: Vec::new(), labels: BTreeMap::new(), parsed_byte_count: 0, permit });
     };
     let create_error =
         |code, message: &str| ApiError::invalid_body(code, message.into()).with_parameter("previous_response_id");
@@ -236,8 +252,10 @@ pub async fn load_history(
     let read_history = move |services: &Services| {
         let output = Output::from_snapshot(&services.text, snapshot)?;
         let Output { tokens, summary } = &output;
+        let metadata = summary.request.presentation.response_settings.get("metadata");
+        let labels = metadata.and_then(|metadata| BTreeMap::deserialize(metadata).ok()).unwrap_or_default();
         if let Some(messages) = &summary.request.presentation.retained_messages {
-            return Ok([&messages[..], &[create_summary_message(&extract_summary(&output)?)]].concat());
+            return Ok(([&messages[..], &[create_summary_message(&extract_summary(&output)?)]].concat(), labels));
         }
         let history =
             summary.request.presentation.history.as_ref().and_then(|json| serde_json::from_str(json.get()).ok());
@@ -245,7 +263,8 @@ pub async fn load_history(
         let mut reply = render_reply_message(&summary.request, tokens);
         reply[VERBATIM_MEMBER] = true.into();
         messages.push(reply);
-        Ok(messages)
+        Ok((messages, labels))
     };
-    Ok(History { messages: state.run_job(false, read_history).await?, parsed_byte_count, permit })
+    let (messages, labels) = state.run_job(false, read_history).await?;
+    Ok(History { messages, labels, parsed_byte_count, permit })
 }

@@ -94,8 +94,7 @@ async fn tokenizer_endpoints_agree_with_the_prompt_of_a_request() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "OpenAI's stream helper joins the roles")]
-async fn known_issue_each_choice_with_logprobs_has_its_role_once() {
+async fn each_choice_with_logprobs_has_its_role_once() {
     let server = TestServer::start(Setup::new(&["a"])).await;
     let call = server
         .post(CHAT, json!({"n": 3, "logprobs": true, "stream": true}))

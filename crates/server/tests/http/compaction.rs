@@ -192,3 +192,17 @@ async fn retained_messages_keep_their_speakers() {
         assert!(server.get_prompt_text().starts_with("user:Examiner: No.\n\nApplicant: Yes.\n\nSummarize"));
     }
 }
+
+#[tokio::test]
+async fn compaction_without_labels_has_those_of_its_previous_response() {
+    let server = start_server().await;
+    let body = json!({"input": "Hi", "metadata": {"matter": "P-1"}});
+    let mut ids = vec![fetch_json(server.post_exactly(RESPONSES, body), 200).await["id"].take()];
+    for metadata in [json!(null), json!(null), json!({"matter": "P-2"})] {
+        let body = json!({"input": null, "previous_response_id": ids.last(), "metadata": metadata});
+        ids.push(fetch_json(post_compaction(&server, body), 200).await["id"].take());
+    }
+    fetch_json(server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=P-1"), 200).await;
+    let requests = fetch_json(server.get("/v1/requests"), 200).await["data"].take();
+    assert_eq!(Vec::from_iter(requests.as_array().unwrap().iter().map(|request| &request["id"])), [&ids[3]]);
+}

@@ -78,3 +78,52 @@ async fn only_a_retryable_error_aborts_the_body_after_status_200() {
     }
     assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["error"]["code"], "group_unavailable");
 }
+
+/// Returns the last `event_count` events of a stream that is deleted after `pieces`. `is_agent` adds the members of
+/// Claude Code and Codex CLI.
+async fn read_deleted_stream(path: &str, is_agent: bool, pieces: &[&'static str], event_count: usize) -> Vec<Value> {
+    let template = Some("{{ tools }}<tool_call>{{ messages[0].content }}".into());
+    let server = TestServer::start(Setup { template, ..Setup::new(&[pieces, &["a"]].concat()) }).await;
+    server.lock_script().stall_index = Some(pieces.len());
+    let mut body = create_body(path, true);
+    body["tools"] = if path == "/v1/messages" { json!([{"name": "f", "input_schema": {}}]) } else { json!([]) };
+    if is_agent {
+        body["metadata"] = json!({"user_id": json!({"device_id": "1", "session_id": "2"}).to_string()});
+        body["client_metadata"] = json!({"originator": "codex_exec"});
+    }
+    let mut stream = EventStream::open(server.post_exactly(path, body)).await;
+    let mut events = stream.read_events(1).await;
+    while !pieces.is_empty() && events[events.len() - 1]["token_index"] != pieces.len() - 1 {
+        events.extend(stream.read_events(1).await);
+    }
+    fetch_json(server.build_request(Method::DELETE, &format!("/v1/requests/{}", stream.id)), 200).await;
+    events.extend(stream.read_to_end().await);
+    events.split_off(events.len() - event_count)
+}
+
+#[tokio::test]
+async fn deleted_stream_of_claude_code_ends_with_events_after_which_it_sends_no_call() {
+    let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
+    for (is_agent, pieces, expected_types) in [
+        (false, &["a"][..], ["content_block_start", "content_block_delta", "error"]),
+        (true, &[], ["content_block_start", "content_block_stop", "error"]),
+        (true, &["a"], ["content_block_delta", "content_block_stop", "error"]),
+        (true, &[call], ["content_block_stop", "message_delta", "message_stop"]),
+        (true, &[call, "a"], ["content_block_stop", "message_delta", "message_stop"]),
+    ] {
+        let events = read_deleted_stream("/v1/messages", is_agent, pieces, expected_types.len()).await;
+        assert_eq!(Vec::from_iter(events.iter().map(|event| &event["type"])), expected_types, "{pieces:?}");
+        match pieces.contains(&call) {
+            true => assert_eq!(events[1]["delta"]["stop_reason"], "refusal"),
+            false => assert_eq!(events[2]["error"]["code"], "request_deleted"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn deleted_stream_of_codex_has_a_nested_code_that_it_does_not_retry() {
+    for (is_agent, expected_code) in [(false, "request_deleted"), (true, "invalid_prompt")] {
+        let event = read_deleted_stream("/v1/responses", is_agent, &["a"], 1).await.remove(0);
+        assert_eq!([&event["code"], &event["error"]["code"]], ["request_deleted", expected_code]);
+    }
+}

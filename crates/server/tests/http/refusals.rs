@@ -216,3 +216,53 @@ async fn every_documented_operation_exists() {
         }
     }
 }
+
+#[tokio::test]
+async fn close_interrupts_a_call_also_after_bytes_beyond_its_body() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    server.lock_script().stall_index = Some(0);
+    let (body, next_request) = (r#"{"prompt":"Hi"}"#, "GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    for (index, suffix) in ["", "\r\n", next_request].into_iter().enumerate() {
+        let mut socket = TcpStream::connect(server.address).await.unwrap();
+        let head = format!("POST {COMPLETIONS} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+        socket.write_all([&head, body, suffix].concat().as_bytes()).await.unwrap();
+        wait_until(|| server.lock_script().started.len() > index).await;
+        drop(socket);
+        wait_until(|| server.lock_script().cancelled_ids.len() > index).await;
+    }
+}
+
+#[tokio::test]
+async fn pipelined_requests_beyond_the_read_buffer_are_all_answered() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let body = json!({"prompt": "Hi", "padding": "a".repeat(5000)}).to_string();
+    let request =
+        format!("POST {COMPLETIONS} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let mut socket = BufReader::new(TcpStream::connect(server.address).await.unwrap());
+    socket.write_all(request.repeat(20).as_bytes()).await.unwrap();
+    for _ in 0..20 {
+        while !read_status_line(&mut socket).await.contains("HTTP/1.1 200") {}
+    }
+}
+
+#[tokio::test]
+async fn known_parameter_without_an_effect_on_its_endpoint_is_refused() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    for (path, name, value) in [
+        (COMPLETIONS, "enable_thinking", json!(false)),
+        (COMPLETIONS, "thinking", json!({"type": "disabled"})),
+        (COMPLETIONS, "think", json!(true)),
+        (COMPLETIONS, "reasoning", json!({"effort": "low"})),
+        (COMPLETIONS, "reasoning_effort", json!("low")),
+        (COMPLETIONS, "thinking_token_budget", json!(10)),
+        (COMPLETIONS, "chat_template_kwargs", json!({"enable_thinking": false})),
+        (CHAT, "repeat_last_n", json!(64)),
+        (CHAT, "nvext", json!({"ignore_eos": true})),
+    ] {
+        let error = fetch_error(server.post(path, json!({name: value})), 400, "unsupported_parameter").await;
+        assert_eq!(error["param"], name);
+    }
+    let neutral_members =
+        json!({"chat_template_kwargs": {}, "reasoning_budget": -1, "repeat_last_n": -1, "think": null});
+    fetch_json(server.post(COMPLETIONS, neutral_members), 200).await;
+}

@@ -226,16 +226,8 @@ async fn filter_matches_a_user_id_of_any_length() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the session is blocked")]
-async fn known_issue_conversation_continues_after_a_tool_has_returned_an_image() {
+async fn refusal_of_a_thread_makes_the_tool_runner_send_the_conversation() {
     let server = start_calling_server().await;
-    let image = json!({"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": "AA=="}});
-    let messages = json!([
-        {"role": "user", "content": "Read the drawing."},
-        {"role": "assistant", "content": [{"type": "tool_use", "id": "1", "name": "read", "input": {}}]},
-        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", "content": [image]}]},
-        {"role": "user", "content": "Skip the drawing."},
-    ]);
-    let response = server.post(MESSAGES, json!({"messages": messages})).send().await.unwrap();
-    assert_eq!(response.status(), 200, "the session is blocked");
+    let refusal = fetch_json(server.post(MESSAGES, json!({"thread": {"type": "create"}})), 400).await;
+    assert_eq!(refusal["error"]["details"]["error_code"], "thread_unsupported_request");
 }

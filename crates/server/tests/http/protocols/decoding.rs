@@ -141,7 +141,7 @@ async fn only_the_javascript_stream_helper_gets_an_opening_chunk() {
         let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
         let mut events = EventStream::open(request).await.read_to_end().await;
         if has_opening {
-            let delta = json!({"role": "assistant", "content": ""});
+            let delta = json!({"content": ""});
             let expected = json!([{"index": 0, "delta": delta, "logprobs": null, "finish_reason": null}]);
             assert_eq!(events.remove(0)["choices"], expected);
         }

@@ -87,22 +87,51 @@ async fn text_of_every_content_type_reaches_the_prompt() {
 async fn image_becomes_a_note_after_a_reply_and_is_refused_before() {
     let server = start_server().await;
     let (question, reply) = (json!({"role": "user", "content": "Why?"}), json!({"role": "assistant", "content": "A"}));
-    let result = create_tool_result(&json!({"type": "image"}));
-    let result_and_text = json!({"role": "user", "content": [result, {"type": "text", "text": "Go"}]});
-    for (path, message, role, suffix, parameter) in [
-        (CHAT, create_user_message(&json!({"type": "image_url"})), "user", "", "messages[0].content[0]"),
-        (CHAT, json!({"role": "user", "images": ["AAAA"]}), "user", "", "messages[0].content[0]"),
-        (RESPONSES, create_user_message(&json!({"type": "input_image"})), "user", "", "input[0].content[0]"),
-        (MESSAGES, create_user_message(&result), "tool", "", "messages[0].content[0].content[0]"),
-        (MESSAGES, result_and_text, "tool", "user:|Go;", "messages[0].content[0].content[0]"),
+    for (path, message, parameter) in [
+        (CHAT, create_user_message(&json!({"type": "image_url"})), "messages[0].content[0]"),
+        (CHAT, json!({"role": "user", "images": ["AAAA"]}), "messages[0].content[0]"),
+        (RESPONSES, create_user_message(&json!({"type": "input_image"})), "input[0].content[0]"),
     ] {
         fetch_json(server.post_exactly(path, create_body(path, json!([message, reply, question]))), 200).await;
-        assert_eq!(server.get_prompt_text(), format!("{role}:|{IMAGE_NOTE};{suffix}assistant:|A;user:|Why?;"));
+        assert_eq!(server.get_prompt_text(), format!("user:|{IMAGE_NOTE};assistant:|A;user:|Why?;"));
         for messages in [json!([message]), json!([message, question]), json!([message, question, reply, reply])] {
             let refusal = fetch_json(server.post_exactly(path, create_body(path, messages)), 400).await;
             assert_eq!(refusal["error"]["param"], parameter);
         }
     }
+}
+
+#[tokio::test]
+async fn attachment_in_a_tool_result_is_refused_until_the_user_continues() {
+    let server = start_server().await;
+    let (question, reply) = (json!({"role": "user", "content": "Why?"}), json!({"role": "assistant", "content": "A"}));
+    let create_output = |part| json!({"type": "function_call_output", "call_id": "1", "output": [part]});
+    let create_tool_message = |part| json!({"role": "tool", "tool_call_id": "1", "content": [part]});
+    let image_result = create_tool_result(&json!({"type": "image"}));
+    let pdf_result = create_tool_result(&json!({"type": "document", "source": {"type": "base64", "data": "AAAA"}}));
+    let assert_note = async |path, messages, expected_suffix: &str| {
+        let response = server.post_exactly(path, create_body(path, messages)).send().await.unwrap();
+        assert_eq!(response.status(), 200);
+        assert_eq!(response.headers()["x-caldera-omitted-attachments"], "1");
+        assert_eq!(server.get_prompt_text(), format!("tool:|{IMAGE_NOTE};{expected_suffix}"));
+    };
+    for (path, message, parameter) in [
+        (MESSAGES, create_user_message(&image_result), "messages[0].content[0].content[0]"),
+        (MESSAGES, create_user_message(&pdf_result), "messages[0].content[0].content[0]"),
+        (RESPONSES, create_output(json!({"type": "input_image"})), "input[0].output[0]"),
+        (RESPONSES, create_output(json!({"type": "input_file", "file_id": "1"})), "input[0].output[0]"),
+        (CHAT, create_tool_message(json!({"type": "image_url"})), "messages[0].content[0]"),
+    ] {
+        let refusal = fetch_json(server.post_exactly(path, create_body(path, json!([message]))), 400).await;
+        assert_eq!(refusal["error"]["param"], parameter);
+        assert_note(path, json!([message, question]), "user:|Why?;").await;
+        assert_note(path, json!([message, reply, question]), "assistant:|A;user:|Why?;").await;
+    }
+    // Claude Code adds the next text of its user to the refused message.
+    let message = json!({"role": "user", "content": [image_result, {"type": "text", "text": "Go"}]});
+    assert_note(MESSAGES, json!([message]), "user:|Go;").await;
+    let messages = json!([question, create_user_message(&image_result), create_user_message(&pdf_result)]);
+    fetch_json(server.post_exactly(MESSAGES, create_body(MESSAGES, messages)), 400).await;
 }
 
 #[tokio::test]
