@@ -23,14 +23,4 @@ requests have used the 8 MiB and all free pages, or if the file system needs spa
 **Second attempt.** A model that tested this fix found that a clean stop removed the log with its space. On a nearly
 full disk it now stays (`clean_stop_on_a_nearly_full_disk_keeps_the_space_of_the_log`).
 
-**What stays open.** With `max_missing_nodes = 0`, every node must sync a request's tokens and its final state, and a disk
-without a free block cannot. A larger reserve only delays that. Interrupting the running requests before the reserve ends
-would keep reads and deletions working for longer, but a read in a new epoch and a tombstone need space too. That is not
-implemented. The expected failure is `known_issue_group_without_failover_answers_beside_a_disk_that_stays_full`.
-
-## Detailed rules
-
-Space that deleted requests left inside the store counts for up to 128 of those 256 MiB. If another program fills a disk,
-the store uses that space and 16 MiB that it has allocated in advance, and then releases the 8 MiB of `requests.reserve`.
-Generation then pauses until 256 MiB are free, while reads and deletions work. If that reserve runs out too, as under a
-quota, no group forms with that node until you free space.
+**Later.** [An earlier pause](bug-one-disk-stops-group.md) replaced the rules for a quota and a restart.

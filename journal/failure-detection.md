@@ -88,7 +88,8 @@ closed its connections. A panic of a compute, cluster, coordinator or store thre
 - One disk write that takes over 1.4 s looks like a hang, and is called a **stall**. It ends the epoch, and that node
   doubles its timeout, so that slow work completes after a few attempts. From 1.4 s into a stall until it ends, every
   node answers new calls and `/health` with 503. Calls in progress may wait until the write or the epoch ends, and open
-  streams may continue. The timeout is reset after 30 s without a stall. While a group forms it is 20 s.
+  streams may continue. The timeout is reset after 30 s without a stall. While a group forms it is 20 s, and also
+  [if no group can form without that node](bug-slow-disk-ends-epoch.md).
 - A node that is cut off holds calls for up to 1.4 s before it refuses them. It answers none, since that needs every
   member.
 - If a cable carries heartbeats but no data connection, a group [forms without one of its ends](bug-cable-without-data.md),

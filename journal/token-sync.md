@@ -41,10 +41,7 @@ one disk and 4 cores. The builds also differ in other changes.
 **Costs.** On a logging node with syncs of 50 ms, the log and the store take turns, so a call of one token took 305 ms
 instead of 160 ms. A stall of over 1.4 s still ends the epoch, [as before](disk-fault-check.md#a-stalled-disk).
 
-**Open: streams during a stall.** The end of the epoch is also what answers waiting calls with 503, and what lets a reduced group
-form. Where none can form, keeping the epoch would lose nothing, but those calls need another way to fail. Streams would then gain
-about 64 to 256 tokens, since every store must sync a higher release limit.
-`known_issue_store_stall_ends_no_epoch_if_no_group_can_form_without_the_node` records this.
+**Later.** A stall [no longer ends the epoch](bug-slow-disk-ends-epoch.md) at once if no group can form without that node.
 
 **Tests.** `power_loss_and_model_change_keep_delivered_tokens` runs 300 random schedules, and fails if visibility ignores
 the sync. `power_loss_keeps_each_confirmed_run_and_no_deleted_one` tears the real files before each sync, and fails if a

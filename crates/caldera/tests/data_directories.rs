@@ -361,8 +361,7 @@ fn start_site_with_a_full_disk() -> (Site, Pid, Value, String) {
 }
 
 #[test]
-#[should_panic(expected = "the group answers beside a full disk")]
-fn known_issue_group_without_failover_answers_beside_a_disk_that_stays_full() {
+fn group_without_failover_answers_beside_a_disk_that_stays_full() {
     let (site, _, body, path) = start_site_with_a_full_disk();
     for _ in 0..1000 {
         let _ = site.http.post(site.get_url(0, "/v1/completions")).json(&body).timeout(HALT_TIMEOUT).send();
@@ -370,6 +369,43 @@ fn known_issue_group_without_failover_answers_beside_a_disk_that_stays_full() {
             site.send_get(0, &path).unwrap().status() == 200
         });
     }
+    assert_eq!(site.http.delete(site.get_url(0, &path)).send().unwrap().status(), 200);
+    assert!(site.get_status(0).nodes[1].is_disk_nearly_full);
+}
+
+#[test]
+fn generation_pauses_at_a_quota_and_continues_without_a_call_when_it_is_raised() {
+    let (site, pid, _, path) = start_site_with_a_full_disk();
+    let set_limit = |current| prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    set_limit(None);
+    let body = json!({"prompt": [5], "max_tokens": 20_000, "ignore_eos": true});
+    let request = site.http.post(site.get_url(0, "/v1/completions")).header("Prefer", "respond-async");
+    let reply: Value = request.json(&body).send().unwrap().json().unwrap();
+    let running_path = format!("/v1/requests/{}", reply["id"].as_str().unwrap());
+    let get_last_index =
+        || site.send_get(0, &running_path).unwrap().json::<Value>().unwrap()["last_token_index"].as_i64();
+    set_limit(Some(1 << 17));
+    let mut paused_index = None;
+    wait_until(TIMEOUT, "generation pauses", || {
+        paused_index = get_last_index();
+        std::thread::sleep(HALT_TIMEOUT);
+        paused_index.is_some() && paused_index == get_last_index()
+    });
+    assert_eq!(site.http.delete(site.get_url(0, &path)).send().unwrap().status(), 200);
+    set_limit(None);
+    wait_until(TIMEOUT, "generation continues", || get_last_index() > paused_index);
+}
+
+/// A deletion needs every member's disk. See journal/bug-one-disk-stops-group.md.
+#[test]
+#[should_panic(expected = "the group answers reads beside a read-only disk")]
+fn known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write() {
+    let (site, pid, body, path) = start_site_with_a_full_disk();
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    assert_eq!(site.send_completion(0, &body).status(), 503);
+    wait_until(2 * HALT_TIMEOUT, "the group answers reads beside a read-only disk", || {
+        site.send_get(0, &path).unwrap().status() == 200
+    });
 }
 
 #[test]

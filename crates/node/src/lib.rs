@@ -26,7 +26,7 @@ use caldera_cluster::network::{Configurator, Credentials, Membership, StoreClien
 use caldera_cluster::resources::{get_available_disk, lock_directory};
 use caldera_cluster::{check_data_directory, claim_data_directory};
 use caldera_engine::KvDisk;
-use caldera_requests::{RequestOptions, RequestService};
+use caldera_requests::RequestService;
 use caldera_system::panic_guard::exit_on_panic;
 use caldera_text::TextModel;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -170,7 +170,7 @@ impl Node {
 
             let disk_monitor = monitor_disk_space(
                 setup.config.get_data_directory(rank),
-                requests.watch_reusable_byte_count(),
+                requests.watch_disk_space(),
                 Arc::clone(&membership),
             );
             let switcher = SetupSwitcher::new(setup, Arc::clone(&observer), slice_service);
@@ -335,15 +335,14 @@ async fn open_services(
 /// Reports low disk space to the status and to `/health`. The request store makes its own check for each submission.
 async fn monitor_disk_space(
     data_directory: PathBuf,
-    get_reusable_byte_count: impl Fn() -> u64,
+    is_nearly_full: impl Fn(u64) -> bool,
     membership: Arc<Membership>,
 ) {
     const POLL_INTERVAL: Duration = Duration::from_millis(500);
-    let min_free_byte_count = RequestOptions::default().min_free_byte_count;
     loop {
         let directory = data_directory.clone();
         if let Ok(Ok(free_byte_count)) = spawn_blocking(move || get_available_disk(&directory)).await {
-            let is_nearly_full = free_byte_count.saturating_add(get_reusable_byte_count()) < min_free_byte_count;
+            let is_nearly_full = is_nearly_full(free_byte_count);
             membership.get_current().set_disk_nearly_full(is_nearly_full);
             membership.get_store_membership().inspect(|store| store.set_disk_nearly_full(is_nearly_full));
         }

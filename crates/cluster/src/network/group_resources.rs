@@ -14,7 +14,7 @@ impl Membership {
     pub(super) fn update_group_resources(&self, state: &mut State) {
         let Some(requests) = self.local.get_requests() else { return };
         let report = self.get_own_report(state);
-        let is_exhausted = report.is_disk_nearly_full && requests.is_disk_reserve_released();
+        let is_exhausted = requests.is_disk_exhausted();
         if !std::mem::replace(&mut report.is_disk_exhausted, is_exhausted) && is_exhausted {
             tracing::error!("generation pauses until the disk of this node has free space");
         }

@@ -12,6 +12,10 @@ use crate::formation::{Activity, EndCause, Formation, SILENCE_TIMEOUT_NS, Stage,
 /// While a group forms nothing is served, and a KV copy or a store merge is one long unit of work.
 const JOINING_STALL_TIMEOUT_S: u32 = 20;
 
+/// If no group can form without this node, a new epoch would wait for the same disk, and only stop the streams sooner.
+/// After this timeout the stall counts as an outage, so that streams get their grace period and the process can exit.
+const REQUIRED_DISK_STALL_TIMEOUT_S: u32 = 20;
+
 /// Well above the work of the largest call. A shorter stall only makes the group refuse new calls.
 const EPOCH_LOOP_STALL_TIMEOUT_S: u32 = 5;
 
@@ -65,7 +69,9 @@ impl StallWatch {
         };
         let record_disk = |detector: &mut StallDetector, activity: Activity| {
             let is_busy = view.epoch_id.is_some() && activity.is_busy;
-            detector.record_activity(Activity { is_busy, ..activity }, min_timeout_s)
+            let is_required = is_busy && view.formation.check_members_without(view.node).is_err();
+            let disk_timeout_s = if is_required { REQUIRED_DISK_STALL_TIMEOUT_S } else { 0 };
+            detector.record_activity(Activity { is_busy, ..activity }, min_timeout_s.max(disk_timeout_s))
         };
         record_step(&mut self.missing_frame, lost_link.is_some());
         let lost_link = lost_link.filter(|_| self.missing_frame.get_stalled_ns() >= SILENCE_TIMEOUT_NS);

@@ -65,44 +65,50 @@ async fn short_interruption_ends_no_epoch() {
 #[tokio::test]
 async fn work_without_progress_halts_every_node() {
     const STUCK: Activity = Activity { is_busy: true, progress_count: 5 };
-    let cases: [Case; 4] = [
-        (|rank| rank.progress.compute = STUCK, "node-2 (rank 2) saw no progress in a step"),
+    let disk_cases: [Case; 2] = [
         (|rank| rank.progress.store = STUCK, "node-2 (rank 2) saw no progress in a write to its request store"),
         (|rank| rank.progress.space_check = STUCK, "node-2 (rank 2) saw no progress in a check of its free disk space"),
+    ];
+    let step_cases: [Case; 2] = [
+        (|rank| rank.progress.compute = STUCK, "node-2 (rank 2) saw no progress in a step"),
         (|rank| rank.sent_byte_count = 1, "node-1 (rank 1) did not receive a frame that node-2 (rank 2) sent"),
     ];
-    let run_case = async |(inject_fault, expected_reason): Case| {
-        let (config, _directory) = create_config(3);
+    let run_case = async |((inject_fault, expected_reason), has_failover): (Case, bool)| {
+        let (config, _directory) = if has_failover { create_failover_config() } else { create_config(3) };
         let nodes = start_group(&config).await;
         inject_fault(&mut nodes[2].rank.0.lock().unwrap());
         assert_eq!(wait_until_halted(&nodes).await, expected_reason);
     };
-    futures_util::future::join_all(cases.map(run_case)).await;
+    let cases = [disk_cases.map(|case| (case, true)), step_cases.map(|case| (case, false))].concat();
+    futures_util::future::join_all(cases.into_iter().map(run_case)).await;
 }
 
 #[tokio::test]
-async fn stall_under_a_raised_timeout_is_refused_without_a_new_epoch() {
-    let (config, _directory) = create_config(3);
-    let nodes = start_group(&config).await;
-    let set_store_busy = |is_busy| nodes[2].rank.0.lock().unwrap().progress.store.is_busy = is_busy;
-    // Two expired timeouts raise the third to 5.6 s.
-    for ended_count in 1..=2 {
-        set_store_busy(true);
-        wait_until(TIMEOUT, "the epoch ends", || {
-            nodes.iter().all(|node| node.get_status().ended_epoch_count == ended_count)
-        })
-        .await;
-        set_store_busy(false);
+async fn stall_of_a_required_disk_refuses_calls_and_ends_the_epoch_only_after_its_timeout() {
+    const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(20);
+    let cases: [fn(&mut ScriptedRank, bool); 2] = [
+        |rank, is_busy| rank.progress.store.is_busy = is_busy,
+        |rank, is_busy| rank.progress.space_check.is_busy = is_busy,
+    ];
+    let run_case = async |set_activity: fn(&mut ScriptedRank, bool)| {
+        let (config, _directory) = create_config(3);
+        let nodes = start_group(&config).await;
+        let set_busy = |is_busy| set_activity(&mut nodes[2].rank.0.lock().unwrap(), is_busy);
+        set_busy(true);
+        wait_until(HALT_TIMEOUT, "all nodes refuse", || nodes.iter().all(|node| !node.membership.is_serving())).await;
+        assert_eq!(nodes[2].get_status().last_epoch_end, None);
+        // The lease admits resumes, reads, cancellations and deletions.
+        assert!(nodes.iter().all(|node| !node.membership.has_lease(node.get_epoch_id())));
+        assert_eq!(nodes[0].get_problem(), "no progress in a write or a step: node-2 (rank 2)");
+        set_busy(false);
         wait_until_serving(&nodes).await;
-    }
-    set_store_busy(true);
-    wait_until(HALT_TIMEOUT, "all nodes refuse", || nodes.iter().all(|node| !node.membership.is_serving())).await;
-    // The lease admits resumes, reads, cancellations and deletions.
-    assert!(nodes.iter().all(|node| !node.membership.has_lease(node.get_epoch_id())));
-    assert_eq!(nodes[0].get_problem(), "no progress in a write or a step: node-2 (rank 2)");
-    set_store_busy(false);
-    wait_until_serving(&nodes).await;
-    assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 2));
+        assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 0));
+        set_busy(true);
+        wait_until(DISK_STALL_TIMEOUT + TIMEOUT, "the epoch ends", || nodes[0].get_status().ended_epoch_count > 0)
+            .await;
+        assert!(nodes[0].get_status().last_epoch_end.unwrap().reason.starts_with("node-2 (rank 2) saw no progress"));
+    };
+    futures_util::future::join_all(cases.map(run_case)).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use caldera_cluster::formation::StoreState;
 use caldera_cluster::network::{Credentials, DataLink, EpochSession, LocalNode, LocalProgress, Membership, NodeReport};
-use caldera_cluster::{ClusterConfig, ClusterStatus, GroupState, LocalClusterOptions, Settings, write_local_cluster};
+use caldera_cluster::{
+    CableConfig, ClusterConfig, ClusterStatus, GroupState, LocalClusterOptions, Settings, write_local_cluster,
+};
 use caldera_system::{MAX_RANK_COUNT, NodeSet};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
@@ -12,6 +14,14 @@ use tokio::sync::mpsc;
 /// The product's limit for halting.
 pub const HALT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Returns three nodes in a ring, of which a group may lack one.
+pub fn create_failover_config() -> (ClusterConfig, TempDir) {
+    let (mut config, directory) = create_config(3);
+    config.cables.push(CableConfig { a: config.cables[0].a.clone(), b: config.cables[1].b.clone() });
+    config.settings.max_missing_nodes = Some(1);
+    (config, directory)
+}
 
 /// Returns a cluster of `rank_count` nodes in a chain, on ports that no other test uses.
 pub fn create_config(rank_count: usize) -> (ClusterConfig, TempDir) {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use caldera_cluster::CableConfig;
-
 use crate::group::*;
 use crate::proxy::Proxy;
 
@@ -67,10 +65,8 @@ async fn heartbeats_pass_bulk_data_on_a_slow_control_link() {
 }
 
 /// Stalls the stores of each entry of `stalled_ranks` in one epoch, and returns the rank that the last epoch excludes.
-async fn run_store_stalls(max_missing_count: usize, stalled_ranks: impl Iterator<Item = &[usize]>) -> Option<usize> {
-    let (mut config, _directory) = create_config(3);
-    config.cables.push(CableConfig { a: config.cables[0].a.clone(), b: config.cables[1].b.clone() });
-    config.settings.max_missing_nodes = Some(max_missing_count);
+async fn run_store_stalls(stalled_ranks: impl Iterator<Item = &[usize]>) -> Option<usize> {
+    let (config, _directory) = create_failover_config();
     let nodes = start_group(&config).await;
     // Each new epoch ends the scripted write. The first stall of a node doubles its timeout.
     for ranks in stalled_ranks {
@@ -87,24 +83,23 @@ async fn run_store_stalls(max_missing_count: usize, stalled_ranks: impl Iterator
 
 #[tokio::test]
 async fn others_serve_without_the_only_node_whose_store_keeps_stalling() {
-    let run_case = async |(max_missing_count, slow_ranks, expected_rank): (_, &[usize], _)| {
-        let excluded_rank = run_store_stalls(max_missing_count, slow_ranks.chunks(1).chain([slow_ranks])).await;
+    let run_case = async |(slow_ranks, expected_rank): (&[usize], _)| {
+        let excluded_rank = run_store_stalls(slow_ranks.chunks(1).chain([slow_ranks])).await;
         assert_eq!(excluded_rank, expected_rank, "{slow_ranks:?}");
     };
-    futures_util::future::join_all([(1, &[1][..], Some(1)), (0, &[1], None), (1, &[1, 2], None)].map(run_case)).await;
+    futures_util::future::join_all([(&[1][..], Some(1)), (&[1, 2], None)].map(run_case)).await;
 }
 
 /// See journal/bug-calls-wait-without-a-bound.md.
 #[tokio::test]
 async fn no_node_leaves_if_all_stores_stall_at_different_times() {
-    assert_eq!(run_store_stalls(1, [0, 2, 1, 1].chunks(1)).await, None, "a node left although all stores stall");
+    assert_eq!(run_store_stalls([0, 2, 1, 1].chunks(1)).await, None, "a node left although all stores stall");
 }
 
 /// Streams stop with their epoch. See journal/token-sync.md.
 #[tokio::test]
-#[should_panic(expected = "a store stall of 3 s ended the epoch")]
-async fn known_issue_store_stall_ends_no_epoch_if_no_group_can_form_without_the_node() {
-    let (mut config, _directory) = create_config(3);
+async fn store_stall_ends_no_epoch_if_no_group_can_form_without_the_node() {
+    let (mut config, _directory) = create_failover_config();
     config.settings.max_missing_nodes = Some(0);
     let nodes = start_group(&config).await;
     advance_rank(&nodes[2], |rank| rank.progress.store.is_busy = true).await;

@@ -34,6 +34,7 @@ use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contai
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::import::erase_temporary_store;
+use crate::store::space::SpaceState;
 use crate::store::token_log::TokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
@@ -46,6 +47,9 @@ const YIELD_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How often a node checks whether it is in no epoch, and due to look for expired requests.
 const LOCAL_EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often a store that cannot grow checks whether its disk has space again.
+const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 type DirectReplySender = oneshot::Sender<Result<StoreReply, String>>;
 
@@ -70,6 +74,7 @@ struct Shared {
     started_at: Instant,
     store_jobs: mpsc::Sender<Option<StoreJob>>,
     store_counters: Arc<StoreCounters>,
+    space_state: Arc<SpaceState>,
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
     space_check_counters: StoreCounters,
@@ -260,7 +265,7 @@ impl RequestService {
         let (grammars, fingerprint) = (Arc::clone(&settings.grammars), settings.fingerprint);
         let clients = Clients::new(settings.options.grace_period, settings.window_token_count);
         let store_counters = Arc::new(StoreCounters::default());
-        let files = StoreFiles { directory: data_directory.to_owned(), min_free_byte_count, retention };
+        let files = StoreFiles { min_free_byte_count, retention, ..StoreFiles::new(data_directory) };
         erase_temporary_store(data_directory)?;
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
@@ -276,6 +281,7 @@ impl RequestService {
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,
+            space_state: Arc::clone(&files.space_state),
             space_checks,
             token_log: Arc::clone(&worker.token_log),
             token_log_wakeups,
@@ -303,21 +309,25 @@ impl RequestService {
         let weak_shared = Arc::downgrade(&shared);
         std::thread::Builder::new().name("disk-space".into()).spawn(move || {
             let _guard = PanicGuard::new();
-            for address in space_check_receiver {
+            loop {
+                let address = match space_check_receiver.recv_timeout(SPACE_POLL_INTERVAL) {
+                    Ok(address) => Some(address),
+                    Err(mpsc::RecvTimeoutError::Timeout) if files.space_state.is_growth_blocked() => None,
+                    Err(mpsc::RecvTimeoutError::Timeout) => continue,
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                };
                 let Some(shared) = weak_shared.upgrade() else { return };
                 shared.space_check_counters.is_busy.store(true, Ordering::Relaxed);
                 let reusable_byte_count = shared.store_counters.reusable_byte_count.load(Ordering::Relaxed);
-                let result = files.is_nearly_full(reusable_byte_count).map_err(StoreError::from);
-                if matches!(result, Ok(false)) {
-                    shared.store_counters.is_reserve_released.store(false, Ordering::Relaxed);
-                }
-                let result = result.and_then(|is_nearly_full| {
+                let result = files.is_nearly_full(reusable_byte_count).and_then(|is_nearly_full| {
                     let scarce_byte_count = files.find_scarce_space(reusable_byte_count)?;
-                    Ok(vec![(address, StoreReply::Space { is_nearly_full, scarce_byte_count })])
+                    Ok(StoreReply::Space { is_nearly_full, scarce_byte_count })
                 });
                 shared.space_check_counters.progress_count.fetch_add(1, Ordering::Relaxed);
                 shared.space_check_counters.is_busy.store(false, Ordering::Relaxed);
-                shared.handle_store_result(result);
+                if let Some(address) = address {
+                    shared.handle_store_result(result.map(|reply| vec![(address, reply)]).map_err(StoreError::from));
+                }
             }
         })?;
         let weak_shared = Arc::downgrade(&shared);
@@ -336,10 +346,14 @@ impl RequestService {
         Ok(Self { shared, grammars, fingerprint, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
     }
 
-    /// Returns a function that tells how much unused space inside the store's file counts as free disk space.
-    pub fn watch_reusable_byte_count(&self) -> impl Fn() -> u64 + use<> {
-        let counters = Arc::clone(&self.shared.store_counters);
-        move || counters.reusable_byte_count.load(Ordering::Relaxed)
+    /// Returns a function that takes the free bytes of the disk, and tells whether the store refuses new requests.
+    pub fn watch_disk_space(&self) -> impl Fn(u64) -> bool + use<> {
+        let (counters, space_state) = (Arc::clone(&self.shared.store_counters), Arc::clone(&self.shared.space_state));
+        let min_free_byte_count = self.shared.lock_node().node.get_settings().options.min_free_byte_count;
+        move |free_byte_count| {
+            let reusable_byte_count = counters.reusable_byte_count.load(Ordering::Relaxed);
+            space_state.is_growth_blocked() || free_byte_count.saturating_add(reusable_byte_count) < min_free_byte_count
+        }
     }
 
     /// Returns whether this node must refuse a peer for which `is_unmerged_legacy_store` holds.
@@ -402,8 +416,9 @@ impl RequestService {
         }
     }
 
-    pub fn is_disk_reserve_released(&self) -> bool {
-        self.shared.store_counters.is_reserve_released.load(Ordering::Relaxed)
+    /// See `GroupResources::is_disk_exhausted`.
+    pub fn is_disk_exhausted(&self) -> bool {
+        self.shared.space_state.is_exhausted()
     }
 
     /// Records that a group has served without this node for a further `duration`, in which no relay worked. A stream whose

@@ -4,17 +4,19 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Once;
+use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_system::{is_unreadable_block, overwrite_blocks};
+use caldera_system::is_unreadable_block;
 
 use super::StoreError;
+use super::overwrite::erase_file;
+use super::progress::sync_with_progress;
+use super::space::{RESERVE_NAME, SpaceState};
 use crate::options::RequestOptions;
 
 const FILE_PREFIX: &str = "requests.";
 const DATABASE_NAME: &str = "requests.sqlite3";
-const RESERVE_NAME: &str = "requests.reserve";
 const CORRUPT_PREFIX: &str = "requests.corrupt-";
 /// A store of an older format, or one that an image replaces.
 const REPLACED_PREFIX: &str = "requests.replaced-";
@@ -34,20 +36,14 @@ const ERASURE_MARKER_EXTENSION: &str = "erase";
 /// The unit in which a read fails.
 pub(super) const BLOCK_BYTE_COUNT: u64 = 4096;
 
-/// Released when another program fills the disk, so that running requests can still finish.
-const RESERVE_BYTE_COUNT: u64 = 8 << 20;
-
-/// Allocated in advance for the WAL, and after the end of the database. Unlike the reserve, no other program can take it.
-pub(super) const PREALLOCATED_BYTE_COUNT: u64 = 8 << 20;
-
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         if is_out_of_space(&error) { Self::DiskFull } else { Self::Io(error.to_string()) }
     }
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+pub(super) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
 }
 
 pub(super) fn convert_read_error(error: io::Error) -> StoreError {
@@ -98,6 +94,7 @@ pub(crate) struct StoreFiles {
     pub min_free_byte_count: u64,
     /// `RequestOptions::retention`, by which format 3 backdated requests.
     pub retention: Duration,
+    pub space_state: Arc<SpaceState>,
 }
 
 pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
@@ -135,20 +132,14 @@ pub(super) fn get_file_ids(database_path: &Path) -> io::Result<[Option<(u64, u64
     Ok([get_file_id(database_path)?, get_file_id(&get_wal_path(database_path))?])
 }
 
-/// Leaves the file's size unchanged. Returns whether the blocks are allocated, which not every file system supports.
-#[cfg(target_os = "linux")]
-pub(super) fn preallocate_space(file: &File, offset: u64) -> bool {
-    rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, offset, PREALLOCATED_BYTE_COUNT).is_ok()
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(super) fn preallocate_space(_file: &File, _offset: u64) -> bool {
-    false
-}
-
 impl StoreFiles {
     pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.to_owned(), min_free_byte_count: 0, retention: RequestOptions::default().retention }
+        Self {
+            directory: directory.to_owned(),
+            min_free_byte_count: 0,
+            retention: RequestOptions::default().retention,
+            space_state: Arc::default(),
+        }
     }
 
     pub fn get_database_path(&self) -> PathBuf {
@@ -172,59 +163,19 @@ impl StoreFiles {
         self.sync_directory()?;
         // The data directory may be new too. A parent that cannot be read was not written by this user.
         if let Ok(parent) = File::open(self.directory.join("..")) {
-            let _ = parent.sync_all();
+            let _ = sync_with_progress(&parent);
         }
         Ok(path)
     }
 
-    pub fn get_free_byte_count(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(&self.directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
-    }
-
-    /// Also allocates the reserve if it is incomplete. `statvfs` ignores user and group quotas, so a disk also counts
-    /// as nearly full from the release of the reserve until twice its size can be allocated.
-    pub fn is_nearly_full(&self, reusable_byte_count: u64) -> io::Result<bool> {
-        if self.get_free_byte_count()?.saturating_add(reusable_byte_count) < self.min_free_byte_count {
-            return Ok(true);
-        }
-        match self.allocate_reserve() {
-            Err(error) if is_out_of_space(&error) => {
-                self.release_reserve();
-                return Ok(true);
-            }
-            Err(error) => {
-                // Each submission repeats the attempt.
-                static WARNING: Once = Once::new();
-                WARNING.call_once(|| tracing::warn!(%error, "cannot allocate the disk reserve of the request store"));
-            }
-            Ok(()) => {}
-        }
-        Ok(false)
-    }
-
-    fn allocate_reserve(&self) -> io::Result<()> {
-        let path = self.directory.join(RESERVE_NAME);
-        // An interrupted allocation leaves another size, and a copy of the directory can leave a sparse file.
-        let is_complete = |metadata: fs::Metadata| {
-            metadata.len() == RESERVE_BYTE_COUNT && 512 * metadata.blocks() >= RESERVE_BYTE_COUNT
-        };
-        if path.metadata().is_ok_and(is_complete) {
-            return Ok(());
-        }
-        let file = open_private_file(&path)?;
-        rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 2 * RESERVE_BYTE_COUNT)?;
-        file.set_len(RESERVE_BYTE_COUNT)
-    }
-
     /// SQLite holds no POSIX lock on the WAL, so closing this descriptor releases none.
     pub fn sync_wal(database_path: &Path) -> io::Result<()> {
-        File::open(get_wal_path(database_path))?.sync_all()
+        sync_with_progress(&File::open(get_wal_path(database_path))?)
     }
 
-    /// Returns whether there was a reserve.
-    pub fn release_reserve(&self) -> bool {
-        fs::remove_file(self.directory.join(RESERVE_NAME)).is_ok()
+    pub fn create_quarantine_path(&self, is_corrupt: bool) -> PathBuf {
+        let prefix = if is_corrupt { CORRUPT_PREFIX } else { REPLACED_PREFIX };
+        self.directory.join(format!("{prefix}{:016x}", rand::random::<u64>()))
     }
 
     /// Renames the database and its WAL, and returns the new path. No connection may be open.
@@ -232,9 +183,7 @@ impl StoreFiles {
     /// SQLite deletes a WAL beside an empty database, so the WAL moves first. After a crash between the renames,
     /// `complete_quarantine` does the second.
     pub fn quarantine_database(&self, is_corrupt: bool) -> io::Result<PathBuf> {
-        let source = self.get_database_path();
-        let prefix = if is_corrupt { CORRUPT_PREFIX } else { REPLACED_PREFIX };
-        let target = self.directory.join(format!("{prefix}{:016x}", rand::random::<u64>()));
+        let (source, target) = (self.get_database_path(), self.create_quarantine_path(is_corrupt));
         if get_wal_path(&source).try_exists()? {
             fs::rename(get_wal_path(&source), get_wal_path(&target))?;
             self.sync_directory()?;
@@ -260,6 +209,7 @@ impl StoreFiles {
         Ok(())
     }
 
+    /// Returns the largest first, since the file of a torn commit only extends the records of another.
     pub fn list_quarantined_databases(&self) -> io::Result<Vec<PathBuf>> {
         let mut paths = self.list_files(&[CORRUPT_PREFIX, REPLACED_PREFIX])?;
         paths.retain(|path| {
@@ -267,6 +217,7 @@ impl StoreFiles {
                 .iter()
                 .any(|suffix| path.to_string_lossy().ends_with(suffix))
         });
+        paths.sort_by_cached_key(|path| std::cmp::Reverse(path.metadata().map_or(0, |metadata| metadata.len())));
         Ok(paths)
     }
 
@@ -371,20 +322,8 @@ impl StoreFiles {
     }
 
     fn erase_files(&self, prefix: &str, record_progress: &dyn Fn()) -> io::Result<()> {
-        const CHUNK_BYTE_COUNT: u64 = 64 << 10;
-        const SYNC_BYTE_COUNT: u64 = 16 << 20;
         for path in self.list_files(&[prefix])? {
-            let file = open_private_file(&path)?;
-            let byte_count = file.metadata()?.len();
-            for offset in (0..byte_count).step_by(CHUNK_BYTE_COUNT as usize) {
-                let end = byte_count.min(offset + CHUNK_BYTE_COUNT);
-                overwrite_blocks(&file, vec![0; (end - offset) as usize], offset)?;
-                if end == byte_count || end.is_multiple_of(SYNC_BYTE_COUNT) {
-                    file.sync_data()?;
-                    record_progress();
-                }
-            }
-            fs::remove_file(path)?;
+            erase_file(&path, record_progress)?;
             self.sync_directory()?;
         }
         Ok(())
@@ -402,6 +341,6 @@ impl StoreFiles {
     }
 
     pub(super) fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        sync_with_progress(&File::open(&self.directory)?)
     }
 }

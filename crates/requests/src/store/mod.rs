@@ -15,16 +15,19 @@ mod lookup;
 mod markers;
 #[cfg(test)]
 pub(crate) mod memory;
+mod overwrite;
 mod packed;
+mod progress;
 mod quarantine;
 mod row;
 mod salvage;
-mod space;
+pub(crate) mod space;
 pub(crate) mod sqlite;
 mod stored;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod token_log;
+mod torn_commit;
 mod upgrade;
 mod verification;
 mod vfs;
@@ -75,6 +78,8 @@ pub enum StoreError {
     /// SQLite does not report the cause, unless it is a full disk.
     #[error("cannot write to the request store: a disk quota is exceeded, or the device has failed")]
     WriteFailed,
+    #[error("cannot sync the request store: a disk quota is exceeded, or the device has failed")]
+    SyncFailed,
     /// A fault of the program. All nodes execute the same statements, so it must not quarantine a store.
     #[error("an SQL statement of the request store failed: {0}")]
     Sql(String),

@@ -38,6 +38,9 @@ pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// duration, which bounds its share of the store thread.
 const SALVAGE_BACKOFF_FACTOR: u32 = 20;
 
+/// A failing write can block the store thread for seconds.
+const ERASURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
 /// A crash sets the age of a file back by at most this time.
 const AGE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -115,6 +118,8 @@ struct QuarantinedFile {
     needs_salvage: bool,
     /// The keys of `SalvageReport::part_locations` for which the store may have a tombstone.
     unchecked_ids: BTreeSet<RequestId>,
+    /// When `erase_tombstone_text` last met an unwritable block.
+    erasure_failed_at: Option<Instant>,
 }
 
 impl QuarantinedFile {
@@ -132,6 +137,7 @@ impl QuarantinedFile {
             has_timed_out: false,
             needs_salvage: false,
             unchecked_ids: BTreeSet::new(),
+            erasure_failed_at: None,
         };
         file.salvage_records(store, record_progress)?;
         // A read error may have begun at the end of the salvage.
@@ -196,6 +202,9 @@ impl QuarantinedFile {
         store: &mut Store<SqliteDatabase>,
         record_progress: &dyn Fn(),
     ) -> StoreResult<()> {
+        if self.erasure_failed_at.take_if(|failed_at| failed_at.elapsed() >= ERASURE_RETRY_INTERVAL).is_some() {
+            self.schedule_full_check();
+        }
         let (mut erased_ids, mut delayed_ids) = (Vec::new(), BTreeSet::new());
         for &id in &self.unchecked_ids {
             match store.database.read_row(id)?.map(|row| row.summary.state) {
@@ -205,13 +214,17 @@ impl QuarantinedFile {
             }
         }
         if !erased_ids.is_empty() {
-            erase_frames(
-                &self.path,
-                erased_ids.iter().flat_map(|id| &self.report.part_locations[id]),
-                record_progress,
-            )?;
+            let locations = erased_ids.iter().flat_map(|id| &self.report.part_locations[id]);
+            match erase_frames(&self.path, locations, record_progress) {
+                Ok(()) => erased_ids.iter().for_each(|id| drop(self.report.part_locations.remove(id))),
+                // No deletion depends on this, since each erases the whole file.
+                Err(error) if is_unreadable_block(&error) => {
+                    tracing::error!(%error, file = %self.path.display(), "cannot overwrite a block of a quarantined file");
+                    self.erasure_failed_at = Some(Instant::now());
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
-        erased_ids.iter().for_each(|id| drop(self.report.part_locations.remove(id)));
         self.unchecked_ids = delayed_ids;
         Ok(())
     }

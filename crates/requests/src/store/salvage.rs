@@ -108,6 +108,16 @@ impl Salvage<'_> {
         // A join adds a cancellation without raising the version.
         let is_cancelled = rows.iter().any(|row| row.summary.state.is_cancelled());
         rows.retain(|row| content.suffices_for_row(row));
+        // The file of a torn commit may lack the preceding state, which must still take a cancellation.
+        if let Some(latest_order) = latest_state.as_ref().map(get_write_order)
+            && rows.iter().all(|row| get_write_order(&row.summary.state) < latest_order)
+            && let Some(row) = self.store.database.read_row(id)?.filter(|row| !row.summary.state.is_erased())
+            && get_write_order(&row.summary.state) <= latest_order
+            && content.suffices_for_row(&row)
+        {
+            // Its end time is on another clock than `clock_ms`.
+            rows.push(Row { ended_at_ms: None, ..row });
+        }
         let joined = Summary::join_all(rows.iter().map(|row| &row.summary)).zip(find_latest_row(&rows));
         let Some(mut row) = joined.map(|(summary, latest_row)| Row { summary, ..latest_row.clone() }) else {
             if self.store.database.read_row(id)?.is_none() {
@@ -116,7 +126,7 @@ impl Salvage<'_> {
             }
             return Ok(());
         };
-        let state = &mut row.summary.state;
+        let (state, mut final_limit) = (&mut row.summary.state, None);
         if let Some(lost_state) =
             latest_state.filter(|latest| !state.is_erased() && get_write_order(latest) > get_write_order(state))
         {
@@ -124,6 +134,7 @@ impl Salvage<'_> {
             // The request generates only its lost tokens again.
             if lost_state.is_cancelled() {
                 (state.is_cancelling, state.release_limit) = (true, lost_state.release_limit);
+                final_limit = Some(lost_state.release_limit);
             }
         }
         state.is_cancelling |= is_cancelled && !state.is_cancelled() && !state.is_erased();
@@ -134,6 +145,15 @@ impl Salvage<'_> {
         let (body, tokens) = (body.take(), std::mem::take(tokens));
         let record = Update { age_ms, body, tokens, ..Update::from_state(id, row.summary.state) };
         self.store.apply_update(&record)?;
+        // A join with the same write may keep the earlier limit.
+        if let Some(final_limit) = final_limit
+            && let Some(previous) = self.store.database.read_row(id)?
+            && previous.summary.state.is_same_write(&record.state)
+        {
+            let mut row = previous.clone();
+            row.summary.state.release_limit = final_limit;
+            self.store.save_row(Some(&previous), &row)?;
+        }
         self.record_count += 1;
         self.uncommitted_byte_count +=
             RECORD_OVERHEAD_BYTE_COUNT + postcard::serialized_size(&record).unwrap_or(COMMIT_BYTE_COUNT);
@@ -292,6 +312,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         salvage.add_metadata(metadata)?;
     }
     let (mut unconfirmed_ids, mut rowless_ids) = (Vec::new(), Vec::new());
+    let (mut new_ids, store_checksum) = (Vec::new(), salvage.store.metadata.id_checksum);
     for (id, mut frames) in record_frames {
         frames.sort_by(|left, right| left.key.cmp(&right.key));
         // The log repeats the parts of a page that was written again.
@@ -299,6 +320,13 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         let has_text = frames.iter().any(|frame| frame.kind.is_part());
         let (mut rows, mut content, mut assembler) =
             (Vec::new(), SalvagedContent::default(), ValueAssembler::default());
+        // The file of a torn commit has only the later states and tokens of a record.
+        let database = &mut salvage.store.database;
+        match database.read_row(id)? {
+            None => new_ids.push(id),
+            Some(row) if row.summary.state.is_erased() => {}
+            Some(_) => (content.body, content.tokens) = (Some(database.read_body(id)?), database.read_tokens(id)?),
+        }
         for FoundFrame { kind, key, payload } in frames {
             let payload = match payload {
                 Payload::InMemory(bytes) => bytes,
@@ -340,7 +368,12 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             has_text && salvage.store.database.read_row(id)?.is_some_and(|row| row.summary.state.is_deletion());
     }
     // A power loss tears the first write of a submission, whose parts and provisional row may each be missing.
-    let is_commit_without = |ids: &[RequestId]| saved_checksums.contains(&id_checksum.wrapping_sub(sum_id_hashes(ids)));
+    let joined_checksum = store_checksum.wrapping_add(sum_id_hashes(&new_ids));
+    let is_commit_without = |ids: &[RequestId]| {
+        let new_id_sum = sum_id_hashes(ids.iter().filter(|id| new_ids.binary_search(id).is_ok()));
+        let checksums = [id_checksum.wrapping_sub(sum_id_hashes(ids)), joined_checksum.wrapping_sub(new_id_sum)];
+        checksums.iter().any(|checksum| saved_checksums.contains(checksum))
+    };
     let are_uncommitted = is_commit_without(&unconfirmed_ids) || is_commit_without(&rowless_ids);
     salvage.report.lost_ids.retain(|id| match rowless_ids.binary_search(id) {
         Ok(_) => !are_uncommitted,
@@ -383,16 +416,17 @@ pub fn is_any_block_readable(path: &Path, blocks: &[BlockLocation]) -> bool {
     })
 }
 
-/// Takes values of `SalvageReport::part_locations`, and syncs the files.
+/// Takes values of `SalvageReport::part_locations`, and syncs the files. An error in one frame does not keep the others.
 pub fn erase_frames<'a>(
     path: &Path,
     locations: impl Iterator<Item = &'a (usize, Range<u64>)>,
     record_progress: &dyn Fn(),
 ) -> io::Result<()> {
     let files = open_files(path)?;
+    let mut result = Ok(());
     for (file, range) in locations.filter_map(|(file_index, range)| Some((files.get(*file_index)?, range))) {
-        file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start)?;
+        result = result.and(file.write_all_at(&vec![0; (range.end - range.start) as usize], range.start));
         record_progress();
     }
-    files.iter().try_for_each(|file| file.sync_data())
+    files.iter().map(|file| file.sync_data()).fold(result, Result::and)
 }

@@ -1,20 +1,168 @@
-//! Finds out when the owners of saved requests must keep to their shares of the disk.
+//! The disk space of a store: what it allocates in advance, and what stops when that cannot be renewed.
+//!
+//! | Condition | Effect |
+//! |---|---|
+//! | Less than `StoreFiles::min_free_byte_count` is free, or an allocation fails | New requests are refused |
+//! | Also, the store has less than `MIN_UNUSED_BYTE_COUNT` of its own blocks left, or a write fails | Generation pauses |
+//!
+//! Reads and deletions then have the remaining blocks, which no other program can take, and the reserve.
 
+use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::files::StoreFiles;
+use rustix::fs::FallocateFlags;
+
+use super::files::{BLOCK_BYTE_COUNT, StoreFiles, is_out_of_space, open_private_file};
+use super::progress::sync_with_progress;
+
+pub(super) const RESERVE_NAME: &str = "requests.reserve";
+
+/// Exists during `StoreFiles::verify_rebuild_space`, or after a crash in it.
+const PROBE_NAME: &str = "requests.probe";
+
+/// Released when a write fails.
+const RESERVE_BYTE_COUNT: u64 = 8 << 20;
+
+/// Allocated in advance for the WAL, and after the end of the database. Unlike the reserve, no other program can take it.
+pub(super) const PREALLOCATED_BYTE_COUNT: u64 = 8 << 20;
+
+/// The space in which the reserve and both preallocations fit with a margin. With less, one might take what another needs.
+const MIN_GROWTH_BYTE_COUNT: u64 = 4 * PREALLOCATED_BYTE_COUNT;
+
+const MIN_UNUSED_BYTE_COUNT: u64 = PREALLOCATED_BYTE_COUNT / 2;
 
 /// Exceeds what one call saves.
 const MAX_CALL_BYTE_COUNT: u64 = 64 << 20;
 
+/// Each process derives it from the files when it opens the store. Only `StoreFiles::is_nearly_full` clears it.
+#[derive(Default)]
+pub(crate) struct SpaceState {
+    is_growth_blocked: AtomicBool,
+    is_exhausted: AtomicBool,
+}
+
+impl SpaceState {
+    /// Returns whether an allocation or a write has failed. `statvfs` ignores user and group quotas, so it may show space.
+    pub fn is_growth_blocked(&self) -> bool {
+        self.is_growth_blocked.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether generation must pause.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_growth_blocked() && self.is_exhausted.load(Ordering::Relaxed)
+    }
+
+    /// `unused_byte_count` is what the store can still write without an allocation.
+    pub(super) fn record_blocked_growth(&self, unused_byte_count: u64) {
+        self.is_exhausted.fetch_or(unused_byte_count < MIN_UNUSED_BYTE_COUNT, Ordering::Relaxed);
+        self.is_growth_blocked.store(true, Ordering::Relaxed);
+    }
+}
+
+pub(super) fn get_allocated_byte_count(metadata: &Metadata) -> u64 {
+    512 * metadata.blocks()
+}
+
+fn allocate_blocks(file: &File, flags: FallocateFlags, offset: u64, byte_count: u64) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::write_faults::check_quota()?;
+    Ok(rustix::fs::fallocate(file, flags, offset, byte_count)?)
+}
+
+/// Leaves the file's size unchanged.
+#[cfg(target_os = "linux")]
+pub(super) fn preallocate_space(file: &File, offset: u64) -> io::Result<()> {
+    allocate_blocks(file, FallocateFlags::KEEP_SIZE, offset, PREALLOCATED_BYTE_COUNT)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn preallocate_space(_file: &File, _offset: u64) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 impl StoreFiles {
+    pub fn get_free_byte_count(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    pub(super) fn require_preallocation_space(&self) -> io::Result<()> {
+        if self.get_free_byte_count()? < MIN_GROWTH_BYTE_COUNT {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Also allocates the reserve if it is incomplete. After `SpaceState::is_growth_blocked`, a disk counts as nearly full
+    /// until `MIN_GROWTH_BYTE_COUNT` can be allocated.
+    pub fn is_nearly_full(&self, reusable_byte_count: u64) -> io::Result<bool> {
+        if self.get_free_byte_count()?.saturating_add(reusable_byte_count) < self.min_free_byte_count {
+            return Ok(true);
+        }
+        // An interrupted allocation leaves another size, and a copy of the directory can leave a sparse file.
+        let has_reserve = self.directory.join(RESERVE_NAME).metadata().is_ok_and(|metadata| {
+            metadata.len() == RESERVE_BYTE_COUNT && get_allocated_byte_count(&metadata) >= RESERVE_BYTE_COUNT
+        });
+        if has_reserve && !self.space_state.is_growth_blocked() {
+            return Ok(false);
+        }
+        match self.allocate_reserve() {
+            Err(error) if is_out_of_space(&error) => {
+                if !has_reserve {
+                    self.release_reserve();
+                }
+                self.space_state.is_growth_blocked.store(true, Ordering::Relaxed);
+                return Ok(true);
+            }
+            Err(error) => {
+                // Each submission repeats the attempt.
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| tracing::warn!(%error, "cannot allocate the disk reserve of the request store"));
+            }
+            Ok(()) => {}
+        }
+        self.space_state.is_growth_blocked.store(false, Ordering::Relaxed);
+        self.space_state.is_exhausted.store(false, Ordering::Relaxed);
+        Ok(false)
+    }
+
+    /// Fails unless `MIN_GROWTH_BYTE_COUNT` can be allocated.
+    fn allocate_reserve(&self) -> io::Result<()> {
+        let file = open_private_file(&self.directory.join(RESERVE_NAME))?;
+        let result = allocate_blocks(&file, FallocateFlags::empty(), 0, MIN_GROWTH_BYTE_COUNT);
+        // A failed allocation can keep a part of its blocks.
+        file.set_len(file.metadata()?.len().min(RESERVE_BYTE_COUNT))?;
+        result
+    }
+
+    /// Fails unless the disk syncs a new file, and can allocate a copy of the store and a few of the largest writes.
+    pub(super) fn verify_rebuild_space(&self) -> io::Result<()> {
+        let byte_count = self.get_database_path().metadata()?.len() + 4 * MAX_CALL_BYTE_COUNT;
+        let path = self.directory.join(PROBE_NAME);
+        let file = open_private_file(&path)?;
+        let result = allocate_blocks(&file, FallocateFlags::empty(), 0, byte_count)
+            .and_then(|()| file.write_all_at(&[0; BLOCK_BYTE_COUNT as usize], 0))
+            .and_then(|()| sync_with_progress(&file));
+        fs::remove_file(path).and(result)
+    }
+
+    pub fn release_reserve(&self) {
+        for name in [RESERVE_NAME, PROBE_NAME] {
+            let _ = fs::remove_file(self.directory.join(name));
+        }
+    }
+
     /// Returns the space that new requests may still use, unless that exceeds the store and one further call together.
     /// No owner can then have exceeded its share.
     pub fn find_scarce_space(&self, reusable_byte_count: u64) -> io::Result<Option<u64>> {
         let free_byte_count = self.get_free_byte_count()?.saturating_add(reusable_byte_count);
         let usable_byte_count = free_byte_count.saturating_sub(self.min_free_byte_count);
         // A damaged database is absent while it is replaced.
-        let store_byte_count = std::fs::metadata(self.get_database_path()).map_or(0, |metadata| metadata.len());
+        let store_byte_count = fs::metadata(self.get_database_path()).map_or(0, |metadata| metadata.len());
         Ok((usable_byte_count < store_byte_count + MAX_CALL_BYTE_COUNT).then_some(usable_byte_count))
     }
 }

@@ -25,14 +25,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
-use super::files::{
-    PREALLOCATED_BYTE_COUNT, StoreFiles, convert_read_error, get_file_ids, get_wal_path, preallocate_space,
-};
+use super::files::{StoreFiles, convert_read_error, get_file_ids, get_wal_path};
 use super::frame::{
     BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, PartKey, ValueAssembler, find_marker, get_key_bounds,
     split_value,
 };
 use super::lookup::LookupKey;
+use super::progress::sync_with_progress;
+use super::space::{PREALLOCATED_BYTE_COUNT, get_allocated_byte_count, preallocate_space};
 use super::stored::{
     decode_body, decode_metadata, decode_row, decode_tokens, encode_body, encode_metadata, encode_row, encode_tokens,
 };
@@ -88,6 +88,7 @@ impl From<rusqlite::Error> for StoreError {
             SqliteFailure(error, _) | SqlInputError { error, .. } => match error.code {
                 ErrorCode::DiskFull => Self::DiskFull,
                 _ if error.extended_code.get() == ffi::SQLITE_IOERR_WRITE => Self::WriteFailed,
+                _ if error.extended_code.get() == ffi::SQLITE_IOERR_FSYNC => Self::SyncFailed,
                 _ if error.extended_code.get() == ffi::SQLITE_IOERR_CORRUPTFS => Self::Corrupt(error.to_string()),
                 ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase => Self::Corrupt(error.to_string()),
                 ErrorCode::Unknown | ErrorCode::ConstraintViolation | ErrorCode::ReadOnly => {
@@ -318,24 +319,37 @@ impl SqliteDatabase {
         Ok(())
     }
 
-    /// Lets deletions and running requests continue when another program fills the disk. On a nearly full disk, the
-    /// space might be what the other file needs.
+    /// Lets deletions and running requests continue when another program fills the disk. Updates `SpaceState` if the files
+    /// cannot grow.
     pub fn preallocate_space(&mut self) -> StoreResult<()> {
         let offset = self.file.metadata()?.len();
-        let has_space = |free_byte_count| free_byte_count >= 4 * PREALLOCATED_BYTE_COUNT;
-        if self.preallocated_offset.get() != Some(offset) && self.files.get_free_byte_count().is_ok_and(has_space) {
-            let wal_file = File::options().write(true).open(get_wal_path(&self.path))?;
-            let is_allocated = preallocate_space(&wal_file, 0) && preallocate_space(&self.file, offset);
-            self.preallocated_offset.set(is_allocated.then_some(offset));
+        if self.preallocated_offset.get() == Some(offset) {
+            return Ok(());
+        }
+        let wal_file = File::options().write(true).open(get_wal_path(&self.path))?;
+        let result = (self.files.require_preallocation_space())
+            .and_then(|()| preallocate_space(&wal_file, 0))
+            .and_then(|()| preallocate_space(&self.file, offset));
+        self.preallocated_offset.set(result.is_ok().then_some(offset));
+        // Not every file system supports it.
+        if let Err(StoreError::DiskFull) = result.map_err(StoreError::from) {
+            let used_byte_count = self.get_file_byte_count()?.saturating_sub(self.get_free_page_byte_count()?);
+            let unused_byte_count = get_allocated_byte_count(&self.file.metadata()?).saturating_sub(used_byte_count);
+            let wal_byte_count = get_allocated_byte_count(&wal_file.metadata()?);
+            self.files.space_state.record_blocked_growth(unused_byte_count.min(wal_byte_count));
         }
         Ok(())
     }
 
-    /// Returns how much of the free pages counts as free disk space. The rest of the minimum is left for the WAL.
-    pub fn get_reusable_byte_count(&self) -> StoreResult<u64> {
+    fn get_free_page_byte_count(&self) -> StoreResult<u64> {
         let page_count: u32 =
             self.connection.prepare_cached("PRAGMA freelist_count")?.query_row([], |row| row.get(0))?;
-        Ok((u64::from(page_count) * PAGE_BYTE_COUNT as u64).min(self.files.min_free_byte_count / 2))
+        Ok(u64::from(page_count) * PAGE_BYTE_COUNT as u64)
+    }
+
+    /// Returns how much of the free pages counts as free disk space. The rest of the minimum is left for the WAL.
+    pub fn get_reusable_byte_count(&self) -> StoreResult<u64> {
+        Ok(self.get_free_page_byte_count()?.min(self.files.min_free_byte_count / 2))
     }
 
     /// Moves the write-ahead log into the database file, and removes or overwrites it. No transaction may be open.
@@ -352,7 +366,8 @@ impl SqliteDatabase {
 
     /// On a nearly full disk, another program could take each block that the WAL releases.
     fn keeps_wal_space(&self) -> bool {
-        self.files.get_free_byte_count().is_ok_and(|count| count < self.files.min_free_byte_count)
+        self.files.space_state.is_growth_blocked()
+            || self.files.get_free_byte_count().is_ok_and(|count| count < self.files.min_free_byte_count)
     }
 
     fn record_progress(&self) {
@@ -443,7 +458,7 @@ impl SqliteDatabase {
     pub fn enable_wal(&mut self) -> StoreResult<()> {
         self.connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")?;
         self.has_wal = true;
-        Ok(self.file.sync_all()?)
+        Ok(sync_with_progress(&self.file)?)
     }
 
     /// With an exclusive lock no reader can block the checkpoint. On a nearly full disk, the WAL is overwritten instead.

@@ -11,10 +11,12 @@ use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use caldera_system::is_unreadable_block;
 use serde::{Deserialize, Serialize};
 
 use self::segment::{MIN_SEGMENT_BYTE_COUNT, Segment, encode_frame, sync_file};
 use super::files::StoreFiles;
+use super::progress::record_thread_progress;
 use super::quarantine::RETRY_INTERVAL;
 use super::worker::ReplyAddress;
 use super::{Database, Store, StoreReply, StoreResult};
@@ -81,6 +83,8 @@ struct Segments {
 /// One thread appends, while the store's thread erases what it has saved.
 pub(crate) struct TokenLog {
     files: StoreFiles,
+    /// Held while a thread waits for `segments`, so that the other cannot acquire that twice in a row.
+    segment_waiter: Mutex<()>,
     /// Acquired before `unsaved`.
     segments: Mutex<Segments>,
     /// It is never held during I/O.
@@ -95,6 +99,7 @@ impl TokenLog {
         let runs = active.read_runs()?.into_iter().chain(spare.read_runs()?).map(|run| (0, run)).collect();
         Ok(Self {
             files,
+            segment_waiter: Mutex::default(),
             segments: Mutex::new(Segments { active, spare, has_unsynced_erasure: false, is_failing: false }),
             unsaved: Mutex::new(UnsavedRuns {
                 runs,
@@ -124,7 +129,10 @@ impl TokenLog {
     }
 
     fn lock_segments(&self) -> MutexGuard<'_, Segments> {
-        self.segments.lock().unwrap_or_else(PoisonError::into_inner)
+        let _waiter = self.segment_waiter.lock();
+        let segments = self.segments.lock().unwrap_or_else(PoisonError::into_inner);
+        record_thread_progress();
+        segments
     }
 
     fn lock_unsaved(&self) -> MutexGuard<'_, UnsavedRuns> {
@@ -218,10 +226,25 @@ impl TokenLog {
     ) -> StoreResult<()> {
         let runs = self.lock_unsaved().runs.iter().map(|(_, run)| run.clone()).collect();
         save_runs(runs)?;
-        self.erase_runs(|_, _| !keeps_runs, true)?;
+        match self.erase_runs(|_, _| !keeps_runs, true) {
+            Err(error) if is_unreadable_block(&error) => self.replace_segments(error)?,
+            result => result?,
+        }
         let mut unsaved = self.lock_unsaved();
         (unsaved.needs_replay, unsaved.kept_batch_number) = (false, keeps_runs.then_some(unsaved.batch_count));
         Ok(())
+    }
+
+    /// Erases both files, of which one has an unwritable block. Returns `error` if they may have the only copy of a run.
+    fn replace_segments(&self, error: io::Error) -> io::Result<()> {
+        let mut segments = self.lock_segments();
+        if !self.lock_unsaved().runs.is_empty() {
+            return Err(error);
+        }
+        tracing::warn!(%error, "cannot overwrite the token log; replacing its files");
+        segments.active.remove_file()?;
+        segments.spare.remove_file()?;
+        self.files.sync_directory()
     }
 
     pub(super) fn erase_kept_runs(&self) -> io::Result<()> {

@@ -21,14 +21,15 @@ use caldera_system::is_unreadable_block;
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
 use self::pending_writes::PendingWrites;
-use super::files::PREALLOCATED_BYTE_COUNT;
+use super::progress::record_thread_progress;
+use super::space::PREALLOCATED_BYTE_COUNT;
 use super::sqlite::PAGE_BYTE_COUNT;
 use super::wal::{FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
 
 const MISSING_METHOD: &str = "every VFS has the methods of version 1";
 
 /// The root page of the table `metadata`, which each commit changes.
-const METADATA_PAGE_INDEX: usize = 1;
+pub const METADATA_PAGE_INDEX: usize = 1;
 
 thread_local! {
     /// While it is set, this thread overwrites a write-ahead log instead of truncating it to 0 bytes.
@@ -106,6 +107,8 @@ struct CheckedFile {
     pending: PendingWrites,
     /// See `flush_before_read`.
     lost_write_code: c_int,
+    #[cfg(test)]
+    inode: u64,
 }
 
 /// # Safety
@@ -212,6 +215,10 @@ unsafe extern "C" fn write_file(
     // SAFETY: SQLite passes an open file and a buffer of `byte_count` bytes.
     unsafe {
         let (bytes, offset) = (from_raw_parts(buffer.cast(), byte_count as usize), offset as usize);
+        #[cfg(test)]
+        if super::tests::write_faults::check_write(get_checked_file(file).inode, offset as u64, bytes.len()).is_err() {
+            return ffi::SQLITE_IOERR_WRITE;
+        }
         let CheckedFile { pages, pending, .. } = get_checked_file(file);
         if pages.is_damaged {
             return ffi::SQLITE_CORRUPT;
@@ -253,6 +260,7 @@ unsafe extern "C" fn sync_file(file: *mut sqlite3_file, flags: c_int) -> c_int {
         return_on_error!(flush_writes(file));
         let CheckedFile { default_methods, pages, .. } = get_checked_file(file);
         let code = default_methods.xSync.expect(MISSING_METHOD)(file, flags);
+        record_thread_progress();
         let (ffi::SQLITE_OK, Some(expected_header)) = (code, pages.header) else { return code };
         let mut header = [0; HEADER_BYTE_COUNT];
         let code =
@@ -284,12 +292,17 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, new_byte_count: i64)
             let length = bytes.len().min((kept_byte_count - offset) as usize) as c_int;
             default_methods.xWrite.expect(MISSING_METHOD)(file, bytes.as_ptr().cast(), length, offset) == ffi::SQLITE_OK
         };
+        let sync_header = || {
+            let code = default_methods.xSync.expect(MISSING_METHOD)(file, ffi::SQLITE_SYNC_FULL);
+            record_thread_progress();
+            code == ffi::SQLITE_OK
+        };
         // The new header is synced first. Otherwise a crash could leave a valid prefix of frames with older pages.
         let is_overwritten = is_wal
             && new_byte_count == 0
             && KEEPS_WAL_SPACE.get()
             && write_bytes(&create_header(), 0)
-            && default_methods.xSync.expect(MISSING_METHOD)(file, ffi::SQLITE_SYNC_FULL) == ffi::SQLITE_OK
+            && sync_header()
             && (byte_count == kept_byte_count
                 || default_methods.xTruncate.expect(MISSING_METHOD)(file, kept_byte_count) == ffi::SQLITE_OK)
             && (HEADER_BYTE_COUNT as i64..kept_byte_count)
@@ -351,7 +364,15 @@ unsafe extern "C" fn open_file(
             ..*default_methods
         };
         let (pending, lost_write_code) = (PendingWrites::default(), ffi::SQLITE_OK);
-        let checked_file = CheckedFile { methods, default_methods, pages, pending, lost_write_code };
+        let checked_file = CheckedFile {
+            methods,
+            default_methods,
+            pages,
+            pending,
+            lost_write_code,
+            #[cfg(test)]
+            inode: super::tests::write_faults::get_inode(CStr::from_ptr(name).to_str().unwrap()),
+        };
         (*file).pMethods = Box::into_raw(Box::new(checked_file)).cast();
         // SQLite never reads the sentinel while the write-ahead log has that page. The first read cannot mismatch.
         verify_sentinel(file)

@@ -12,6 +12,7 @@ use super::{StoreError, StoreResult};
 
 pub const HEADER_BYTE_COUNT: usize = 32;
 pub const FRAME_HEADER_BYTE_COUNT: usize = 24;
+pub const FRAME_BYTE_COUNT: usize = FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT;
 
 /// The lowest bit may also be set, for checksums over big-endian words.
 const MAGIC_NUMBER: u32 = 0x377f_0682;
@@ -46,32 +47,50 @@ fn fill_buffer(reader: &mut impl Read, buffer: &mut [u8]) -> StoreResult<bool> {
     }
 }
 
+/// Returns whether `frame` belongs to the log that has `header`, and holds the page with the zero-based `page_index`.
+pub fn is_frame_of_page(frame: &[u8], header: &[u8; HEADER_BYTE_COUNT], page_index: usize) -> bool {
+    frame.len() == FRAME_BYTE_COUNT
+        && frame[8..16] == header[16..24]
+        && read_integer(frame, 0) as usize == page_index + 1
+}
+
+/// An invalid frame that may belong to a confirmed commit. A crash during a commit can look the same.
+pub struct WalDamage {
+    pub first_invalid_index: usize,
+    /// The frames of the commits that SQLite accepts.
+    pub valid_frame_count: usize,
+    /// The first frame of the last of those commits.
+    pub last_valid_commit_index: usize,
+}
+
 /// Returns `Corrupt` if SQLite would ignore a frame that may belong to a confirmed commit. Call it before SQLite opens
-/// the database. A crash during a commit can look the same, which then costs a rebuild of the store and no record.
+/// the database.
 pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
+    find_wal_damage(database_path)?.map_or(Ok(()), |WalDamage { first_invalid_index: index, .. }| {
+        Err(StoreError::Corrupt(format!("frame {index} of its write-ahead log does not match its checksum")))
+    })
+}
+
+/// Returns `Corrupt` for an unreadable block, a damaged header, or a log without its database.
+pub fn find_wal_damage(database_path: &Path) -> StoreResult<Option<WalDamage>> {
     let mut reader = match File::open(get_wal_path(database_path)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => BufReader::new(result?),
     };
     let mut header = [0; HEADER_BYTE_COUNT];
     if !fill_buffer(&mut reader, &mut header)? {
-        return Ok(());
+        return Ok(None);
     }
     // SQLite deletes the log of an empty database.
     if database_path.metadata()?.len() < PAGE_BYTE_COUNT as u64 {
         return Err(StoreError::Corrupt("it has a write-ahead log, but its database file has no page".into()));
     }
-    match scan_wal(header, reader)? {
-        Some(index) => {
-            Err(StoreError::Corrupt(format!("frame {index} of its write-ahead log does not match its checksum")))
-        }
-        None => Ok(()),
-    }
+    scan_wal(header, reader)
 }
 
-/// Returns the index of the first invalid frame, if it may belong to a confirmed commit. `reader` starts after `header`.
-fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResult<Option<usize>> {
-    let mut frame = [0; FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT];
+/// `reader` starts after `header`.
+fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResult<Option<WalDamage>> {
+    let mut frame = [0; FRAME_BYTE_COUNT];
     let is_big_endian = header[3] & 1 == 1;
     let mut sums = extend_checksum([0; 2], &header[..24], is_big_endian);
     // Zeros match their checksum.
@@ -79,22 +98,29 @@ fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResu
         return Err(StoreError::Corrupt("the header of its write-ahead log does not match its checksum".into()));
     }
     let (mut first_invalid_index, mut last_index, mut has_later_commit) = (None, 0, false);
+    let (mut valid_frame_count, mut last_valid_commit_index) = (0, 0);
     for frame_index in 0.. {
         if !fill_buffer(&mut reader, &mut frame)? {
             break;
         }
         sums = extend_checksum(extend_checksum(sums, &frame[..8], is_big_endian), &frame[24..], is_big_endian);
-        // A frame from before the log restarted has another salt, whose second half is random.
+        let has_valid_checksum = sums == [16, 20].map(|offset| read_integer(&frame, offset));
+        // A frame from before the log restarted has another salt, whose second half is random. No checksum covers the salt.
         let salt_distance = count_differing_bits(&frame[8..16], &header[16..24]);
-        if salt_distance > 1 {
+        if salt_distance > 1 && !has_valid_checksum {
             continue;
         }
-        if salt_distance == 1 || sums != [16, 20].map(|offset| read_integer(&frame, offset)) {
+        if salt_distance > 0 || !has_valid_checksum {
             first_invalid_index.get_or_insert(frame_index);
         }
-        has_later_commit |= first_invalid_index.is_some() && read_integer(&frame, 4) != 0;
+        let is_commit = read_integer(&frame, 4) != 0;
+        if is_commit && first_invalid_index.is_none() {
+            last_valid_commit_index = std::mem::replace(&mut valid_frame_count, frame_index + 1);
+        }
+        has_later_commit |= is_commit && first_invalid_index.is_some();
         last_index = frame_index;
     }
     // The damage in a last frame may be in the field that marks it as a commit.
-    Ok(first_invalid_index.filter(|&index| has_later_commit || index == last_index))
+    let index = first_invalid_index.filter(|&index| has_later_commit || index == last_index);
+    Ok(index.map(|first_invalid_index| WalDamage { first_invalid_index, valid_frame_count, last_valid_commit_index }))
 }

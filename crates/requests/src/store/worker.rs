@@ -8,9 +8,11 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::{StoreFiles, get_wal_path};
+use super::progress::set_thread_counter;
 use super::quarantine::{Quarantine, READ_TIMEOUT};
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::{TokenLog, replay_runs};
+use super::torn_commit::quarantine_torn_commits;
 use super::verification::Verification;
 use super::{
     Database, IMAGE_PART_BYTE_COUNT, ImageCommand, Metadata, Store, StoreCommand, StoreError, StoreReply, StoreResult,
@@ -20,6 +22,9 @@ use super::{
 const CLOCK_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 const QUARANTINE_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// After this many failures in a row on a disk that writes other files, the store's own files have an unwritable block.
+const MAX_WRITE_FAILURE_COUNT: u32 = 3;
 
 /// Says where the reply of a store command goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,8 +48,6 @@ pub(crate) struct StoreCounters {
     pub reusable_byte_count: AtomicU64,
     /// The store has `Marker::UpgradeComplete`.
     pub is_upgrade_complete: AtomicBool,
-    /// A write has needed the disk reserve, and no check has found enough space since.
-    pub is_reserve_released: AtomicBool,
 }
 
 impl StoreCounters {
@@ -72,6 +75,8 @@ pub(crate) struct StoreWorker {
     /// `Store::compute_digest` of the last commit that succeeded, and of any later attempt. A reopened store that has
     /// another digest lacks confirmed writes. Empty if nothing is expected.
     expected_digests: Vec<u128>,
+    /// See `MAX_WRITE_FAILURE_COUNT`.
+    write_failure_count: u32,
 }
 
 /// Checks the store in `directory`, and upgrades or rebuilds it, as a node does when it starts.
@@ -106,6 +111,14 @@ impl Drop for StoreWorker {
 
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
+        match quarantine_torn_commits(&files) {
+            Ok(()) => {}
+            Err(StoreError::DiskFull) => {
+                files.release_reserve();
+                quarantine_torn_commits(&files)?;
+            }
+            Err(error) => tracing::warn!(%error, "cannot repair the write-ahead log of the request store in place"),
+        }
         let mut worker = Self {
             token_log: Arc::new(TokenLog::open(files.clone())?),
             quarantine: Quarantine::new(files.clone()),
@@ -119,6 +132,7 @@ impl StoreWorker {
             image_byte_count: 0,
             verification: Verification::default(),
             expected_digests: Vec::new(),
+            write_failure_count: 0,
         };
         match worker.execute_batch(&[]) {
             Ok(_) => {}
@@ -186,6 +200,7 @@ impl StoreWorker {
         jobs: &mpsc::Receiver<Option<StoreJob>>,
         mut on_batch: impl FnMut(StoreResult<Vec<(ReplyAddress, StoreReply)>>),
     ) {
+        set_thread_counter(Arc::clone(&self.counters.progress_count));
         while let Some(first_job) = self.receive_job(jobs) {
             self.counters.is_busy.store(true, Ordering::Relaxed);
             let queued: Vec<_> = std::iter::once(Some(first_job)).chain(jobs.try_iter()).collect();
@@ -208,12 +223,14 @@ impl StoreWorker {
 
     /// After `Corrupt`, the next batch runs on a new store that lacks records, so the epoch must end.
     pub fn execute_batch(&mut self, commands: &[StoreCommand]) -> StoreResult<Vec<StoreReply>> {
-        match self.attempt_batch(commands) {
-            Err(error @ (StoreError::DiskFull | StoreError::WriteFailed)) if self.files.release_reserve() => {
-                tracing::warn!(%error, "released the disk reserve of the request store");
-                self.counters.is_reserve_released.store(true, Ordering::Relaxed);
-                self.execute_batch(commands)
+        let result = match self.attempt_batch(commands) {
+            Err(error @ (StoreError::DiskFull | StoreError::WriteFailed)) => {
+                tracing::warn!(%error, "releasing the disk reserve of the request store");
+                self.retry_batch(commands)
             }
+            result => result,
+        };
+        match result.map_err(|error| self.classify_write_error(error)) {
             Err(error @ StoreError::Corrupt(_)) => {
                 tracing::error!(%error, "rebuilding the request store; this node then catches up from the others");
                 self.expected_digests.clear();
@@ -226,6 +243,30 @@ impl StoreWorker {
             }
             result => result,
         }
+    }
+
+    /// Repeats a batch whose write has failed, with the reserve's space, and with a write-ahead log that need not grow.
+    fn retry_batch(&mut self, commands: &[StoreCommand]) -> StoreResult<Vec<StoreReply>> {
+        self.files.space_state.record_blocked_growth(0);
+        self.files.release_reserve();
+        let store = self.open_store()?;
+        // If the database cannot grow instead, the log may still have space.
+        self.store = store.database.truncate_wal().is_ok().then_some(store);
+        self.attempt_batch(commands)
+    }
+
+    /// Returns `Corrupt` instead of `error` if a copy of the store would avoid the failure.
+    fn classify_write_error(&mut self, error: StoreError) -> StoreError {
+        if !matches!(error, StoreError::WriteFailed | StoreError::SyncFailed) {
+            return error;
+        }
+        let can_rebuild = self.files.verify_rebuild_space().is_ok();
+        self.write_failure_count = if can_rebuild { self.write_failure_count + 1 } else { 0 };
+        if self.write_failure_count < MAX_WRITE_FAILURE_COUNT {
+            return error;
+        }
+        self.write_failure_count = 0;
+        StoreError::Corrupt("a block is unwritable, while the disk writes other files".into())
     }
 
     /// An error closes the connection, which rolls the transaction back.
@@ -282,6 +323,8 @@ impl StoreWorker {
                     reply = store.execute_command(command)?;
                 }
                 StoreCommand::BeginEpoch { .. } => {
+                    // No transfer continues after this command, and the records that follow may need the image's space.
+                    self.discard_image()?;
                     self.replay_token_log(&mut store)?;
                     reply = store.execute_command(command)?;
                     if let StoreReply::Digests { has_quarantined_file, .. } = &mut reply {
@@ -307,6 +350,7 @@ impl StoreWorker {
             store.database.verify_file_ids()?;
             store.database.finish_erasure()?;
             store.database.preallocate_space()?;
+            self.write_failure_count = 0;
             self.counters.reusable_byte_count.store(store.database.get_reusable_byte_count()?, Ordering::Relaxed);
         }
         for (command, reply) in commands.iter().zip(&replies) {
@@ -486,11 +530,14 @@ impl StoreWorker {
             store.upgrade_format(from)?;
         }
         self.quarantine.salvage_new_files(&mut store, &|| self.counters.record_progress())?;
+        store.metadata.is_merged &= !self.quarantine.has_unmerged_loss();
         let digest = store.compute_digest();
         if !self.expected_digests.is_empty() && !self.expected_digests.contains(&digest) {
             return Err(StoreError::Corrupt("its files no longer hold what this process has written".into()));
         }
         self.expected_digests = vec![digest];
+        // This derives `SpaceState` before a truncation can release the blocks of the write-ahead log.
+        store.database.preallocate_space()?;
         Ok(store)
     }
 }

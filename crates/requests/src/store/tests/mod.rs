@@ -14,7 +14,9 @@ mod reserve;
 mod salvage;
 mod stale_files;
 mod token_log;
+mod torn_commits;
 pub(super) mod unreadable_file;
+pub(super) mod write_faults;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use tempfile::TempDir;
 
+use super::write_faults::IS_QUOTA_EXHAUSTED;
 use super::*;
 use crate::store::files::get_wal_path;
 
@@ -58,4 +59,38 @@ fn database_and_log_have_preallocated_blocks_after_a_write_a_deletion_and_the_re
         worker.execute_batch(&commands).unwrap();
         [&path, &get_wal_path(&path)].into_iter().for_each(|path| assert_allocated(path, case));
     }
+}
+
+/// Only allocations fail here, so the test itself checks that no write has needed another block.
+#[test]
+fn exhausted_quota_pauses_generation_before_the_preallocated_blocks_are_used_and_also_after_a_restart() {
+    let directory = create_preallocating_directory();
+    let start_worker = || {
+        let files = get_files(directory.path());
+        let mut worker = StoreWorker::open(files.clone(), Arc::default()).unwrap();
+        execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 1 });
+        (files, worker)
+    };
+    let (files, mut worker) = start_worker();
+    assert!(!files.is_nearly_full(0).unwrap());
+    let path = files.get_database_path();
+    let allocated_byte_count = 512 * path.metadata().unwrap().blocks();
+    IS_QUOTA_EXHAUSTED.set(true);
+    let pause_index = (0..30).find(|&index| {
+        execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(index, 25_000)]));
+        files.space_state.is_exhausted()
+    });
+    assert!(pause_index.is_some_and(|index| index > 10), "generation pauses after write {pause_index:?}");
+    assert!(files.is_nearly_full(0).unwrap());
+    assert_allocated(&directory.path().join("requests.reserve"), "pause");
+    drop(worker);
+
+    let (files, mut worker) = start_worker();
+    assert!(files.space_state.is_exhausted() && files.is_nearly_full(0).unwrap());
+    execute_command(&mut worker, create_deletion(&[0]));
+    assert_allocated(&get_wal_path(&path), "deletion");
+    assert!(path.metadata().unwrap().len() < allocated_byte_count);
+    IS_QUOTA_EXHAUSTED.set(false);
+    assert!(!files.is_nearly_full(0).unwrap() && !files.space_state.is_exhausted());
+    assert_eq!(directory.path().join("requests.reserve").metadata().unwrap().len(), EXPECTED_BYTE_COUNT);
 }

@@ -78,6 +78,7 @@ impl FileExt for FaultyFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        super::write_faults::check_write(self.metadata()?.ino(), offset, bytes.len())?;
         self.0.write_at(bytes, offset)
     }
 }

@@ -12,6 +12,8 @@ use caldera_system::overwrite_blocks;
 use super::TokenRun;
 use crate::record::encode_value;
 use crate::store::files::{DamagedFileReader, StoreFiles, open_private_file};
+use crate::store::overwrite::erase_file;
+use crate::store::progress::record_thread_progress;
 use crate::store::salvage::SourceFile;
 
 /// Names the first version with this encoding of `TokenRun`. Frames with another context fail their checksums.
@@ -45,7 +47,7 @@ fn decode_frame(bytes: &[u8]) -> Option<(Vec<TokenRun>, &[u8])> {
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
     #[cfg(test)]
     crate::store::tests::power_loss::record_sync(file)?;
-    file.sync_data()
+    file.sync_data().inspect(|()| record_thread_progress())
 }
 
 #[derive(Default)]
@@ -184,11 +186,20 @@ impl Segment {
         Ok(())
     }
 
+    /// Overwrites and unlinks the file. The next `reserve_space` creates another.
+    pub fn remove_file(&mut self) -> io::Result<()> {
+        erase_file(&self.path, &record_thread_progress)?;
+        *self = Self { path: self.path.clone(), ..Self::default() };
+        Ok(())
+    }
+
     /// Overwrites all frames with zeros, without a sync.
     pub fn erase_frames(&mut self) -> io::Result<()> {
         (self.read_offset, self.erased_byte_count) = (0, self.erased_byte_count.max(self.dirty_byte_count));
         self.last_checksum = None;
         if let Some(file) = self.file.as_ref().filter(|_| self.dirty_byte_count > 0) {
+            #[cfg(test)]
+            crate::store::tests::write_faults::check_write(file.metadata()?.ino(), 0, self.dirty_byte_count as usize)?;
             overwrite_blocks(file, vec![0; self.dirty_byte_count as usize], 0)?;
         }
         (self.end_offset, self.dirty_byte_count) = (0, 0);

@@ -63,8 +63,7 @@ fn merge_adjacent_writes<'a>(writes: impl Iterator<Item = (usize, &'a [u8])>) ->
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const FRAME_BYTE_COUNT: usize = FRAME_HEADER_BYTE_COUNT + PAGE_BYTE_COUNT;
+    use crate::store::wal::FRAME_BYTE_COUNT;
 
     #[test]
     fn no_prefix_of_the_calls_writes_a_header_before_its_page() {

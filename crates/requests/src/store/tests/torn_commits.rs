@@ -1,0 +1,118 @@
+//! A write-ahead log whose last commits are torn or damaged, beside an intact database.
+
+use std::os::unix::fs::MetadataExt;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::store::files::get_wal_path;
+use crate::store::wal::{FRAME_BYTE_COUNT, HEADER_BYTE_COUNT};
+
+const RECORD_COUNT: u32 = 40;
+
+fn create_growing_record(phase: Phase, token_count: u32) -> Update {
+    create_record(create_id(100), create_request(1, 9), phase, token_count)
+}
+
+/// Returns the database and its log, and the offset of the log's last commit. That completes request 100, whose body is
+/// only in the database, and saves request 101. Request 0 is deleted.
+fn create_crashed_files(is_checkpointed: bool) -> ([Vec<u8>; 2], usize) {
+    let directory = tempdir().unwrap();
+    let (path, mut worker) = (get_files(directory.path()).get_database_path(), open_worker(directory.path()));
+    let create_running_record =
+        |token_count| create_growing_record(Phase::Running(CrashHistory::default()), token_count);
+    let records =
+        [create_running_record(2)].into_iter().chain((0..RECORD_COUNT).map(|index| create_canary_record(index, 500)));
+    worker.execute_batch(&[StoreCommand::Write(records.collect()), create_deletion(&[0])]).unwrap();
+    execute_command(&mut worker, StoreCommand::Write(vec![create_running_record(4)]));
+    let offset = get_wal_path(&path).metadata().unwrap().len() as usize;
+    execute_command(
+        &mut worker,
+        StoreCommand::Write(vec![create_growing_record(COMPLETED, 9), create_canary_record(101, 3)]),
+    );
+    let wal_bytes = fs::read(get_wal_path(&path)).unwrap();
+    if is_checkpointed {
+        execute_command(&mut worker, StoreCommand::Image(ImageCommand::Read { offset: 0 }));
+    }
+    ([fs::read(path).unwrap(), wal_bytes], offset)
+}
+
+/// Also returns whether the database has stayed in place.
+fn open_files([database_bytes, wal_bytes]: &[Vec<u8>; 2]) -> (TempDir, StoreWorker, bool) {
+    let directory = tempdir().unwrap();
+    let path = get_files(directory.path()).get_database_path();
+    fs::write(&path, database_bytes).and_then(|()| fs::write(get_wal_path(&path), wal_bytes)).unwrap();
+    let inode = path.metadata().unwrap().ino();
+    let worker = open_worker(directory.path());
+    let is_in_place = path.metadata().unwrap().ino() == inode;
+    (directory, worker, is_in_place)
+}
+
+fn assert_last_commit(worker: &mut StoreWorker, case: &str) {
+    for (index, expected) in [(100, create_growing_record(COMPLETED, 9)), (101, create_canary_record(101, 3))] {
+        assert!(is_same_record(&read_one_record(worker, index).unwrap().unwrap(), &expected), "{case}: {index}");
+    }
+}
+
+#[test]
+fn torn_commit_needs_no_copy_of_the_database() {
+    const SECTOR_BYTE_COUNT: usize = 4096;
+    let (files, commit_offset) = create_crashed_files(false);
+    let mut salvage_count = 0;
+    for offset in (commit_offset / SECTOR_BYTE_COUNT * SECTOR_BYTE_COUNT..files[1].len()).step_by(SECTOR_BYTE_COUNT) {
+        let mut torn_files = files.clone();
+        torn_files[1][offset.max(commit_offset)..files[1].len().min(offset + SECTOR_BYTE_COUNT)].fill(0);
+        let (directory, mut worker, is_in_place) = open_files(&torn_files);
+        assert!(is_in_place, "offset {offset}");
+        salvage_count += usize::from(worker.has_unmerged_loss());
+        let tokens = read_one_record(&mut worker, 100).unwrap().unwrap().tokens;
+        assert!(tokens.len() >= 4 && tokens == create_growing_record(COMPLETED, 9).tokens[..tokens.len()]);
+        assert!((1..RECORD_COUNT).all(|index| read_one_record(&mut worker, index).unwrap().is_some()));
+        salvage::run_merge(&mut worker, vec![create_growing_record(COMPLETED, 9), create_canary_record(101, 3)]);
+        assert_last_commit(&mut worker, &format!("offset {offset}"));
+        execute_command(&mut worker, create_deletion(&[101]));
+        assert_eq!(find_canaries(directory.path()), (1..RECORD_COUNT).collect(), "offset {offset}");
+    }
+    assert!(salvage_count > 2);
+}
+
+/// No checksum covers the salt, which is in the bytes 8 to 15 of a frame.
+#[test]
+fn damaged_frame_header_loses_no_commit_and_counts_as_a_loss_until_a_merge() {
+    let (files, _) = create_crashed_files(false);
+    for frame_offset in (HEADER_BYTE_COUNT..files[1].len()).step_by(FRAME_BYTE_COUNT) {
+        let (mut damaged_files, offset) = (files.clone(), frame_offset + [0, 9, 17][frame_offset % 3]);
+        damaged_files[1][offset] ^= u8::MAX;
+        let (directory, mut worker, is_in_place) = open_files(&damaged_files);
+        assert_last_commit(&mut worker, &format!("offset {offset}"));
+        drop(worker);
+        let mut worker = open_worker(directory.path());
+        assert!(is_in_place && worker.has_unmerged_loss(), "offset {offset}");
+        salvage::run_merge(&mut worker, Vec::new());
+        assert!(get_files(directory.path()).list_quarantined_databases().unwrap().is_empty(), "offset {offset}");
+    }
+}
+
+#[test]
+fn damaged_commit_that_the_database_already_has_is_salvaged_from_there() {
+    let (mut files, commit_offset) = create_crashed_files(true);
+    let offset =
+        commit_offset + files[1][commit_offset..].windows(11).position(|bytes| bytes == b"canary00101").unwrap();
+    files[1][offset..offset + 11].fill(0);
+    assert_last_commit(&mut open_files(&files).1, "checkpointed");
+}
+
+#[test]
+fn crash_during_the_copy_of_a_torn_commit_loses_nothing() {
+    let (mut files, commit_offset) = create_crashed_files(false);
+    files[1][commit_offset + 17] ^= 1;
+    for (byte_count, wal_byte_count) in [(0, None), (0, Some(0)), (100, Some(0)), (8192, Some(0)), (8192, Some(6000))] {
+        let directory = tempdir().unwrap();
+        let store_files = get_files(directory.path());
+        let (path, copy_path) = (store_files.get_database_path(), store_files.create_quarantine_path(true));
+        fs::write(&path, &files[0]).and_then(|()| fs::write(get_wal_path(&path), &files[1])).unwrap();
+        fs::write(&copy_path, &files[0][..byte_count]).unwrap();
+        wal_byte_count.inspect(|&count| fs::write(get_wal_path(&copy_path), &files[1][..count]).unwrap());
+        assert_last_commit(&mut open_worker(directory.path()), &format!("{byte_count} and {wal_byte_count:?} bytes"));
+    }
+}

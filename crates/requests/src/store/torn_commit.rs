@@ -1,0 +1,89 @@
+//! Opens a store whose write-ahead log has an invalid frame, without a copy of the database.
+//!
+//! A power failure during a commit leaves such a frame, and no reader can tell it from damage to a confirmed commit. So the
+//! frames from there on move to a quarantined file, from which a salvage adds each intact value. The database and the
+//! commits before them stay in place, and must pass the checks of every start.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use super::StoreResult;
+use super::files::{StoreFiles, get_wal_path, open_private_file};
+use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, read_format_versions};
+use super::vfs::METADATA_PAGE_INDEX;
+use super::wal::{FRAME_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, find_wal_damage, is_frame_of_page};
+
+/// The schema and the metadata, by which a salvage recognizes the format. They have no client text.
+const PREFIX_BYTE_COUNT: usize = (METADATA_PAGE_INDEX + 1) * PAGE_BYTE_COUNT;
+
+fn get_frame_offset(frame_index: usize) -> u64 {
+    (HEADER_BYTE_COUNT + frame_index * FRAME_BYTE_COUNT) as u64
+}
+
+/// Calls `visit` with the offset and the bytes of each frame from `first_index` on that is not all zeros.
+fn visit_frames(
+    mut wal_file: &File,
+    first_index: usize,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let first_offset = wal_file.seek(SeekFrom::Start(get_frame_offset(first_index)))?;
+    let (mut reader, mut frame) = (BufReader::new(wal_file), Vec::new());
+    for offset in (first_offset..wal_file.metadata()?.len()).step_by(FRAME_BYTE_COUNT) {
+        frame.clear();
+        reader.by_ref().take(FRAME_BYTE_COUNT as u64).read_to_end(&mut frame)?;
+        if frame.iter().any(|&byte| byte != 0) {
+            visit(offset, &frame)?;
+        }
+    }
+    Ok(())
+}
+
+/// No connection may be open. Has no effect if the log is intact, or if only a rebuild of the whole store is safe.
+pub(super) fn quarantine_torn_commits(files: &StoreFiles) -> StoreResult<()> {
+    let path = files.get_database_path();
+    // The next `SqliteDatabase::open` reports any other damage.
+    let Ok(Some(damage)) = find_wal_damage(&path) else { return Ok(()) };
+    let wal_file = File::options().read(true).write(true).open(get_wal_path(&path))?;
+    let (mut prefix, mut header) = (vec![0; PREFIX_BYTE_COUNT], [0; HEADER_BYTE_COUNT]);
+    wal_file.read_exact_at(&mut header, 0)?;
+    if File::open(&path)?.read_exact(&mut prefix).is_err()
+        || read_format_versions(&prefix[..])? != [STORE_FORMAT_VERSION; 2]
+    {
+        return Ok(());
+    }
+    // The valid commits would then hide later pages of the database file.
+    let mut is_checkpointed = false;
+    visit_frames(&wal_file, damage.valid_frame_count, |_, frame| {
+        is_checkpointed |= is_frame_of_page(frame, &header, METADATA_PAGE_INDEX)
+            && frame[FRAME_HEADER_BYTE_COUNT..] == prefix[METADATA_PAGE_INDEX * PAGE_BYTE_COUNT..];
+        Ok(())
+    })?;
+    if is_checkpointed {
+        return Ok(());
+    }
+    // The last valid commit has the checksum of the IDs, which shows the salvage whether it has found every record.
+    let copy_frames = |target_path: &Path| {
+        let (mut file, mut target) = (open_private_file(target_path)?, open_private_file(&get_wal_path(target_path))?);
+        file.write_all(&prefix).and_then(|()| file.sync_all())?;
+        target.write_all(&header)?;
+        visit_frames(&wal_file, damage.last_valid_commit_index, |_, frame| target.write_all(frame))?;
+        target.sync_all().and_then(|()| files.sync_directory())
+    };
+    let target_path = files.create_quarantine_path(true);
+    if let Err(error) = copy_frames(&target_path) {
+        files.erase_database(&target_path, &|| {})?;
+        return Err(error.into());
+    }
+    tracing::warn!(
+        frame_index = damage.first_invalid_index,
+        file = %target_path.display(),
+        "the write-ahead log has a torn or damaged commit; salvaging it"
+    );
+    // Unlike a truncation, this keeps the space that the log has allocated in advance.
+    visit_frames(&wal_file, damage.valid_frame_count, |offset, frame| {
+        wal_file.write_all_at(&vec![0; frame.len()], offset)
+    })?;
+    Ok(wal_file.sync_all()?)
+}

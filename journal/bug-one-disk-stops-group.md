@@ -1,0 +1,44 @@
+# One full or bad disk stopped reads and deletions
+
+**Found by.** Three models that tested the store and its documented limits.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A quota, or a restart on a full disk | The pause of generation needed a flag in memory and a low `statvfs`. It also began only when the store had used all its own blocks | Each process derives the pause from its files, and it begins while 4 MiB of them are left |
+| A write-ahead log that cannot grow | The retry of a write appended to the same log | The retry first checkpoints it |
+| A power failure with less free space than the store's size | A torn commit looks like damage, whose only repair was a copy of the store | Only the log's last frames move to a quarantined file. The salvage joins them with the records in the store |
+| An unwritable sector | Each checkpoint or erasure failed, and with it each formation | Three failures beside a successful write to a new file rebuild the store. An erasure finds such blocks by bisection and skips up to 32. The token log gets new files once the store has its runs |
+| An interrupted image | It kept its space while the node copied records | Each `BeginEpoch` erases it |
+
+The scan of the log also accepted a frame whose salt had several flipped bits, although SQLite drops every commit from there on.
+That now counts as damage.
+
+**Tests.** `reserve.rs`, `torn_commits.rs` and `write_faults.rs` in `crates/requests/src/store/tests`, and the tests of a full disk and a
+quota in `crates/caldera/tests/data_directories.rs`.
+
+**Wrong guesses.** Dropping a torn last commit needs no space, but would silently lose a confirmed one that was damaged later. The first
+salvage of the last frames lost a cancellation whose tokens were destroyed, since the earlier state was only in the store. An existing
+test showed that. A restart at a quota released the log's blocks before it had noticed the quota.
+
+**Cost.** At a quota, or with under 32 MiB free, running requests pause after 4 MiB instead of about 16 MiB. An unwritable block keeps
+its bytes on the disk after its file is unlinked, which the log reports. No format or protocol changed.
+
+## What stays open
+
+With `max_missing_nodes = 0`, a disk that takes no write at all stops the group, as a lost machine does. So does a merge or a single
+submission that exceeds what a disk at its quota can hold.
+
+**For deletions, no fix is possible.** That setting promises that any one disk of the last group restores every confirmed write. If a
+deletion were confirmed without that disk, and the other disks were lost, the request would return. Leaving the disk out is a reduced
+group, which `max_missing_nodes = 1` and `caldera failover` already permit.
+
+**For reads, a fix needs a group that serves without any write.** A formation saves its epoch counter and the merge on every member. The first read
+of a request in an epoch writes its state again, so that an unconfirmed state on an absent disk cannot replace what a client has seen.
+That is not implemented. The expected failure is `known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write`.
+
+## Detailed rules
+
+Space that deleted requests left inside the store counts for up to 128 of the 256 MiB. The store allocates 8 MiB for its log and 8 MiB after
+its database in advance. If it cannot renew those, because of a quota or with under 32 MiB free, new requests are refused. Generation pauses
+once less than 4 MiB of either is left, or when a write fails. A failed write also releases the 8 MiB of `requests.reserve`. Both end within
+a second when 256 MiB are free and 32 MiB can be allocated.
