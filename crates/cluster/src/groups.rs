@@ -40,6 +40,10 @@ impl NodeConfig {
     pub fn get_group_name(&self) -> &str {
         self.group.as_deref().unwrap_or(DEFAULT_GROUP_NAME)
     }
+
+    fn assign_store_address(&mut self) {
+        self.store = Some(SocketAddr::new(self.control.ip(), self.control.port().wrapping_add(1)));
+    }
 }
 
 impl ClusterConfig {
@@ -108,8 +112,41 @@ impl ClusterConfig {
         ranks.extend(other_ranks);
         let groups = Vec::from_iter(ranks.iter().map(|&rank| self.nodes[rank].get_group_name()));
         for index in choose_enough_store_ranks(&groups, 2 * self.get_max_missing_count().max(1) + 1) {
-            let NodeConfig { control, store, .. } = &mut self.nodes[ranks[index]];
-            *store = Some(SocketAddr::new(control.ip(), control.port().wrapping_add(1)));
+            self.nodes[ranks[index]].assign_store_address();
+        }
+    }
+
+    /// With three or more groups, takes the store's majority from a group that has it, so that the cluster outlasts any one.
+    /// Each address moves to the last node of the group with the fewest, and a store of one node gains two.
+    pub fn spread_store_addresses(&mut self) {
+        let names = Vec::from_iter(self.list_group_names().into_iter().map(str::to_owned));
+        let list_store_ranks = |config: &Self, name: &str| {
+            let has_store = |node: &NodeConfig| node.store.is_some() && node.get_group_name() == name;
+            Vec::from_iter((0..config.nodes.len()).filter(|&rank| has_store(&config.nodes[rank])))
+        };
+        // A change must keep a majority of the previous nodes.
+        let max_change_count = match self.select_store().nodes.len() {
+            _ if names.len() < 3 => 0,
+            1 => 2,
+            store_count => store_count / 2,
+        };
+        for _ in 0..max_change_count {
+            let store_count = self.select_store().nodes.len();
+            let group_stores = names.iter().map(|name| list_store_ranks(self, name));
+            let Some(ranks) = group_stores.into_iter().find(|ranks| 2 * ranks.len() >= store_count) else { return };
+            let storeless_ranks = (0..self.nodes.len()).rev().filter(|&rank| self.nodes[rank].store.is_none());
+            let count_stores = |rank: usize| list_store_ranks(self, self.nodes[rank].get_group_name()).len();
+            let target = storeless_ranks.min_by_key(|&rank| count_stores(rank));
+            let is_growing = store_count < 3;
+            let Some(target) = target.filter(|&rank| is_growing || count_stores(rank) + 1 < ranks.len()) else {
+                return;
+            };
+            self.nodes[target].assign_store_address();
+            if !is_growing {
+                // As in `assign_store_addresses`, a machine with an `id` may never have run, and the first one leads.
+                let source = ranks.iter().rfind(|&&rank| self.nodes[rank].id.is_some()).unwrap_or(&ranks[0]);
+                (self.nodes[*source].store, self.nodes[*source].store_dial) = (None, None);
+            }
         }
     }
 

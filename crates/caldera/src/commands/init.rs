@@ -157,12 +157,15 @@ pub fn run(arguments: InitArguments) -> Result<()> {
             let rank = config.get_rank(name)?;
             config.nodes[rank].id = Some(rand::random());
         }
+        let group_count = config.list_group_names().len();
         add.iter().try_for_each(|node| add_node(&mut config, node, &arguments))?;
         for [a, b] in arguments.cables.iter().filter(|_| !add.is_empty()) {
             config.cables.push(CableConfig { a: create_cable_end(&config, a)?, b: create_cable_end(&config, b)? });
         }
         if config.has_several_groups() && !had_several_groups {
             config.assign_store_addresses();
+        } else if config.list_group_names().len() > group_count {
+            config.spread_store_addresses();
         }
         config.validate()?;
     }

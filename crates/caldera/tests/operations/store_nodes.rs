@@ -162,16 +162,19 @@ fn node_that_had_no_store_does_not_serve_an_empty_one() {
 }
 
 #[test]
-#[should_panic(expected = "one group has a majority of the store")]
-fn known_issue_cluster_that_grew_to_three_groups_stops_with_its_first_group() {
-    let site = Site::install(2, "mesh", "");
-    for index in [2, 3] {
-        get_text(
-            site.run_command(&format!("init --output site --group group-{index} --add ws{index}=127.0.0.{index}")),
-            true,
-        );
+fn no_group_has_a_majority_of_the_store_after_growth_to_three_groups() {
+    for (group_size, max_missing_count, expected_count) in [(1, 0, 3), (2, 0, 3), (3, 1, 3), (5, 2, 5)] {
+        let site = Site::install(group_size, "mesh", &format!("max_missing_nodes = {max_missing_count}"));
+        for group_index in [1, 2] {
+            let indexes = group_index * group_size..(group_index + 1) * group_size;
+            let additions = String::from_iter(indexes.map(|index| format!(" --add ws{index}=127.0.0.{index}")));
+            get_text(site.run_command(&format!("init --output site --group group-{group_index}{additions}")), true);
+        }
+        let store_nodes = ClusterConfig::load(&site.get_path("site")).unwrap().select_store().nodes;
+        assert_eq!(store_nodes.len(), expected_count);
+        for name in ["group-0", "group-1", "group-2"] {
+            let own_count = store_nodes.iter().filter(|node| node.get_group_name() == name).count();
+            assert!(2 * own_count < store_nodes.len(), "{name} has a majority of the store: {store_nodes:?}");
+        }
     }
-    let store_nodes = ClusterConfig::load(&site.get_path("site")).unwrap().select_store().nodes;
-    let first_group_count = store_nodes.iter().filter(|node| node.get_group_name() == "group-0").count();
-    assert!(2 * first_group_count < store_nodes.len(), "one group has a majority of the store");
 }

@@ -28,6 +28,22 @@ fn growth_keeps_the_store_on_machines_that_have_run() {
     assert_eq!(get_request_status_code(&site, 4, &id), 200);
 }
 
+#[test]
+fn cluster_that_grew_to_three_groups_serves_its_requests_without_the_first() {
+    let mut site = Site::start(2, "mesh", "");
+    let first_id = complete_request(&site, 0, "first", 5);
+    stop_nodes(&mut site);
+    let (store_indexes, _store_port) = add_group(&site, 2..4);
+    start_grown_cluster(&mut site, &store_indexes, 2, 4);
+    let second_id = complete_request(&site, 0, "second", 6);
+    stop_nodes(&mut site);
+    let (store_indexes, _store_port) = add_named_group(&site, 4..6, "group-2");
+    start_grown_cluster(&mut site, &store_indexes, 2, 6);
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    complete_request(&site, 4, "third", 7);
+    assert_eq!([first_id, second_id].map(|id| get_request_status_code(&site, 4, &id)), [200; 2]);
+}
+
 /// Four of six nodes form a group, and they must include a node that keeps its store.
 #[test]
 fn growth_keeps_a_deletion_of_the_old_nodes_that_leave_the_store() {

@@ -6,6 +6,7 @@ mod growth;
 mod import;
 mod outage;
 mod rollback;
+mod several_groups;
 #[allow(dead_code)]
 #[path = "../operations/site.rs"]
 mod site;
@@ -83,7 +84,11 @@ fn add_machines(site: &Site, indexes: impl IntoIterator<Item = usize>, options: 
 
 /// Makes the new machines `indexes` a second group. Returns the indexes of the nodes with a store, and its port.
 fn add_group(site: &Site, indexes: impl IntoIterator<Item = usize>) -> (Vec<usize>, PortReservation) {
-    add_machines(site, indexes, "--group group-1");
+    add_named_group(site, indexes, "group-1")
+}
+
+fn add_named_group(site: &Site, indexes: impl IntoIterator<Item = usize>, name: &str) -> (Vec<usize>, PortReservation) {
+    add_machines(site, indexes, &format!("--group {name}"));
     // `caldera init` takes the port after the control port, which no test has reserved.
     let store_port = PortReservation::new(0).unwrap();
     let mut config = ClusterConfig::load(&site.get_path("site")).unwrap();
