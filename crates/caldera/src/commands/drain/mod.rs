@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
+use caldera_cluster::formation::START_DELAY_NS;
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_cluster::network::{DrainCommand, DrainReply};
 use clap::Args;
@@ -14,6 +15,8 @@ use futures_util::future::join_all;
 use super::status::ClusterArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// Nodes that can form an epoch without the unreached ones do so within this time, also just after their start.
+const EXCLUSION_TIMEOUT: Duration = Duration::from_nanos(2 * START_DELAY_NS);
 
 #[derive(Args)]
 pub struct DrainArguments {
@@ -49,16 +52,20 @@ pub async fn run(
     // The time orders this command after one that only an unreachable node still holds.
     let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let command = DrainCommand { sequence: unix_ms.max(known_sequence + 1), is_draining: !cancel };
-    let round = send_command(&client, command).await;
-    // An excluded node serves again only beside members that hold this command.
-    let status = round.replies.iter().map(|reply| &reply.status).find(|status| status.excluded_rank.is_some());
-    let excluded_names = Vec::from_iter(status.into_iter().flat_map(|status| status.list_excluded_names()));
+    let (mut round, start) = (send_command(&client, command).await, Instant::now());
+    while !round.has_reached_all_members()
+        && round.errors.len() <= client.get_config().get_max_missing_count()
+        && start.elapsed() < EXCLUSION_TIMEOUT.min(Duration::from_secs(timeout_s))
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        round = send_command(&client, command).await;
+    }
     let (state, advice) = match cancel {
         true => ("accept", "repeat the command for a node that still runs"),
         false => ("refuse", "repeat the command when all nodes run, or undo it with --cancel"),
     };
     ensure!(
-        round.errors.keys().all(|name| excluded_names.contains(&name.as_str())),
+        round.has_reached_all_members(),
         "{} of {} nodes now {state} new requests; {advice}{}",
         round.replies.len(),
         client.get_config().nodes.len(),
@@ -164,6 +171,14 @@ async fn send_command(client: &OperatorClient, command: DrainCommand) -> Command
 }
 
 impl CommandRound {
+    /// An excluded node serves again only beside members that hold the command.
+    fn has_reached_all_members(&self) -> bool {
+        let excludes_unreached_nodes = |reply: &DrainReply| {
+            self.errors.keys().all(|name| reply.status.list_excluded_names().any(|excluded| excluded == name))
+        };
+        self.replies.iter().any(excludes_unreached_nodes)
+    }
+
     fn find_latest_command(&self) -> DrainCommand {
         self.replies.iter().map(|reply| reply.command).max().unwrap_or_default()
     }
