@@ -70,6 +70,29 @@ fn streams_continue_when_a_group_and_the_store_leader_are_killed_or_frozen() {
 }
 
 #[test]
+fn streams_of_a_frozen_group_spread_over_the_other_two() {
+    // The latency keeps every stream running until the counts are read.
+    let cluster = start_cluster(&["--no-restart", "--link-latency-us", "5000"]);
+    let has_session_counts = |is_expected: fn([usize; 3]) -> bool| {
+        let groups = &cluster.get_cluster_status(4)["groups"];
+        is_expected([0, 1, 2].map(|index| groups[index]["scheduler"]["sessions"].as_array().map_or(0, Vec::len)))
+    };
+    let process_ids = [0, 1].map(|rank| cluster.get_process_id(rank));
+    let mut records = Vec::from_iter((0..16).map(|seed| (create_body(seed, 20, 600), Vec::new())));
+    let mut streams =
+        Vec::from_iter(records.iter().zip((2..6).cycle()).map(|((body, _), rank)| cluster.open_stream(rank, body)));
+    wait_until("every group has streams", || has_session_counts(|counts| counts.iter().all(|&count| count >= 4)));
+    process_ids.into_iter().for_each(|id| send_signal(id, Signal::STOP));
+    wait_until("two groups share the 16 streams", || {
+        has_session_counts(|counts| counts[1] + counts[2] == 16 && counts[1].abs_diff(counts[2]) <= 2)
+    });
+    streams.iter_mut().zip(&mut records).for_each(|(stream, (_, ids))| stream.read_tokens(ids, usize::MAX));
+    process_ids.into_iter().for_each(|id| send_signal(id, Signal::CONT));
+    assert!(records.iter().all(|(_, ids)| ids.len() == 600));
+    cluster.assert_equals_reference(&records);
+}
+
+#[test]
 fn store_serves_while_no_group_computes() {
     let cluster = start_cluster(&["--no-restart", "--outage-grace-s", "1"]);
     let process_ids = [0, 2, 4].map(|rank| cluster.get_process_id(rank));

@@ -147,6 +147,7 @@ pub struct GroupStatus {
     pub is_draining: bool,
     pub epoch: Option<u64>,
     pub leader_rank: Option<usize>,
+    pub straggler_rank: Option<usize>,
     /// Its own `problem`, or else its `warning`.
     pub problem: Option<String>,
     pub scheduler: Option<SchedulerStatistics>,
@@ -156,6 +157,8 @@ pub struct GroupStatus {
 pub struct StoreStatus {
     /// `None` while the reporting node cannot reach one.
     pub leader: Option<String>,
+    /// The counter of that leader's epoch.
+    pub epoch: Option<u64>,
     pub nodes: Vec<String>,
     pub absent_nodes: Vec<String>,
     /// The nodes whose store or KV a deletion would not reach now.

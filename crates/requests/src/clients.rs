@@ -177,7 +177,6 @@ impl Clients {
         self.outage_started_at.is_none() && !self.is_shut_down
     }
 
-    #[cfg(test)]
     pub fn get_stream_count(&self) -> usize {
         self.clients.values().filter(|client| client.stream.is_some()).count()
     }

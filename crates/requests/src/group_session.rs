@@ -31,10 +31,14 @@ pub struct GroupDescription {
 /// What the store's leader tells every node. It is empty if the store shares the epochs of a single group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMembers {
+    /// Of the store's epoch.
+    pub epoch_counter: u64,
     /// The members of the store's epoch, of which the first leads.
     pub store_node_names: Vec<String>,
     /// Those that have a session.
     pub groups: Vec<GroupDescription>,
+    /// The nodes whose store or KV a deletion would not reach.
+    pub unreached_node_names: Vec<String>,
     /// Of the largest group that has had a session in this epoch.
     pub kv_token_capacity: Option<usize>,
 }

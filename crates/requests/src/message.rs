@@ -18,10 +18,11 @@ use crate::usage::{Usage, UsageFilter};
 pub(crate) const LEADER_RANK: usize = 0;
 
 /// Unique within one node process. A stream keeps the ID of the call that opened it, across epochs.
-pub(crate) type CallId = u64;
+pub(crate) type CallId = u128;
 
-/// Numbers the relay sessions of one member in one epoch, from 1. The member's own calls have index 0.
-pub(crate) type SessionIndex = u16;
+/// Numbers the relay sessions of one member in one epoch, from 1. The member's own calls have index 0. No index is
+/// reused, since a late reply to a closed session would reach its successor.
+pub(crate) type SessionIndex = u64;
 
 const SESSION_INDEX_SHIFT: u32 = CallId::BITS - SessionIndex::BITS;
 

@@ -183,7 +183,9 @@ fn print_nodes(status: &ClusterStatus) {
     let create_row = |node: &NodeStatus| {
         let progress = node.load_progress.map(|progress| format!(" {:.0}%", progress * 100.0)).unwrap_or_default();
         let statistics = node.statistics.as_ref();
-        let straggler_note = (status.straggler_rank == Some(node.rank)).then_some("straggler");
+        let straggler_note = (status.groups.iter().map(|group| group.straggler_rank).chain([status.straggler_rank]))
+            .any(|rank| rank == Some(node.rank))
+            .then_some("straggler");
         let excluded_node = status.scheduler.as_ref().and_then(|scheduler| scheduler.excluded_node);
         let exclusion_note = (excluded_node == Some(node.rank)).then_some("excluded from steps");
         let disk_note = node.is_disk_nearly_full.then_some("disk full");

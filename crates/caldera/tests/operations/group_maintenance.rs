@@ -121,9 +121,21 @@ fn start_proxy(target: SocketAddr) -> (SocketAddr, mpsc::Receiver<TcpStream>) {
 
 #[test]
 fn stream_ends_on_a_node_that_is_cut_off_from_the_store_while_its_peer_is_not() {
+    assert_stream_ends_after_cut_from_store(&[3]);
+}
+
+#[test]
+fn stream_ends_on_a_node_whose_whole_group_is_cut_off_from_the_store() {
+    assert_stream_ends_after_cut_from_store(&[2, 3]);
+}
+
+/// The stream is on ws3, which must be among `cut_indexes`.
+fn assert_stream_ends_after_cut_from_store(cut_indexes: &[usize]) {
     let mut cluster = GroupSite::install(2, 2, &[0]);
     let (proxy_address, connections) = start_proxy(cluster.site.load_config(0).nodes[0].store.unwrap());
-    cluster.site.edit_config(3, |config| config.nodes[0].store_dial = Some(proxy_address));
+    for &index in cut_indexes {
+        cluster.site.edit_config(index, |config| config.nodes[0].store_dial = Some(proxy_address));
+    }
     // The stream would take minutes.
     (0..4).for_each(|index| cluster.site.edit_config(index, |config| config.settings.link_latency_us = Some(5000.0)));
     cluster.start_nodes(&[0, 1, 2, 3]);
@@ -229,4 +241,43 @@ fn node_without_a_store_holds_its_calls_while_a_store_node_hands_over() {
         cluster.save_request(1);
         site.send_signal(0, Signal::TERM);
     });
+}
+
+#[test]
+fn stream_outlasts_an_outage_of_the_store_that_exceeds_the_exclusion_timeout() {
+    let mut cluster = GroupSite::install(3, 1, &[0]);
+    cluster.start_nodes(&[0, 1, 2]);
+    cluster.site.wait_until_serving();
+    let mut stream = cluster.site.open_stream(2, 5, 2000);
+    cluster.site.stop_node(0, Signal::KILL);
+    std::thread::sleep(std::time::Duration::from_secs(13));
+    cluster.start_nodes(&[0]);
+    stream.read_tokens(2000).unwrap();
+}
+
+#[test]
+fn drain_succeeds_while_the_store_is_about_to_serve_without_its_absent_nodes() {
+    let mut cluster = start_cluster(5, 1, &[0, 1, 2, 3, 4]);
+    cluster.stop_nodes(&[0, 1, 2, 3, 4]);
+    // Restarted nodes wait 10 s for an absent one.
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    wait_until(TIMEOUT, "four nodes listen", || (0..4).all(|index| cluster.site.send_get(index, "/health").is_ok()));
+    assert!(get_text(cluster.site.run_on_machine(0, "drain"), true).contains("ws4 did not get this command"));
+    cluster.site.stop_node(3, Signal::KILL);
+    assert!(get_text(cluster.site.run_on_machine(0, "drain --cancel"), true).contains("ws3 did not get this command"));
+    cluster.save_request(0);
+}
+
+#[test]
+fn status_names_the_straggler_of_another_group() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    std::fs::remove_file(cluster.site.get_path("model.gguf")).unwrap();
+    get_text(cluster.site.run_command("generate-model model.gguf --shape narrow-96"), true);
+    cluster.site.edit_config(3, |config| config.settings.kernels = Some("portable".to_owned()));
+    cluster.start_nodes(&[0, 2, 3]);
+    wait_until(TIMEOUT, "group-1 computes", || cluster.site.is_healthy(2));
+    let _stream = cluster.site.open_stream(2, 1, 1000);
+    wait_until(TIMEOUT, "ws3 is the straggler", || cluster.site.get_status(0).groups[1].straggler_rank == Some(3));
+    let text = get_text(cluster.site.run_on_machine(0, "status"), true);
+    assert!(text.lines().any(|line| line.contains("ws3") && line.contains("straggler")), "{text}");
 }

@@ -264,8 +264,11 @@ pub fn describe_slow_links(links: &[LinkStatus]) -> Option<String> {
     })
 }
 
+/// `rank` is an index into `config`. The result has that into the whole cluster file, as the status does.
 fn describe_node(config: &ClusterConfig, rank: usize) -> String {
-    format!("{} (rank {rank})", config.nodes.get(rank).map_or("?", |node| &node.name))
+    let name = config.nodes.get(rank).map_or("?", |node| &node.name);
+    let cluster_rank = config.whole_cluster.as_ref().and_then(|cluster| cluster.get_rank(name).ok());
+    format!("{name} (rank {})", cluster_rank.unwrap_or(rank))
 }
 
 pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {

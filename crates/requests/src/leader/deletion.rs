@@ -62,14 +62,18 @@ impl Leader {
 
     /// Each member has merged the deletions of earlier epochs, and each group purges them before it computes.
     pub(super) fn confirm_deletion(&mut self, RankCall { rank, call }: &RankCall) {
+        self.outbox.push((*rank, Message::AbsentNodes { call_id: call.call_id, names: self.list_unreached_nodes() }));
+    }
+
+    /// Returns the nodes whose store or KV a deletion does not reach now.
+    pub(super) fn list_unreached_nodes(&self) -> Vec<String> {
         let ClusterNodes { names, store_node_names, .. } = &self.cluster_nodes;
         let groups = self.list_remote_groups();
         let is_absent = |name: &&String| {
             store_node_names.contains(name) && !self.node_names.contains(name)
                 || groups.as_ref().is_some_and(|groups| groups.iter().all(|group| !group.node_names.contains(name)))
         };
-        let names = names.iter().filter(is_absent).cloned().collect();
-        self.outbox.push((*rank, Message::AbsentNodes { call_id: call.call_id, names }));
+        names.iter().filter(is_absent).cloned().collect()
     }
 
     /// An absent node may have a later run of an expired request, so that counts as unknown until its deletion is confirmed.

@@ -253,8 +253,10 @@ impl Leader {
     pub(super) fn announce_groups(&mut self) {
         if let Some(groups) = self.list_remote_groups() {
             self.broadcast_message(&Message::Groups(ClusterMembers {
+                epoch_counter: self.epoch.counter,
                 store_node_names: self.node_names.clone(),
                 groups,
+                unreached_node_names: self.list_unreached_nodes(),
                 kv_token_capacity: self.groups.absences.kv_token_capacities.values().copied().max(),
             }));
         }

@@ -80,6 +80,11 @@ impl RequestService {
         self.shared.router.get_cluster_members()
     }
 
+    /// Counts the open streams of this node's own clients.
+    pub fn get_stream_count(&self) -> usize {
+        self.shared.router.update_clients(|clients, _| clients.get_stream_count())
+    }
+
     /// Reports that the epoch of a separate store has ended without a fault. Call it before `run_epoch` returns.
     pub fn report_planned_end(&self) {
         self.shared.update_node(|node| node.get_leader_mut().map(Leader::disregard_epoch_end));

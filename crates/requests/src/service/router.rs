@@ -246,7 +246,7 @@ impl CallRouter {
         let (sender, client_messages) = unbounded_channel();
         let (route_id, index, may_lack_writes) = self.update_state(|state, _| {
             let open = state.open_route.as_mut().filter(|open| !open.route.is_relayed && state.clients.is_serving())?;
-            open.last_session_index = open.last_session_index.checked_add(1)?;
+            open.last_session_index += 1;
             open.session_senders.insert(open.last_session_index, sender);
             if !state.groups.store_node_names.is_empty() {
                 open.send_to_session(open.last_session_index, Message::Groups(state.groups.clone()));

@@ -131,3 +131,19 @@ async fn each_kind_of_deletion_names_the_node_that_its_epoch_lacks() {
         epoch.end_epoch().await;
     }
 }
+
+#[tokio::test]
+async fn member_relays_a_stream_after_more_than_65535_closed_sessions_in_one_epoch() {
+    let (directories, request, mut tokens) = (create_directories(2), create_request(1, 5), Vec::new());
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services[..1]).await;
+    for _ in 0..=u16::MAX {
+        let (closed_link, _) = RelayLink::create_pair();
+        assert_eq!(services[0].serve_relay(closed_link).await, RelayEnd::Closed);
+    }
+    let _relay = start_relay(&services[1], &services[0]).await;
+    let mut stream = services[1].submit(request.clone(), Admission::Open).await.unwrap();
+    read_tokens(&mut stream, &mut tokens, 5).await;
+    assert!(tokens == compute_reference(&request));
+    epoch.end_epoch().await;
+}

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use caldera_requests::RequestService;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::StoreClient;
 use crate::network::relay::EXCLUSION_CHECK_INTERVAL;
@@ -32,12 +32,12 @@ impl StoreClient {
         self.group.get_own_report(state).statistics.as_ref().is_some_and(|statistics| statistics.memory.fault.is_some())
     }
 
-    /// Tells the group whether this node reaches the store, ends its streams while only its peers do, and takes faulty
+    /// Tells the group whether this node reaches the store, ends its streams while only other nodes do, and takes faulty
     /// memory out of the store.
     pub async fn monitor_node(&self, requests: &RequestService) -> Infallible {
         let mut was_cut_off = false;
         loop {
-            let is_connected = self.is_connected();
+            let (is_connected, next_check_at) = (self.is_connected(), Instant::now() + EXCLUSION_CHECK_INTERVAL);
             let has_connected_peer = {
                 let state = &mut self.group.lock_state();
                 self.group.get_own_report(state).is_connected_to_store = Some(is_connected);
@@ -45,14 +45,16 @@ impl StoreClient {
             };
             // `Membership::relay_while_excluded` counts the time of a node that still hears the store's members.
             let is_counted = self.store_membership.as_ref().is_some_and(|membership| membership.is_excluded());
-            let is_cut_off = !is_connected && has_connected_peer && !is_counted;
+            let has_waiting_stream = !is_connected && !is_counted && requests.get_stream_count() > 0;
+            let is_cut_off = has_waiting_stream
+                && (has_connected_peer || timeout_at(next_check_at, self.is_other_group_connected()).await == Ok(true));
             if std::mem::replace(&mut was_cut_off, is_cut_off) && is_cut_off {
                 requests.record_exclusion(EXCLUSION_CHECK_INTERVAL);
             }
             if let Some(membership) = self.store_membership.as_ref().filter(|_| self.has_faulty_memory()) {
                 membership.set_node_draining(true);
             }
-            sleep(EXCLUSION_CHECK_INTERVAL).await;
+            sleep_until(next_check_at).await;
         }
     }
 }

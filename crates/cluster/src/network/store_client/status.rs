@@ -3,21 +3,10 @@
 use futures_util::future::{join_all, select_ok};
 
 use super::{StoreAdmission, StoreClient};
-use crate::config::NodeConfig;
 use crate::network::operator::OperatorClient;
 use crate::status::{ClusterStatus, GroupStatus, NodeStatus, StoreStatus};
 
 impl StoreClient {
-    /// Returns the nodes whose store or KV a deletion has not reached.
-    pub fn list_absent_nodes(&self) -> Vec<String> {
-        let members = self.get_members();
-        let is_absent = |node: &&NodeConfig| {
-            node.store.is_some() && !members.store_node_names.contains(&node.name)
-                || !members.groups.iter().any(|group| group.node_names.contains(&node.name))
-        };
-        self.cluster.nodes.iter().filter(is_absent).map(|node| node.name.clone()).collect()
-    }
-
     /// Returns the status of this node's group, with what the store's leader has reported about all groups.
     pub fn get_status(&self) -> ClusterStatus {
         let members = if self.is_connected() { self.get_members() } else { Default::default() };
@@ -33,14 +22,20 @@ impl StoreClient {
         };
         let nodes = Vec::from_iter(self.store_config.nodes.iter().map(|node| node.name.clone()));
         let absent_nodes = nodes.iter().filter(|name| !members.store_node_names.contains(name)).cloned().collect();
+        let leader = members.store_node_names.first().cloned();
+        let unreached_nodes = match leader {
+            Some(_) => members.unreached_node_names.clone(),
+            None => self.cluster.nodes.iter().map(|node| node.name.clone()).collect(),
+        };
         let StoreAdmission { is_draining, full_node } = self.get_admission();
         ClusterStatus {
             groups: self.cluster.list_group_names().into_iter().map(describe_group).collect(),
             store: Some(StoreStatus {
-                leader: members.store_node_names.first().cloned(),
+                epoch: leader.is_some().then_some(members.epoch_counter),
+                leader,
                 nodes,
                 absent_nodes,
-                unreached_nodes: self.list_absent_nodes(),
+                unreached_nodes,
                 is_draining,
                 full_node,
                 kv_token_capacity: members.kv_token_capacity,
@@ -52,8 +47,20 @@ impl StoreClient {
 
     /// `get_status`, followed by `add_other_groups`.
     pub async fn gather_status(&self) -> ClusterStatus {
-        let client = OperatorClient::with_credentials((*self.cluster).clone(), self.group.credentials.clone());
-        add_other_groups(&client, self.get_status()).await
+        add_other_groups(&self.create_operator_client(), self.get_status()).await
+    }
+
+    /// Returns whether a node of another group reaches the store's leader.
+    pub(super) async fn is_other_group_connected(&self) -> bool {
+        let (client, group_name) = (self.create_operator_client(), self.group.config.nodes[0].get_group_name());
+        let check_node =
+            async |rank| client.get_status(rank).await.ok().and_then(|status| status.store?.leader).ok_or(());
+        let nodes = self.cluster.nodes.iter().enumerate().filter(|(_, node)| node.get_group_name() != group_name);
+        select_ok(nodes.map(|(rank, _)| Box::pin(check_node(rank)))).await.is_ok()
+    }
+
+    fn create_operator_client(&self) -> OperatorClient {
+        OperatorClient::with_credentials((*self.cluster).clone(), self.group.credentials.clone())
     }
 }
 
@@ -90,7 +97,7 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
             group.problem = Some("none of its nodes answers".to_owned());
             continue;
         };
-        (group.epoch, group.leader_rank) = (view.epoch, view.leader_rank);
+        (group.epoch, group.leader_rank, group.straggler_rank) = (view.epoch, view.leader_rank, view.straggler_rank);
         let refusal = view.store.and_then(|store| store.problem);
         (group.problem, group.scheduler) = (view.problem.or(refusal).or(view.warning), view.scheduler);
         status.links.extend(view.links);
