@@ -6,6 +6,7 @@ import { SilenceWatchdog, connectToGroup, discardPage, fetchFromActiveNode, fetc
 import { ReplyStream } from "./reply.js";
 
 const CONVERSATION_ITEM = "conversation";
+const STATUS_TIMEOUT_MS = 3000;
 const UNCONFIRMED = "Stopped before a confirmation. The group may have saved this message, but later replies will not use it.";
 
 /**
@@ -196,6 +197,14 @@ function setConversationInert(isInert) {
   for (const id of ["transcript", "composer", "new", "delete"]) getElement(id).inert = isInert;
 }
 
+/** With several groups, a deletion also misses the running nodes of a group that cannot compute. */
+async function describeUnreachedNodes(names) {
+  const options = { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) };
+  const status = names.length ? await fetchFromActiveNode("v1/cluster", options).then((response) => response.json()).catch(() => null) : null;
+  const isWaiting = (name) => status?.store && status.nodes.some((node) => node.name === name && node.state === "waiting");
+  return names.map((name) => `${name} ${isWaiting(name) ? "is waiting for its group" : "is absent"}, and keeps its copy of the conversation until it rejoins.`);
+}
+
 /** Erases the conversation's requests on every node, and only then clears the page. */
 async function deleteConversation() {
   if (!(await confirmAction("Delete this conversation from this tab and from every machine? This cannot be undone.", "Delete"))) return;
@@ -210,7 +219,7 @@ async function deleteConversation() {
     return showNotice(`Messages that were sent before you signed in with this key were not deleted. Ask your administrator to run: ${command}`);
   }
   resetConversation();
-  const notices = confirmation.absent_nodes.map((name) => `${name} is absent, and keeps its copy of the conversation until it rejoins.`);
+  const notices = await describeUnreachedNodes(confirmation.absent_nodes);
   if (unmatchedTurns.some(({ requestId }) => requestId)) notices.push("Some messages had already expired or been deleted.");
   showNotice(notices.join(" "));
 }

@@ -1,7 +1,7 @@
 // The cluster view: renders /v1/cluster, which holds no client text.
 
 import { createElement, formatNumber, getElement } from "./dom.js";
-import { connectToGroup, fetchFromActiveNode, otherNodes } from "./nodes.js";
+import { connectToGroup, fetchFromActiveNode, isNodeReachable, otherNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
@@ -10,7 +10,7 @@ const GRAPH_RADIUS = 165;
 // With more cables the labels overlap, and only the tooltips show the latency.
 const MAX_LABELLED_LINK_COUNT = 28;
 const MAX_SHOWN_DRAFT_DEPTH = 6;
-const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad", unavailable: "bad" };
+const SEVERITIES = { serving: "good", missing: "bad", refused: "bad", forming: "bad", "disk full": "bad", unavailable: "bad", unknown: "bad" };
 
 const getSeverity = (state) => SEVERITIES[state] ?? "warning";
 
@@ -31,23 +31,26 @@ function createBar(fraction, className = "") {
   return createElement("span", `bar ${className}`, fill);
 }
 
-function renderTiles({ state, nodes, scheduler, straggler_rank, store }) {
+const createStateLabel = (state) => createElement("span", `state ${getSeverity(state)}`, state);
+
+function renderTiles({ state, nodes, scheduler, store }) {
+  const stragglerNames = nodes.filter((node) => node.isStraggler).map((node) => node.name);
   const rates = scheduler?.sessions.map((session) => session.tokens_per_s).filter((rate) => rate > 0) ?? [];
   const tiles = [
-    [store ? "Cluster" : "Group", createElement("span", `state ${getSeverity(state)}`, state)],
+    [store ? "Cluster" : "Group", createStateLabel(state)],
     ["Ranks serving", `${nodes.filter((node) => node.state === "serving").length} of ${nodes.length}`],
     ["Sessions / queued", scheduler && state !== "forming" ? `${scheduler.sessions.length} / ${scheduler.queued_count}` : "–"],
     ["KV reserved", scheduler?.kv_page_count ? `${formatNumber((100 * scheduler.reserved_page_count) / scheduler.kv_page_count)}%` : "–"],
     ["Tokens/s, total", rates.length ? formatNumber(rates.reduce((sum, rate) => sum + rate)) : "–"],
     ["Tokens/s, slowest", rates.length ? formatNumber(Math.min(...rates), 1) : "–"],
-    ["Straggler", straggler_rank === null ? "none" : createElement("span", "warning", nodes[straggler_rank].name)],
+    ["Straggler", stragglerNames.length ? createElement("span", "warning", stragglerNames.join(", ")) : "none"],
   ];
   getElement("tiles").replaceChildren(
     ...tiles.map(([label, value]) => createElement("div", "", createElement("dt", "", label), createElement("dd", "", value))),
   );
 }
 
-function renderGraph({ nodes, links, straggler_rank }) {
+function renderGraph({ nodes, links }) {
   const getPosition = (rank) => {
     const angle = (2 * Math.PI * rank) / nodes.length;
     const radius = nodes.length > 1 ? GRAPH_RADIUS : 0;
@@ -69,7 +72,7 @@ function renderGraph({ nodes, links, straggler_rank }) {
   }
   const vertices = nodes.map((node) => {
     const [x, y] = getPosition(node.rank);
-    const severity = node.rank === straggler_rank ? "warning" : getSeverity(node.state);
+    const severity = node.isStraggler ? "warning" : getSeverity(node.state);
     const shapes = [createShape("circle", { r: 18 }), createShape("text", {}, node.rank), createShape("title", {}, `${node.name}: ${node.state}`)];
     return createShape("g", { transform: `translate(${x} ${y})`, class: severity }, ...shapes);
   });
@@ -79,11 +82,11 @@ function renderGraph({ nodes, links, straggler_rank }) {
   getElement("cable-summary").textContent = disabledNames.length ? `${summary}; disabled: ${disabledNames.join(", ")}` : summary;
 }
 
-function createRankRow(node, isStraggler) {
+function createRankRow(node) {
   const progress = node.state === "loading" && node.load_progress !== null ? ` ${formatNumber(100 * node.load_progress)}%` : "";
   const state = createElement("span", `state ${getSeverity(node.state)}`, node.state + progress);
   state.title = node.problem ?? "";
-  const { statistics, compute_ms_per_step: computeMs, wait_ms_per_step: waitMs } = node;
+  const { statistics, isStraggler, compute_ms_per_step: computeMs, wait_ms_per_step: waitMs } = node;
   const kvFraction = statistics?.used_page_count / statistics?.kv_page_count;
   const kvCell = statistics?.kv_page_count
     ? [createBar(kvFraction), `${formatNumber(100 * kvFraction)}% of ${formatByteCount(statistics.kv_page_count * statistics.kv_page_byte_count)}`]
@@ -133,11 +136,18 @@ function markFullDisks(status) {
   for (const node of status.nodes) if (node.is_disk_nearly_full && node.state === "serving") node.state = "disk full";
 }
 
-function createGroupRow(group, nodes) {
-  const state = group.is_computing ? (group.is_draining ? "draining" : "serving") : "unavailable";
-  const names = nodes.filter((node) => node.group === group.name).map((node) => node.name);
+function markStragglers({ nodes, groups, straggler_rank }) {
+  const ranks = [straggler_rank, ...groups.map((group) => group.straggler_rank)];
+  for (const node of nodes) node.isStraggler = ranks.includes(node.rank);
+}
+
+function createGroupRow(group, allNodes) {
+  const nodes = allNodes.filter((node) => node.group === group.name);
+  const computingState = nodes.every((node) => node.state === "serving") ? "serving" : "reduced";
+  const state = group.is_computing ? (group.is_draining ? "draining" : computingState) : "unavailable";
+  const names = nodes.map((node) => node.name);
   const load = group.scheduler ? `${group.scheduler.sessions.length} / ${group.scheduler.queued_count}` : "–";
-  const cells = [group.name, createElement("span", `state ${getSeverity(state)}`, state), names.join(", "), load, group.problem ?? ""];
+  const cells = [group.name, createStateLabel(state), names.join(", "), load, group.problem ?? ""];
   return createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
 }
 
@@ -155,35 +165,52 @@ function combineGroups(status) {
   const sumField = (name) => schedulers.reduce((sum, scheduler) => sum + scheduler[name], 0);
   const counts = ["queued_count", "kv_page_count", "reserved_page_count"].map((name) => [name, sumField(name)]);
   status.scheduler = { ...Object.fromEntries(counts), sessions: schedulers.flatMap((scheduler) => scheduler.sessions) };
-  const absentNames = [...groups.filter((group) => !group.is_computing).map((group) => group.name), ...store.absent_nodes.map((name) => `the store of ${name}`)];
-  Object.assign(status, { epoch: null, last_epoch_end: null, problem: null, warning: null, state: "serving" });
-  if (!store.leader) Object.assign(status, { state: "forming", problem: "This node cannot reach the store." });
-  else if (!groups.some((group) => group.is_computing)) Object.assign(status, { state: "forming", problem: "No group can compute." });
-  else if (store.full_node) Object.assign(status, { state: "disk_full", problem: `The disk of ${store.full_node} is nearly full.` });
-  else if (store.is_draining) status.state = "draining";
-  else if (absentNames.length) Object.assign(status, { state: "reduced", warning: `The cluster serves without ${absentNames.join(", ")}.` });
+  Object.assign(status, { epoch: null, last_epoch_end: null, ...assessCluster(status) });
+}
+
+function assessCluster({ groups, store, nodes }) {
+  const groupNotes = groups.filter((group) => group.problem).map((group) => `${group.name}: ${group.problem}.`);
+  const describeProblem = (state, problem) => ({ state, problem, warning: null });
+  if (!store.leader) return describeProblem("forming", `This node reaches no majority of the store${store.problem ? `: ${store.problem}` : ""}.`);
+  if (!groups.some((group) => group.is_computing)) return describeProblem("forming", ["No group can compute.", ...groupNotes].join(" "));
+  if (store.full_node) return describeProblem("disk_full", `The disk of ${store.full_node} is nearly full.`);
+  const isAbsent = (node) => store.unreached_nodes.includes(node.name) || node.state !== "serving" || node.is_connected_to_store === false;
+  const absentNames = nodes.filter(isAbsent).map((node) => node.name);
+  const warning = [absentNames.length && `The cluster serves without ${absentNames.join(", ")}.`, ...groupNotes].filter(Boolean).join(" ");
+  return { state: store.is_draining ? "draining" : absentNames.length ? "reduced" : "serving", problem: null, warning };
 }
 
 function renderStatus(status) {
   if (status.store) combineGroups(status);
   renderGroups(status);
   markFullDisks(status);
+  markStragglers(status);
   const epochEnd = status.last_epoch_end;
   getElement("summary").textContent = [status.model, status.epoch && `epoch ${status.epoch}`, `seen from ${status.reporting_node}`].filter(Boolean).join(" · ");
   getElement("last-outage").textContent = epochEnd ? `Epoch ${epochEnd.epoch} ended ${formatNumber(epochEnd.age_s)} s ago: ${epochEnd.reason}` : "";
-  getElement("ranks").replaceChildren(...status.nodes.map((node) => createRankRow(node, node.rank === status.straggler_rank)));
+  getElement("ranks").replaceChildren(...status.nodes.map(createRankRow));
   showProblem(status.problem ?? status.warning, status.problem ? "bad" : "warning");
   renderTiles(status);
   renderGraph(status);
   renderSessions(status);
 }
 
-function showUnreachableNode(response) {
-  const problem = `This node ${response ? `answers HTTP ${response.status}` : "does not answer"}, so the figures are out of date.`;
+async function showUnreachableNode(response) {
+  document.querySelector("#tiles dd")?.replaceChildren(createStateLabel("unknown"));
+  const message = (await response?.json().catch(() => null))?.error?.message;
+  const reachabilities = await Promise.all(otherNodes.map(isNodeReachable));
+  const [reachableNodes, silentNodes] = [true, false].map((expected) => otherNodes.filter((_, index) => reachabilities[index] === expected));
+  const sentences = [
+    `This node ${response ? `answers HTTP ${response.status}` : "does not answer"}, so the figures are out of date.`,
+    message && `It says: ${message}.`,
+    silentNodes.length && `This browser cannot reach ${silentNodes.map((node) => node.name).join(", ")}.`,
+    reachableNodes.length && "Open this page on",
+  ];
+  const problem = sentences.filter(Boolean).join(" ");
   // Replacing the links at every poll would lose a click or the focus.
-  if (getElement("outage").textContent.startsWith(problem)) return;
-  showProblem(otherNodes.length ? `${problem} Open this page on` : problem);
-  getElement("outage").append(...otherNodes.flatMap(({ name, url }) => [" ", Object.assign(createElement("a", "", name), { href: url })]));
+  if (getElement("outage").firstChild?.textContent === problem) return;
+  showProblem(problem);
+  getElement("outage").append(...reachableNodes.flatMap(({ name, url }) => [" ", Object.assign(createElement("a", "", name), { href: url })]));
 }
 
 async function fetchStatus() {
@@ -203,7 +230,7 @@ async function refreshStatus() {
   const { response, status } = await fetchConfirmedStatus();
   document.body.classList.toggle("stale", !status);
   if (status) renderStatus(status);
-  else showUnreachableNode(response);
+  else await showUnreachableNode(response);
 }
 
 await connectToGroup();

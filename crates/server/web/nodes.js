@@ -45,13 +45,20 @@ function fetchFromNode(node, path, options, key = sessionStorage.getItem(KEY_ITE
   return fetch(`${node.url}/${path}`, { ...options, signal, headers: { ...options?.headers, ...authorization } });
 }
 
-const waitForSignIn = () => (pendingSignIn ??= requestKey().finally(() => (pendingSignIn = null)));
+/** Takes the message of an `invalid_api_key` error. */
+export const describeRefusedKey = (message) => `Your key has ${/expired/.test(message) ? "expired" : "been revoked"}.`;
+
+/** `response` has status 401. */
+async function waitForSignIn(response) {
+  const body = await response.json().catch(() => null);
+  await (pendingSignIn ??= requestKey(describeRefusedKey(body?.error?.message)).finally(() => (pendingSignIn = null)));
+}
 
 /** After status 401, asks for a key and repeats the request. */
 export async function fetchFromActiveNode(path, options) {
   const response = await fetchFromNode(activeNode, path, options);
   if (response.status !== 401) return response;
-  await waitForSignIn();
+  await waitForSignIn(response);
   return fetchFromActiveNode(path, options);
 }
 
@@ -81,17 +88,17 @@ async function hasKeyOfOtherOwner(key, owner) {
 }
 
 /** Resolves when a valid key has been entered. If it replaces the key of another owner, the page is discarded instead. */
-function requestKey() {
+function requestKey(savedKeyProblem) {
   const input = Object.assign(createElement("input", ""), { type: "password", autocomplete: "off", required: true });
   const hasRevokedKey = sessionStorage.getItem(KEY_ITEM) !== null;
-  const problem = createElement("p", "bad", hasRevokedKey ? "Your key has been revoked. Enter another one." : "");
+  const problem = createElement("p", "bad", hasRevokedKey ? `${savedKeyProblem} Enter another one.` : "");
   problem.role = "alert";
   const signOutButton = Object.assign(createElement("button", "", "Sign out"), { type: "button", onclick: signOut });
   const menu = createElement("menu", "", createElement("button", "primary", "Sign in"), hasRevokedKey ? signOutButton : "");
   const dialog = Object.assign(openDialog(createElement("label", "", "API key", input), problem, menu), { className: "sign-in" });
   return new Promise((resolve) => {
     // Escape closes every modal dialog.
-    dialog.onclose = () => resolve(requestKey());
+    dialog.onclose = () => resolve(requestKey(savedKeyProblem));
     dialog.onsubmit = async (event) => {
       event.preventDefault();
       const key = input.value.trim();
@@ -131,7 +138,7 @@ export async function connectToGroup() {
 async function fetchPeers() {
   const response = await fetchFromNode(ownNode, "peers.json");
   if (response.status !== 401 || activeNode !== ownNode) return readJson(response);
-  await waitForSignIn();
+  await waitForSignIn(response);
   return fetchPeers();
 }
 
@@ -153,6 +160,12 @@ async function readJson(response) {
 /** Sends no key. */
 async function fetchGroupId(node, options) {
   return readJson(await fetchFromNode(node, "group.json", options, null));
+}
+
+/** Returns whether `node` answers this browser, even if it refuses every call. */
+export async function isNodeReachable(node) {
+  const id = await fetchGroupId(node, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).catch(() => null);
+  return id !== null && id === (groupId ?? id);
 }
 
 /**

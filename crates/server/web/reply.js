@@ -1,7 +1,7 @@
 // Streams one reply, and resumes it after a failure.
 
 import { formatNumber } from "./dom.js";
-import { SilenceWatchdog, fetchFromActiveNode, getOwner, selectNode } from "./nodes.js";
+import { SilenceWatchdog, describeRefusedKey, fetchFromActiveNode, getOwner, selectNode } from "./nodes.js";
 
 const RETRY_DELAY_MS = 500;
 // A reverse proxy answers 502 or 504 while the node restarts.
@@ -17,7 +17,6 @@ const EXPLANATIONS = {
   group_draining: "The group is stopping for maintenance, and accepts no new messages.",
   disk_full: "A machine's disk is full, so the group accepts no new messages. Tell your administrator.",
   queue_full: "Too many requests are waiting.",
-  invalid_api_key: "Your key has been revoked.",
   monitoring_key: "Your key may only read the cluster view.",
   request_cancelled: "The request was cancelled.",
   request_not_found: "The request has expired, was deleted, or belongs to another key.",
@@ -26,7 +25,7 @@ const EXPLANATIONS = {
 /** An error in the API's shape, with a message for the user. */
 class ApiError extends Error {
   constructor({ code, message, retryable }) {
-    const explanation = EXPLANATIONS[code] ?? message;
+    const explanation = code === "invalid_api_key" ? describeRefusedKey(message) : (EXPLANATIONS[code] ?? message);
     // The server's message has the size and the limit.
     super(explanation === TOO_LONG ? `${explanation} (${message})` : explanation);
     // After a revocation, the next attempt asks for a key.
@@ -130,6 +129,8 @@ export class ReplyStream {
   }
 
   handleEvent(event) {
+    // On a node without a store, the cancellation that a revocation causes can arrive first. This call then asks for a key.
+    if (event.error?.code === "request_cancelled") fetchFromActiveNode("owner.json").catch(() => null);
     if (event.error) throw new ApiError(event.error);
     const { turn } = this;
     turn.cachedTokenCount = event.usage?.prompt_tokens_details.cached_tokens ?? turn.cachedTokenCount;

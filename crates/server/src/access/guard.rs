@@ -35,13 +35,16 @@ const STATUS_ROUTES: [&str; 10] = [
 const UNKNOWN_ROUTE: &str = "other";
 const UNCONFIRMED_KEYS_MESSAGE: &str = "this node is in no serving group, and too few peers confirm its API keys; retry \
     later or on another node. `caldera status` names the cause";
+const UNREACHABLE_STORE_MESSAGE: &str = "this node reaches no majority of the store's nodes, so it cannot confirm its API \
+    keys; retry later or on another node. `caldera status` names the cause";
 const DEPARTURE_MESSAGE: &str = "this node is drained or stopping; retry, or resume a saved request, on another node";
 /// The official SDKs prefer this header to `Retry-After`. Another node can take the call at once.
 const DEPARTURE_RETRY_HEADER: (&str, &str) = ("retry-after-ms", "100");
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-fn create_unconfirmed_keys_error() -> ApiError {
-    ApiError { message: UNCONFIRMED_KEYS_MESSAGE.into(), ..RequestError::Unavailable.into() }
+fn create_unconfirmed_keys_error(access: &AccessPolicy) -> ApiError {
+    let message = if access.keys.has_separate_store() { UNREACHABLE_STORE_MESSAGE } else { UNCONFIRMED_KEYS_MESSAGE };
+    ApiError { message: message.into(), ..RequestError::Unavailable.into() }
 }
 
 /// Returns `None` for a route that needs no key, if the request has no valid one.
@@ -72,7 +75,7 @@ async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap
         };
     }
     if are_keys_stale || !access.keys.wait_for_current_keys().await {
-        return Err(create_unconfirmed_keys_error());
+        return Err(create_unconfirmed_keys_error(access));
     }
     // The key list may have changed during the wait.
     match access.authenticate(headers) {
@@ -121,7 +124,11 @@ pub async fn guard_request(State(state): SharedState, request: Request, next: Ne
             request.extensions_mut().insert(caller);
             let response = next.run(request).await;
             // The handler may have read the first heartbeat of a peer with keys.
-            if state.access.is_key_required() { create_unconfirmed_keys_error().into_response() } else { response }
+            if state.access.is_key_required() {
+                create_unconfirmed_keys_error(&state.access).into_response()
+            } else {
+                response
+            }
         }
         Ok(Some(caller)) => {
             let revocation = state.access.watch_revocation(&caller);

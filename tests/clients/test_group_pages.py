@@ -1,0 +1,135 @@
+"""The embedded pages of a cluster with several groups, in Chromium."""
+
+import contextlib
+import json
+import os
+import signal
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import pytest
+from local_group import Group, run_keys_command, start_group, wait_for_key_status, wait_until
+from playwright.sync_api import Locator, Page, expect
+from test_pages import delete_conversation, send_prompt, sign_in
+
+
+@contextlib.contextmanager
+def start_groups(group_count: int, group_size: int, directory: Path, *arguments: str) -> Iterator[Group]:
+    with start_group(
+        group_size, directory, "generated:tiny", [f"--groups={group_count}", "--no-restart", *arguments]
+    ) as cluster:
+        cluster.rank_count *= group_count
+        wait_until(cluster.is_serving, "all groups serve")
+        yield cluster
+
+
+def kill_ranks(cluster: Group, ranks: Iterable[int], api_key: str = "none") -> None:
+    nodes = cluster.fetch_status(api_key=api_key)["nodes"]
+    for rank in ranks:
+        os.kill(nodes[rank]["pid"], signal.SIGKILL)
+
+
+def create_key(cluster: Group) -> str:
+    key = run_keys_command(cluster, "create", "alice")
+    wait_for_key_status(cluster, key, 200)
+    wait_for_key_status(cluster, "none", 401)
+    return key
+
+
+def find_tile(page: Page, label: str) -> Locator:
+    return page.locator("#tiles > div", has_text=label).locator("dd")
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+@pytest.mark.parametrize("has_store", [False, True])
+def test_cluster_view_names_a_lost_majority_of_the_store(
+    page: Page, tmp_path: Path, has_key: bool, has_store: bool
+) -> None:
+    with start_groups(2, 2, tmp_path / "data") as cluster:
+        store_names = cluster.fetch_status()["store"]["nodes"]
+        rank = next(rank for rank in (2, 3) if (f"node-{rank}" in store_names) == has_store)
+        key = create_key(cluster) if has_key else "none"
+        page.goto(cluster.get_url(rank))
+        if has_key:
+            sign_in(page, key)
+        expect(find_tile(page, "Cluster")).to_have_text("serving")
+        kill_ranks(cluster, [0, 1], key)
+        alert = page.get_by_role("alert")
+        expect(alert).to_contain_text("no majority of the store")
+        for name in ("node-0", "node-1"):
+            expect(alert).to_contain_text(name)
+            expect(alert.get_by_role("link", name=name)).to_have_count(0)
+        expect(find_tile(page, "Cluster").locator(".bad")).to_be_visible()
+        page.screenshot(path=tmp_path / "no-majority.png")
+
+
+def test_cluster_view_shows_reduced_groups_and_fits_a_phone(page: Page, tmp_path: Path) -> None:
+    with start_groups(3, 3, tmp_path / "data", "--max-missing-nodes=1") as cluster:
+        wait_until(lambda: len(cluster.fetch_status()["covered_ranks"]) == 9, "all standby copies are loaded")
+        page.goto(cluster.get_url())
+        expect(find_tile(page, "Cluster")).to_have_text("serving")
+        expect(page.get_by_role("alert")).to_be_hidden()
+        kill_ranks(cluster, [1, 4, 7])
+        expect(page.locator("#groups .state")).to_have_text(["reduced"] * 3)
+        expect(find_tile(page, "Cluster")).to_have_text("reduced")
+        expect(page.get_by_role("alert")).to_contain_text("The cluster serves without node-1, node-4, node-7.")
+        page.set_viewport_size({"width": 360, "height": 740})
+        page.screenshot(path=tmp_path / "phone.png", full_page=True)
+        assert page.evaluate(
+            "[...document.querySelectorAll('html, .card')].every((e) => e.scrollWidth <= e.clientWidth)"
+        )
+
+
+def test_cluster_view_has_one_numbering_of_ranks_and_every_straggler(page: Page, tmp_path: Path) -> None:
+    with start_groups(2, 2, tmp_path / "data") as cluster:
+        status = cluster.fetch_status()
+        page.goto(cluster.get_url())
+        with cluster.pause_rank(3):
+            expect(page.locator("#groups tr").nth(1)).to_contain_text("node-3 (rank 3)")
+            expect(page.locator("#ranks tr", has_text="node-3").locator("td").first).to_have_text("3")
+        # `status_names_the_straggler_of_another_group` covers this member.
+        status["groups"][1]["straggler_rank"] = 3
+        page.route("**/v1/cluster", lambda route: route.fulfill(json=status))
+        expect(find_tile(page, "Straggler")).to_have_text("node-3")
+        expect(page.locator("#ranks tr", has_text="straggler")).to_contain_text("node-3")
+
+
+def test_chat_asks_for_a_key_after_an_expiry_and_after_a_revocation_on_a_node_without_a_store(
+    page: Page, tmp_path: Path
+) -> None:
+    with start_groups(2, 2, tmp_path / "data") as cluster:
+        assert "node-2" not in cluster.fetch_status()["store"]["nodes"]
+        key = create_key(cluster)
+        page.goto(f"{cluster.get_url(2)}/chat")
+        sign_in(page, key)
+        expect(page.get_by_role("dialog")).to_have_count(0)
+        run_keys_command(cluster, "revoke", "alice")
+        # The node learns of the revocation up to 200 ms after the cancellation, so the order of the two varies.
+        event = {"error": {"code": "request_cancelled", "message": "", "retryable": False}}
+        headers = {"content-type": "text/event-stream", "x-request-id": "req-1"}
+        page.route(
+            "**/v1/chat/completions",
+            lambda route: route.fulfill(headers=headers, body=f"data: {json.dumps(event)}\n\n"),
+            times=1,
+        )
+        page.get_by_label("Message").fill("Say hello.")
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("dialog")).to_contain_text("Your key has been revoked")
+
+        key = run_keys_command(cluster, "create", "alice", "--expires=2s")
+        wait_until(lambda: "expired" in run_keys_command(cluster, "list"), "the key has expired")
+        page.evaluate("(key) => sessionStorage.setItem('api-key', key)", key)
+        page.reload()
+        expect(page.get_by_role("dialog")).to_contain_text("Your key has expired")
+
+
+def test_deletion_notice_distinguishes_an_absent_node_from_its_waiting_peer(page: Page, tmp_path: Path) -> None:
+    with start_groups(2, 2, tmp_path / "data") as cluster:
+        page.goto(f"{cluster.get_url(2)}/chat")
+        send_prompt(page, "Say hello.")
+        expect(page.get_by_role("button", name="Copy")).to_be_visible()
+        kill_ranks(cluster, [3])
+        wait_until(lambda: cluster.fetch_status()["nodes"][2]["state"] == "waiting", "group-1 has stopped")
+        delete_conversation(page)
+        expect(page.locator("#notice")).to_contain_text("node-3 is absent")
+        expect(page.locator("#notice")).to_contain_text("node-2 is waiting for its group")
