@@ -54,6 +54,8 @@ class Call:
     expects_cache_miss: bool = False
     # The start of a completed call with the same owner and prompt, whose KV pages this call should find.
     cache_filled_at: float | None = None
+    # Some group has not computed that prompt yet, and the store's leader may choose it for its lower load.
+    may_use_other_group: bool = False
     # Sent after all sessions have ended.
     is_final: bool = False
     rank: int = 0
@@ -80,6 +82,12 @@ class Call:
     def error(self) -> Json:
         error: Json = self.result.get("error", {}) if self.status and self.status >= 400 else {}
         return error
+
+    @property
+    def is_cache_hit(self) -> bool:
+        """Defined only for an unstreamed completion or chat completion with status 200."""
+        usage = self.result["usage"]
+        return bool(usage["prompt_tokens_details"]["cached_tokens"] == usage["prompt_tokens"] - 1)
 
     @property
     def api(self) -> str:
@@ -113,6 +121,7 @@ class EpochSample:
 
     started_at: float
     ended_at: float
+    # With several groups, the sum of their counters and the store's.
     epoch: int
 
 

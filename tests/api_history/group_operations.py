@@ -5,8 +5,9 @@ import time
 from functools import partial
 
 from entries import Fault
+from node_group import RANKS
 from operations import Operator
-from several_groups import GROUP_RANKS, STORE_RANKS
+from several_groups import GROUP_RANKS, STORE_RANKS, SeveralGroups
 
 FAULT_DURATION_S = 4.0
 
@@ -51,6 +52,14 @@ async def isolate_group(operator: Operator) -> None:
 async def isolate_first_group(operator: Operator) -> None:
     """Its store node usually leads the store."""
     await operator.isolate_nodes(GROUP_RANKS[0], FAULT_DURATION_S)
+
+
+async def cut_storeless_node_from_store(operator: Operator) -> None:
+    """It keeps computing in its group."""
+    assert isinstance(operator.group, SeveralGroups)
+    rank = operator.generator.choice([rank for rank in RANKS if rank not in STORE_RANKS])
+    links = [operator.group.store_links[store_rank, rank] for store_rank in STORE_RANKS]
+    await operator.cut_links(links, [rank], FAULT_DURATION_S)
 
 
 async def pause_store_node(operator: Operator) -> None:

@@ -12,6 +12,7 @@ from client import Client
 from entries import REVOKED_OWNER, Call, Command, Fault, Settings, write_entry
 from injector import MAX_READMISSION_DELAY_S, OUTAGE_S, RECOVERY_TIMEOUT_S, limit_time
 from node_group import RANKS
+from proxy import Link
 from several_groups import STORE_RANKS
 from workload import Workload
 
@@ -158,6 +159,10 @@ class Operator:
 
     async def isolate_nodes(self, ranks: list[int], duration_s: float) -> None:
         links = [link for link in self.group.list_links() if len(set(link.ranks) & set(ranks)) == 1]
+        await self.cut_links(links, ranks, duration_s)
+
+    async def cut_links(self, links: list[Link], ranks: list[int], duration_s: float) -> None:
+        """`ranks` are the nodes that cannot serve without `links`."""
         with self.record_fault(Fault("cut", ranks, time.monotonic())) as fault:
             for link in links:
                 link.cut(RANKS)

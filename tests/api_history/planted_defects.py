@@ -7,12 +7,13 @@ frequent kinds of call, and creates rare ones itself.
 import copy
 import dataclasses
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from bodies import count_choices, extract_output, is_final_event
 from entries import AUDITED_OWNER, FOREIGN_OWNER, REVOKED_OWNER, Call, Command, Event, Fault, History, Json, Listing
 from node_group import RANKS
 from rules import Rule
+from several_groups import GROUP_RANKS, STORE_RANKS
 
 MESSAGE_ITEM = {"type": "message", "content": [{"text": "x"}]}
 
@@ -120,6 +121,24 @@ def surround_with_outage(history: History, call: Call) -> None:
     history.faults.append(Fault("kill", ranks, call.started_at - 3, call.ended_at + 1, call.ended_at + 1))
 
 
+def fail_several_groups(history: History, call: Call, failed_part: Literal["store", "groups", "node"]) -> None:
+    """Like `surround_with_outage`. The fault takes the store's majority, a node of each group, or the call's node."""
+    other_ranks = [[rank for rank in ranks if rank != call.rank] for ranks in GROUP_RANKS]
+    ranks = {
+        "store": [rank for rank in STORE_RANKS if rank != call.rank][:2],
+        "groups": [ranks[-1] for ranks in other_ranks],
+        "node": [call.rank],
+    }[failed_part]
+    history.settings.has_several_groups = True
+    history.faults = [Fault("cut", ranks, call.started_at - 3, call.ended_at + 1, call.ended_at + 1)]
+
+
+def continue_stream_without_groups(history: History) -> None:
+    call = precede_with_round_trips(history, find_stream(history))
+    fail_several_groups(history, call, "groups")
+    call.started_at = call.answered_at = call.started_at - 4
+
+
 def stall_stream(history: History, killed_count: int) -> None:
     """Keeps a stream open and silent during a fault of 20 s."""
     call, time = find_stream(history), max(call.ended_at for call in history.calls)
@@ -207,8 +226,8 @@ def refuse_retry_of_running_request(history: History) -> None:
     history.listings.clear()
 
 
-def report_health_during_outage(history: History) -> None:
-    surround_with_outage(history, append_copy(history, Call("health", "alice", "GET", "/health", status=200)))
+def append_health_report(history: History) -> Call:
+    return append_copy(history, Call("health", "alice", "GET", "/health", status=200))
 
 
 def refuse_during_drain(history: History, operation: str) -> None:
@@ -361,7 +380,16 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.INCOMPLETE_DRAIN, accept_after_refusal),
     (Rule.LATE_EXPIRY, lambda history: append_snapshot(history, history.settings.request_retention_s + 200)),
     (Rule.SERVED_DURING_OUTAGE, lambda history: surround_with_outage(history, find_result(history))),
-    (Rule.SERVED_DURING_OUTAGE, report_health_during_outage),
+    (Rule.SERVED_DURING_OUTAGE, lambda history: surround_with_outage(history, append_health_report(history))),
+    (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, append_snapshot(history), "store")),
+    (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, append_snapshot(history), "node")),
+    (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, find_result(history), "groups")),
+    (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, append_health_report(history), "groups")),
+    (Rule.TOKEN_DURING_OUTAGE, continue_stream_without_groups),
+    (
+        Rule.TOKEN_DURING_OUTAGE,
+        lambda history: fail_several_groups(history, precede_with_round_trips(history, find_stream(history)), "store"),
+    ),
     (
         Rule.TOKEN_DURING_OUTAGE,
         lambda history: surround_with_outage(history, precede_with_round_trips(history, find_stream(history))),
@@ -371,6 +399,8 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
 SPEED_DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.LATE_HALT, lambda history: surround_with_outage(history, find_stream(history))),
     (Rule.LATE_REFUSAL, lambda history: surround_with_outage(history, find_result(history))),
+    (Rule.LATE_HALT, continue_stream_without_groups),
+    (Rule.LATE_REFUSAL, lambda history: fail_several_groups(history, find_result(history), "groups")),
     (Rule.LATE_OUTAGE_ERROR, lambda history: stall_stream(history, 2)),
     (Rule.LATE_OUTAGE_COMMENT, lambda history: stall_stream(history, 2)),
     (Rule.LATE_REVOCATION, revoke_before_stream),

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import TextIO
 
 import aiohttp
-from entries import Call, EpochSample, Event, write_entry
+from entries import Call, EpochSample, Event, Json, write_entry
 from node_group import RANKS, NodeGroup
 from proxy import HOST
 
@@ -54,6 +54,14 @@ async def read_events(response: aiohttp.ClientResponse, call: Call, on_event: Ev
             call.comments.append((time.monotonic(), value))
 
 
+def get_serving_epoch(status: Json) -> int | None:
+    """Returns `EpochSample.epoch`, or None if the node, the store or one of several groups is in no epoch."""
+    if not status["store"]:
+        return None if status["state"] == "forming" else int(status["epoch"])
+    counters = [part["epoch"] for part in (status["store"], *status["groups"])]
+    return None if None in counters else int(sum(counters))
+
+
 class Recorder:
     def __init__(self, group: NodeGroup, http_client: aiohttp.ClientSession, history_file: TextIO) -> None:
         self.group = group
@@ -94,8 +102,8 @@ class Recorder:
         headers = {"Authorization": f"Bearer {self.api_keys['alice']}"}
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with self.http_client.get(url, headers=headers) as response:
-                if response.ok and (status := await response.json())["state"] != "forming":
-                    write_entry(self.history_file, EpochSample(started_at, time.monotonic(), status["epoch"]))
+                if response.ok and (epoch := get_serving_epoch(await response.json())) is not None:
+                    write_entry(self.history_file, EpochSample(started_at, time.monotonic(), epoch))
 
     async def send_until_answered(self, template: Call, on_event: EventHandler | None = None) -> Call:
         while True:

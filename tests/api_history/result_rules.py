@@ -29,7 +29,9 @@ def check_cache_hits(observations: Observations) -> None:
         start, end, usage = call.cache_filled_at, call.ended_at, call.result["usage"]
         has_outage = observations.list_faults(start, end) or observations.list_epoch_changes(start, end)
         if not has_outage and end - start < observations.settings.request_retention_s:
-            is_hit = usage["prompt_tokens_details"]["cached_tokens"] == usage["prompt_tokens"] - 1
+            is_hit = call.is_cache_hit
+            if call.may_use_other_group and not is_hit:
+                continue
             check(Rule.CACHE_MISS, is_hit, call, usage)
             hit_count, miss_count = hit_count + is_hit, miss_count + (not is_hit)
     is_low = miss_count >= MIN_CACHE_MISS_COUNT and miss_count > hit_count

@@ -104,6 +104,7 @@ SCENARIOS = {
             group_operations.return_stale_store_majority,
             Operator.kill_all,
             Operator.drain_group,
+            group_operations.cut_storeless_node_from_store,
         ],
         combines_features=True,
     ),

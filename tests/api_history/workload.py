@@ -11,6 +11,7 @@ from entries import API_PATHS, AUDITED_OWNER, Call, Json, Listing, Settings, wri
 from node_group import RANKS
 from recorder import Recorder
 from session import MATTER_COUNT, Session
+from several_groups import GROUP_RANKS
 
 SESSION_COUNT = 12
 MAX_PAGE_LIMIT = 1000
@@ -19,6 +20,7 @@ MAX_PAGE_LIMIT = 1000
 class Workload:
     def __init__(self, recorder: Recorder, settings: Settings) -> None:
         self.recorder = recorder
+        self.group_count = len(GROUP_RANKS) if settings.has_several_groups else 1
         # A request can expire before its client has seen all its tokens, so no exact usage is known then.
         self.owners = ["alice", "bob"] if settings.has_expiry else ["alice", "bob", AUDITED_OWNER]
         # The owner whose key is revoked next.
@@ -79,9 +81,14 @@ class Workload:
         if first.status != 200:
             return
         if variant == "kept":
-            second = create_submission("alice")
-            second.cache_filled_at = first.started_at
-            await self.recorder.send_once(second)
+            # Each miss adds a group that has the pages, so the last repetition must find them in any group.
+            for cached_group_count in range(1, self.group_count + 1):
+                second = create_submission("alice")
+                second.cache_filled_at = first.started_at
+                second.may_use_other_group = cached_group_count < self.group_count
+                second = await self.recorder.send_once(second)
+                if second.status != 200 or not second.is_answered or second.is_cache_hit:
+                    break
             return
         await asyncio.sleep(generator.choice([0, 0, 1]))
         if variant == "deleted":
