@@ -77,7 +77,7 @@ impl EpochRunner {
             stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
         }
         let (rank_thread, mut epoch_counter) = (rank_thread.as_deref(), 0);
-        let (mut retry_delay, mut loss_count) = (Duration::ZERO, 0);
+        let (mut retry_delay, mut loss_count, mut purged_at) = (Duration::ZERO, 0, Instant::now());
         loop {
             let store = match self.store_client {
                 // Such a group holds only what can be recomputed.
@@ -104,16 +104,21 @@ impl EpochRunner {
             else {
                 return Ok(());
             };
-            let start = Instant::now();
+            let (start, has_joined) = (Instant::now(), AtomicBool::new(false));
             epoch_counter = session.counter;
             let has_store_failed = match rank_thread {
-                Some(rank_thread) => self.run_epoch(rank_thread, session).await?,
-                None => self.run_store(session, None).await,
+                Some(rank_thread) => self.run_epoch(rank_thread, session, &has_joined).await?,
+                None => self.run_store(session, None, &has_joined).await,
             };
             if has_store_failed && self.config.get_max_missing_count() > 0 {
                 sleep(STORE_FAILURE_DELAY).await;
             }
             self.wait_for_store().await?;
+            if has_joined.into_inner() {
+                purged_at = Instant::now();
+            } else if let Some(rank_thread) = rank_thread {
+                stopped.run_until_cancelled(self.erase_pages_if_due(rank_thread, &mut purged_at)).await;
+            }
             let repair = async {
                 // A node with faulty memory stays out of the epochs. It keeps running, so that the status names it.
                 if let Some(rank_thread) = rank_thread
@@ -152,8 +157,13 @@ impl EpochRunner {
     }
 
     /// Returns when the epoch has ended and the rank and the request service have both left it, with whether this node's
-    /// request store ended it.
-    async fn run_epoch(&self, rank_thread: &RankThread, session: EpochSession) -> Result<bool> {
+    /// request store ended it. Sets `has_joined` when the node reports that.
+    async fn run_epoch(
+        &self,
+        rank_thread: &RankThread,
+        session: EpochSession,
+        has_joined: &AtomicBool,
+    ) -> Result<bool> {
         let (epoch_id, members, ended) = (session.id, session.members, session.ended.clone());
         let end_epoch = |cause: EndCause| self.membership.end_epoch(epoch_id, cause);
         let connection = async {
@@ -175,7 +185,8 @@ impl EpochRunner {
         let run_requests = async {
             let Some(Ok(scheduler)) = ended.run_until_cancelled(joined).await else { return false };
             self.observer.set_rank_joined();
-            let Some(client) = &self.store_client else { return self.run_store(session, scheduler).await };
+            let Some(client) = &self.store_client else { return self.run_store(session, scheduler, has_joined).await };
+            has_joined.store(true, Ordering::Relaxed);
             self.membership.report_joined(epoch_id);
             if let Some(scheduler) = scheduler {
                 ended.run_until_cancelled(client.offer_scheduler(&self.requests, scheduler, members)).await;
@@ -210,13 +221,18 @@ impl EpochRunner {
     }
 
     /// Returns whether this node's request store ended the epoch.
-    async fn run_store(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> bool {
+    async fn run_store(
+        &self,
+        session: EpochSession,
+        scheduler: Option<LeaderScheduler>,
+        has_joined: &AtomicBool,
+    ) -> bool {
         // Before the merge, so that a node that is caught up also has every confirmed revocation.
         if session.ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_none() {
             return false;
         }
         let epoch_id = session.id;
-        let end = self.run_requests(session, scheduler).await;
+        let end = self.run_requests(session, scheduler, has_joined).await;
         self.membership.end_epoch(epoch_id, EndCause::Failed(end.to_string()));
         matches!(end, RequestEpochEnd::Store(_))
     }
@@ -245,7 +261,12 @@ impl EpochRunner {
     }
 
     /// Returns why the request service left the epoch.
-    async fn run_requests(&self, session: EpochSession, scheduler: Option<LeaderScheduler>) -> RequestEpochEnd {
+    async fn run_requests(
+        &self,
+        session: EpochSession,
+        scheduler: Option<LeaderScheduler>,
+        has_joined: &AtomicBool,
+    ) -> RequestEpochEnd {
         let nodes = session.list_store_nodes();
         let EpochSession { id, counter, may_lack_writes, has_pending_change, receiver, ended, .. } = session;
         let (send_membership, lease_membership) = (Arc::clone(&self.membership), Arc::clone(&self.membership));
@@ -293,6 +314,7 @@ impl EpochRunner {
             self.save_store_nodes().await;
             let save_timeout = if self.membership.has_merged_store() { MERGED_EPOCH_TIMEOUT } else { STOP_TIMEOUT };
             let _ = timeout(save_timeout, self.get_merged_epoch_file().save_counter(counter)).await;
+            has_joined.store(true, Ordering::Relaxed);
             self.membership.report_joined(id);
             std::future::pending().await
         };

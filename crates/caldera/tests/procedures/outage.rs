@@ -28,6 +28,17 @@ fn node_in_no_group_erases_the_pages_of_an_expired_request() {
 }
 
 #[test]
+fn node_erases_the_pages_of_an_expired_request_while_the_store_of_another_fails_every_epoch() {
+    let site = Site::start(2, "mesh", "request_retention_s = 6");
+    save_document(&site, 0, 5);
+    let path = site.get_path("data/ws1/requests.sqlite3");
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    assert_eq!(site.send_completion(0, &json!({"prompt": [4], "max_tokens": 1})).status(), 503);
+    wait_until(TIMEOUT, "the pages are erased", || count_page_files(&site, 0) == 0);
+    assert!(site.send_get(0, "/v1/requests").unwrap().status().is_server_error(), "a group serves");
+}
+
+#[test]
 fn node_without_a_store_or_a_group_erases_only_the_pages_of_a_deleted_request() {
     let mut site = Site::install(2, "mesh", "");
     let (store_indexes, _store_port) = add_group(&site, 2..5);

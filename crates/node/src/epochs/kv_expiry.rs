@@ -38,20 +38,31 @@ impl EpochRunner {
             if started_at.elapsed() >= MAX_UNSEALED_PAGE_AGE.min(retention) && std::mem::take(&mut has_unsealed_pages) {
                 drop(rank_thread.call_rank(Rank::erase_unsealed_pages));
             }
-            let request_tags = rank_thread.call_rank(Rank::list_request_tags).await.unwrap_or_default();
-            let erased_tags = match timeout(QUERY_TIMEOUT, self.list_erased_tags(&request_tags)).await {
-                Ok(Ok(erased_tags)) => {
-                    answered_at = Instant::now();
-                    erased_tags
-                }
-                // Any request may have expired by now, and KV can be recomputed.
-                _ if answered_at.elapsed() >= retention => request_tags,
-                _ => continue,
-            };
-            if !erased_tags.is_empty() {
-                drop(rank_thread.call_rank(move |rank| rank.erase_requests(&erased_tags)));
+            // Any request may have expired by then, and KV can be recomputed.
+            if self.check_pages(rank_thread, answered_at.checked_add(retention)).await {
+                answered_at = Instant::now();
             }
         }
+    }
+
+    /// Call it after an epoch that this node did not join. Such epochs can follow each other within `CHECK_INTERVAL`.
+    pub(super) async fn erase_pages_if_due(&self, rank_thread: &RankThread, purged_at: &mut Instant) {
+        if purged_at.elapsed() >= CHECK_INTERVAL {
+            self.check_pages(rank_thread, None).await;
+            *purged_at = Instant::now();
+        }
+    }
+
+    /// Erases the pages of erased requests, and returns whether a store has answered. From `deadline` on, it erases all
+    /// pages if none does.
+    async fn check_pages(&self, rank_thread: &RankThread, deadline: Option<Instant>) -> bool {
+        let request_tags = rank_thread.call_rank(Rank::list_request_tags).await.unwrap_or_default();
+        let answer = timeout(QUERY_TIMEOUT, self.list_erased_tags(&request_tags)).await.ok().and_then(Result::ok);
+        let (has_answer, is_overdue) = (answer.is_some(), deadline.is_some_and(|deadline| Instant::now() >= deadline));
+        if let Some(erased_tags) = answer.or(is_overdue.then_some(request_tags)).filter(|tags| !tags.is_empty()) {
+            drop(rank_thread.call_rank(move |rank| rank.erase_requests(&erased_tags)));
+        }
+        has_answer
     }
 
     async fn list_erased_tags(&self, request_tags: &[RequestTag]) -> anyhow::Result<Vec<RequestTag>> {

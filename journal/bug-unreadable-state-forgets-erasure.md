@@ -1,0 +1,24 @@
+# A damaged state of a quarantined file kept or returned deleted text
+
+**Found by** models that tested the documented limits and read the store's code.
+
+**Symptoms.**
+
+1. A node restarted while the `.partial` of a quarantined file was unreadable. It rejoined, and kept the deleted text.
+2. By reading, a damaged `.partial` let a node import a file of 0.6.0 that deletions had bypassed.
+
+**Cause.** An unreadable or damaged state counted as the default: no due erasure, no age, and no `skips_salvage`.
+
+**Fix.** A due erasure is an empty file, `*.erase`, which has no block to lose. A state that stays unreadable for 60 s is
+overwritten, so that the age grows across restarts. A file of format 4 or earlier with a damaged state is imported only if the
+state still shows `"skips_salvage":false`. Each state follows a salvage, so the store already has that file's readable records.
+
+**Rejected.** Erasing each file whose state is unreadable. It may hold the only copy of a request, and no deletion may have occurred.
+
+**No fix.** If the `.partial` of such a file of 0.6.0 is removed or emptied, the directory equals one in which 0.6.0 crashed
+before its first save of the state. That file must be imported, since it may be the only copy of every request.
+
+**Tests.** `due_erasure_survives_a_restart_with_an_unreadable_state`, `state_that_stays_unreadable_is_overwritten_with_the_age`
+and `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it`.
+
+**Cost.** None in speed. A block of an old file that becomes readable is not imported beside a damaged state.
