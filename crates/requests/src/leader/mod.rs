@@ -323,8 +323,7 @@ impl Leader {
             return Ok(());
         }
         if let StoreReply::TokensSynced = reply {
-            self.confirm_logged_steps(correlation_id);
-            return Ok(());
+            return self.confirm_logged_steps(rank, correlation_id);
         }
         if correlation_id == ERASURE_CORRELATION_ID {
             return self.handle_erasure_reply(reply);

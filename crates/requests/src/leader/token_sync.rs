@@ -1,6 +1,6 @@
-//! Shows a released token to clients once one disk has synced it, so that a power loss loses no delivered token.
+//! Shows a released token to clients once it is synced, so that a power loss and a lost disk lose no delivered token.
 //!
-//! Two nodes log the tokens of each step, and the first confirmation counts. Generation never waits for it. A slow sync
+//! Up to three nodes log the tokens of each step, and a step waits for all but the slowest. Generation never waits. A slow sync
 //! confirms several steps at once, which then leave at the intervals of their generation. See journal/token-sync.md.
 
 use std::collections::VecDeque;
@@ -9,12 +9,12 @@ use std::time::Duration;
 use super::Leader;
 use super::entry::Entry;
 use crate::api::RequestId;
-use crate::message::Message;
+use crate::message::{Message, ProtocolError};
 use crate::store::StoreCommand;
 use crate::store::token_log::TokenRun;
 
-/// The leader and the next node, so that one stalled disk delays no token.
-const LOGGING_NODE_COUNT: usize = 2;
+/// The leader and the next nodes, so that one stalled disk delays no token, and one lost disk loses none.
+const MAX_LOGGING_NODE_COUNT: usize = 3;
 
 /// After a slow sync, each interval between steps shrinks by at most its length divided by this.
 const CATCH_UP_DIVISOR: u32 = 8;
@@ -35,6 +35,8 @@ struct LoggedStep {
 #[derive(Default)]
 pub(super) struct TokenSync {
     unsynced_steps: VecDeque<LoggedStep>,
+    /// By rank, the correlation ID of the latest step that it has synced.
+    synced_correlation_ids: [u64; MAX_LOGGING_NODE_COUNT],
     /// With the times at which they are due, in ascending order.
     synced_steps: VecDeque<(Duration, LoggedStep)>,
     /// `logged_at` of the latest synced step, and how much later that step is due.
@@ -74,12 +76,22 @@ impl Leader {
         let end_indexes = runs.iter().map(|run| (run.id, run.get_end_index())).collect();
         self.token_sync.unsynced_steps.push_back(LoggedStep { correlation_id, logged_at: self.now, end_indexes });
         let message = Message::Store { correlation_id, command: StoreCommand::LogTokens(runs) };
-        self.outbox.extend((0..self.node_names.len().min(LOGGING_NODE_COUNT)).map(|rank| (rank, message.clone())));
+        self.outbox.extend((0..self.count_logging_nodes()).map(|rank| (rank, message.clone())));
     }
 
-    /// One node has synced each step up to that of `correlation_id`.
-    pub(super) fn confirm_logged_steps(&mut self, correlation_id: u64) {
+    fn count_logging_nodes(&self) -> usize {
+        self.node_names.len().min(MAX_LOGGING_NODE_COUNT)
+    }
+
+    /// The node `rank` has synced each step up to that of `correlation_id`.
+    pub(super) fn confirm_logged_steps(&mut self, rank: usize, correlation_id: u64) -> Result<(), ProtocolError> {
+        let required_count = (self.count_logging_nodes() - 1).max(1);
         let sync = &mut self.token_sync;
+        let synced_id = sync.synced_correlation_ids.get_mut(rank).ok_or(ProtocolError)?;
+        *synced_id = correlation_id.max(*synced_id);
+        let mut sorted_ids = sync.synced_correlation_ids;
+        sorted_ids.sort_unstable();
+        let correlation_id = sorted_ids[MAX_LOGGING_NODE_COUNT - required_count];
         while let Some(step) = sync.unsynced_steps.pop_front_if(|step| step.correlation_id <= correlation_id) {
             let paced_delay = sync.last_delay.saturating_sub((step.logged_at - sync.last_logged_at) / CATCH_UP_DIVISOR);
             sync.last_delay = paced_delay.min(MAX_PACING_DELAY).max(self.now - step.logged_at);
@@ -87,6 +99,7 @@ impl Leader {
             sync.synced_steps.push_back((step.logged_at + sync.last_delay, step));
         }
         self.deliver_synced_steps();
+        Ok(())
     }
 
     /// Returns whether a step was due.

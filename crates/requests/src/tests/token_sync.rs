@@ -1,4 +1,4 @@
-//! A token reaches its client only after one disk has synced it.
+//! A token reaches its client only after it is synced.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use super::group::{Group, STEP_DURATION};
 use super::scenarios::{read_stream, restart_all_nodes};
 use crate::api::StreamEvent;
 use crate::message::Operation;
-use crate::store::memory::MemoryDatabase;
+use crate::store::memory::{Disk, MemoryDatabase};
 use crate::store::token_log::{TokenRun, replay_runs};
 use crate::store::worker::ReplyAddress;
 use crate::store::{Store, StoreCommand};
@@ -54,12 +54,29 @@ fn generate_step(group: &mut Group) {
     group.deliver_engine_events();
 }
 
-/// Another model cannot generate a lost token again. Each disk, log and link has its own random speed.
 #[test]
 fn power_loss_and_model_change_keep_delivered_tokens() {
+    assert_model_change_keeps_delivered_tokens(|seed| (1 + seed % 3, None));
+}
+
+#[test]
+fn lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes() {
+    assert_model_change_keeps_delivered_tokens(|seed| (3, Some(seed % 3)));
+}
+
+/// See journal/bug-lost-disk-loses-delivered-tokens.md.
+#[test]
+#[should_panic(expected = "a delivered token is lost")]
+fn known_issue_lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes() {
+    assert_model_change_keeps_delivered_tokens(|seed| (2, Some(seed % 2)));
+}
+
+/// Another model cannot generate a lost token again. Each disk, log and link has its own random speed.
+/// `select_case` takes a seed, and returns the number of nodes and the rank that loses its disk in the power loss.
+fn assert_model_change_keeps_delivered_tokens(select_case: impl Fn(usize) -> (usize, Option<usize>)) {
     let mut total_count = 0;
     for seed in 0..300 {
-        let (mut random, rank_count) = (ChaCha8Rng::seed_from_u64(seed), 1 + seed as usize % 3);
+        let (mut random, (rank_count, lost_rank)) = (ChaCha8Rng::seed_from_u64(seed), select_case(seed as usize));
         let mut group = Group::start(rank_count);
         group.keeps_token_logs = true;
         let request = create_request(1, random.random_range(1..700));
@@ -90,11 +107,12 @@ fn power_loss_and_model_change_keep_delivered_tokens() {
             }
         }
         group.fingerprint.engine = [1; 32];
+        lost_rank.into_iter().for_each(|rank| group.restart_node(rank, Some(Disk::default())));
         restart_all_nodes(&mut group);
         let tokens = group.get_snapshot(id).unwrap().tokens;
         assert!(
             tokens.starts_with(&delivered_tokens),
-            "seed {seed}: {} of {} tokens",
+            "seed {seed}: a delivered token is lost; {} of {} tokens",
             tokens.len(),
             delivered_tokens.len()
         );
