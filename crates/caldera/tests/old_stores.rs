@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -110,9 +111,19 @@ fn assert_call_replays(group: &TestGroup, call: &Value) {
 
 /// Starts a group on the files that a group of `version` left when it was killed. Also returns its recorded calls.
 fn restart_killed_group(version: &str, keeps_token_log: bool, options: &[&str]) -> (TestGroup, Vec<Value>) {
+    restart_killed_nodes(version, &["node-0", "node-1"], keeps_token_log, options)
+}
+
+/// Like `restart_killed_group`, but only `node_names` get the files.
+fn restart_killed_nodes(
+    version: &str,
+    node_names: &[&str],
+    keeps_token_log: bool,
+    options: &[&str],
+) -> (TestGroup, Vec<Value>) {
     let (fixtures, directory) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"), TempDir::new().unwrap());
     let recording = fixtures.join(version).join("replies");
-    for node_name in ["node-0", "node-1"] {
+    for node_name in node_names {
         let node_directory = directory.path().join("data").join(node_name);
         fs::create_dir_all(&node_directory).unwrap();
         let entries = fs::read_dir(&recording).unwrap().map(Result::unwrap);
@@ -150,6 +161,43 @@ fn requests_of_version_0_6_0_replay_and_continue_with_the_same_events_and_usage(
 #[test]
 fn requests_of_version_0_7_0_replay_and_continue_with_the_same_events_and_usage() {
     assert_killed_group_keeps_usage("0.7.0", include_str!("fixtures/0.7.0/replies/usage.json"));
+}
+
+/// The leader starts empty. After the upgrade, its copy becomes the only one.
+fn assert_only_store_opens_whole(version: &str) {
+    let (mut group, calls) = restart_killed_nodes(version, &["node-1"], true, &[]);
+    for status in ["completed", "interrupted", "running", "deleted"] {
+        assert!(calls.iter().any(|call| call["status"] == status), "the fixture of {version} has no {status} request");
+    }
+    let saved_calls = calls.iter().filter(|call| call["status"] != "deleted");
+    let expected_ids =
+        BTreeSet::from_iter(saved_calls.flat_map(|call| call["ids"].as_array().unwrap()).map(Value::to_string));
+    let list_ids = |group: &TestGroup| {
+        let listing: Value = group.send_get(0, "/v1/requests?limit=1000").unwrap().json().unwrap();
+        BTreeSet::from_iter(listing["data"].as_array().unwrap().iter().map(|request| request["id"].to_string()))
+    };
+    assert_eq!(list_ids(&group), expected_ids);
+    group.stop();
+    fs::remove_dir_all(group.directory.path().join("data/node-1")).unwrap();
+    group.restart(2, &[]);
+    assert_eq!(list_ids(&group), expected_ids);
+    calls.iter().for_each(|call| assert_call_replays(&group, call));
+    assert!(!group.read_log().contains("corrupt"));
+}
+
+#[test]
+fn only_store_of_version_0_4_0_opens_whole_and_reaches_an_empty_node() {
+    assert_only_store_opens_whole("0.4.0");
+}
+
+#[test]
+fn only_store_of_version_0_6_0_opens_whole_and_reaches_an_empty_node() {
+    assert_only_store_opens_whole("0.6.0");
+}
+
+#[test]
+fn only_store_of_version_0_7_0_opens_whole_and_reaches_an_empty_node() {
+    assert_only_store_opens_whole("0.7.0");
 }
 
 fn assert_killed_group_keeps_usage(version: &str, usage_json: &str) {
