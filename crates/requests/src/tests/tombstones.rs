@@ -173,6 +173,14 @@ fn tombstone_has_no_label_or_text() {
     assert_eq!([&record, &create_tombstone(&record, Erasure::Expiry)].map(has_canary), [true, false]);
 }
 
+/// See journal/bug-label-deletion-misses-revived-request.md.
+#[tokio::test]
+#[should_panic(expected = "a request with the deleted label has returned")]
+async fn known_issue_deletion_by_label_keeps_an_expired_request_from_reviving() {
+    let filter = RequestFilter { labels: [("matter".into(), "canary".into())].into(), ..RequestFilter::default() };
+    assert!(list_revived_requests(filter).await.is_empty(), "a request with the deleted label has returned");
+}
+
 #[tokio::test]
 async fn deletion_keeps_the_expired_requests_that_it_selects_from_reviving() {
     let select_id = |owner| RequestFilter { ids: vec![create_id(0)], owner, ..RequestFilter::default() };
@@ -187,27 +195,30 @@ async fn deletion_keeps_the_expired_requests_that_it_selects_from_reviving() {
             vec![0, 1, 2, 3],
         ),
     ];
-    let records = [0, 1, 2, 3].map(create_labelled_record);
     for (filter, expected_indexes) in cases {
-        let directories = create_directories(2);
-        // The further tombstones make the scan take several commands.
-        let all_records = records.iter().cloned().chain((4..5000).map(create_labelled_record));
-        write_updates(&directories[0], all_records.map(|record| create_tombstone(&record, Erasure::Expiry)).collect());
-        let services = open_services(&directories);
-        let epoch = RunningEpoch::start(&services).await;
-        assert!(apply_action(&services[1], RequestAction::Delete, filter).await.unwrap().is_empty());
-        epoch.end_epoch().await;
-        drop(services);
-        let later_runs =
-            records.clone().map(|record| Update { state: State { run_count: 2, ..record.state }, ..record });
-        write_updates(&directories[1], later_runs.into());
-        let services = open_services(&directories[1..]);
-        let epoch = RunningEpoch::start(&services).await;
-        let listings = services[0].list_requests(RequestFilter::default()).await.unwrap();
-        epoch.end_epoch().await;
-        let ids = BTreeSet::from_iter(listings.iter().map(|listing| listing.id));
-        assert_eq!(ids, expected_indexes.into_iter().map(create_id).collect());
+        assert_eq!(list_revived_requests(filter).await, expected_indexes.into_iter().map(create_id).collect());
     }
+}
+
+/// Applies a deletion with `filter` to expired requests, and then merges a later run of requests 0 to 3.
+async fn list_revived_requests(filter: RequestFilter) -> BTreeSet<RequestId> {
+    let records = [0, 1, 2, 3].map(create_labelled_record);
+    let directories = create_directories(2);
+    // The further tombstones make the scan take several commands.
+    let all_records = records.iter().cloned().chain((4..5000).map(create_labelled_record));
+    write_updates(&directories[0], all_records.map(|record| create_tombstone(&record, Erasure::Expiry)).collect());
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services).await;
+    assert!(apply_action(&services[1], RequestAction::Delete, filter).await.unwrap().is_empty());
+    epoch.end_epoch().await;
+    drop(services);
+    let later_runs = records.clone().map(|record| Update { state: State { run_count: 2, ..record.state }, ..record });
+    write_updates(&directories[1], later_runs.into());
+    let services = open_services(&directories[1..]);
+    let epoch = RunningEpoch::start(&services).await;
+    let listings = services[0].list_requests(RequestFilter::default()).await.unwrap();
+    epoch.end_epoch().await;
+    listings.iter().map(|listing| listing.id).collect()
 }
 
 #[test]
