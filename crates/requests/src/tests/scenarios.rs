@@ -205,12 +205,12 @@ fn running_tokens_are_written_once_for_each_save_interval() {
 }
 
 #[test]
-fn two_nodes_log_each_token() {
-    let mut group = Group::start(3);
+fn three_nodes_log_each_token() {
+    let mut group = Group::start(4);
     group.submit_request(2, create_request(1, 60)).unwrap();
     group.run_steps(70);
     let logged_indexes: Vec<_> = group.machines.iter().map(|machine| machine.logged_indexes.clone()).collect();
-    assert_eq!(logged_indexes, [Vec::from_iter(0..60), Vec::from_iter(0..60), Vec::new()]);
+    assert_eq!(logged_indexes, [0..60, 0..60, 0..60, 0..0].map(Vec::from_iter));
 }
 
 #[test]
