@@ -34,7 +34,6 @@ use crate::options::{RequestOptions, ServiceSettings, WINDOW_TOKEN_COUNT, contai
 use crate::record::{Fingerprint, encode_value};
 use crate::store::files::StoreFiles;
 use crate::store::import::erase_temporary_store;
-use crate::store::space::SpaceState;
 use crate::store::token_log::TokenLog;
 use crate::store::worker::{ReplyAddress, StoreCounters, StoreJob, StoreWorker};
 use crate::store::{StoreCommand, StoreError, StoreReply, StoreResult};
@@ -74,7 +73,7 @@ struct Shared {
     started_at: Instant,
     store_jobs: mpsc::Sender<Option<StoreJob>>,
     store_counters: Arc<StoreCounters>,
-    space_state: Arc<SpaceState>,
+    store_files: StoreFiles,
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
     space_checks: mpsc::Sender<ReplyAddress>,
     space_check_counters: StoreCounters,
@@ -281,7 +280,7 @@ impl RequestService {
             started_at: Instant::now(),
             store_jobs: jobs.clone(),
             store_counters,
-            space_state: Arc::clone(&files.space_state),
+            store_files: files.clone(),
             space_checks,
             token_log: Arc::clone(&worker.token_log),
             token_log_wakeups,
@@ -348,11 +347,9 @@ impl RequestService {
 
     /// Returns a function that takes the free bytes of the disk, and tells whether the store refuses new requests.
     pub fn watch_disk_space(&self) -> impl Fn(u64) -> bool + use<> {
-        let (counters, space_state) = (Arc::clone(&self.shared.store_counters), Arc::clone(&self.shared.space_state));
-        let min_free_byte_count = self.shared.lock_node().node.get_settings().options.min_free_byte_count;
+        let (counters, files) = (Arc::clone(&self.shared.store_counters), self.shared.store_files.clone());
         move |free_byte_count| {
-            let reusable_byte_count = counters.reusable_byte_count.load(Ordering::Relaxed);
-            space_state.is_growth_blocked() || free_byte_count.saturating_add(reusable_byte_count) < min_free_byte_count
+            files.refuses_requests(free_byte_count, counters.reusable_byte_count.load(Ordering::Relaxed))
         }
     }
 
@@ -418,7 +415,7 @@ impl RequestService {
 
     /// See `GroupResources::is_disk_exhausted`.
     pub fn is_disk_exhausted(&self) -> bool {
-        self.shared.space_state.is_exhausted()
+        self.shared.store_files.space_state.is_exhausted()
     }
 
     /// Records that a group has served without this node for a further `duration`, in which no relay worked. A stream whose

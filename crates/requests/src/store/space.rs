@@ -97,10 +97,22 @@ impl StoreFiles {
         }
     }
 
+    /// Free pages count for up to half of the minimum. The rest is left for the WAL.
+    fn is_below_minimum(&self, free_byte_count: u64, reusable_byte_count: u64) -> bool {
+        free_byte_count.saturating_add(reusable_byte_count.min(self.min_free_byte_count / 2)) < self.min_free_byte_count
+    }
+
+    /// Returns what `is_nearly_full` would, as far as that is known without I/O.
+    pub fn refuses_requests(&self, free_byte_count: u64, reusable_byte_count: u64) -> bool {
+        self.is_below_minimum(free_byte_count, reusable_byte_count)
+            || self.space_state.is_exhausted()
+            || self.space_state.is_growth_blocked() && reusable_byte_count < MAX_CALL_BYTE_COUNT
+    }
+
     /// Also allocates the reserve if it is incomplete. After `SpaceState::is_growth_blocked`, a disk counts as nearly full
-    /// until `MIN_GROWTH_BYTE_COUNT` can be allocated.
+    /// until `MIN_GROWTH_BYTE_COUNT` can be allocated, or the free pages can hold any call: the database never shrinks.
     pub fn is_nearly_full(&self, reusable_byte_count: u64) -> io::Result<bool> {
-        if self.get_free_byte_count()?.saturating_add(reusable_byte_count) < self.min_free_byte_count {
+        if self.is_below_minimum(self.get_free_byte_count()?, reusable_byte_count) {
             return Ok(true);
         }
         // An interrupted allocation leaves another size, and a copy of the directory can leave a sparse file.
@@ -116,7 +128,9 @@ impl StoreFiles {
                     self.release_reserve();
                 }
                 self.space_state.is_growth_blocked.store(true, Ordering::Relaxed);
-                return Ok(true);
+                let is_nearly_full = !has_reserve || reusable_byte_count < MAX_CALL_BYTE_COUNT;
+                self.space_state.is_exhausted.fetch_and(is_nearly_full, Ordering::Relaxed);
+                return Ok(is_nearly_full);
             }
             Err(error) => {
                 // Each submission repeats the attempt.
@@ -163,6 +177,7 @@ impl StoreFiles {
         let usable_byte_count = free_byte_count.saturating_sub(self.min_free_byte_count);
         // A damaged database is absent while it is replaced.
         let store_byte_count = fs::metadata(self.get_database_path()).map_or(0, |metadata| metadata.len());
+        let store_byte_count = store_byte_count.saturating_sub(reusable_byte_count);
         Ok((usable_byte_count < store_byte_count + MAX_CALL_BYTE_COUNT).then_some(usable_byte_count))
     }
 }

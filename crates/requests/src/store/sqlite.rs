@@ -333,7 +333,7 @@ impl SqliteDatabase {
         self.preallocated_offset.set(result.is_ok().then_some(offset));
         // Not every file system supports it.
         if let Err(StoreError::DiskFull) = result.map_err(StoreError::from) {
-            let used_byte_count = self.get_file_byte_count()?.saturating_sub(self.get_free_page_byte_count()?);
+            let used_byte_count = self.get_file_byte_count()?.saturating_sub(self.get_reusable_byte_count()?);
             let unused_byte_count = get_allocated_byte_count(&self.file.metadata()?).saturating_sub(used_byte_count);
             let wal_byte_count = get_allocated_byte_count(&wal_file.metadata()?);
             self.files.space_state.record_blocked_growth(unused_byte_count.min(wal_byte_count));
@@ -341,15 +341,11 @@ impl SqliteDatabase {
         Ok(())
     }
 
-    fn get_free_page_byte_count(&self) -> StoreResult<u64> {
+    /// Returns the size of the free pages.
+    pub fn get_reusable_byte_count(&self) -> StoreResult<u64> {
         let page_count: u32 =
             self.connection.prepare_cached("PRAGMA freelist_count")?.query_row([], |row| row.get(0))?;
         Ok(u64::from(page_count) * PAGE_BYTE_COUNT as u64)
-    }
-
-    /// Returns how much of the free pages counts as free disk space. The rest of the minimum is left for the WAL.
-    pub fn get_reusable_byte_count(&self) -> StoreResult<u64> {
-        Ok(self.get_free_page_byte_count()?.min(self.files.min_free_byte_count / 2))
     }
 
     /// Moves the write-ahead log into the database file, and removes or overwrites it. No transaction may be open.

@@ -68,8 +68,9 @@ fn create_missing_choice_error(choice_index: usize) -> ApiError {
 }
 
 fn describe_refusal(error: RequestError, choice_count: usize) -> ApiError {
+    let is_disk_share = error == RequestError::DiskShareExceeded;
     let mut error = if error == RequestError::Deleted { create_missing_choice_error(0) } else { error.into() };
-    if choice_count > 1 && error.status == StatusCode::TOO_MANY_REQUESTS {
+    if choice_count > 1 && !is_disk_share && error.status == StatusCode::TOO_MANY_REQUESTS {
         error.message = format!(
             "the {choice_count} choices of this call do not all fit in the queue, or within the limits of the API key"
         );
@@ -95,4 +96,16 @@ async fn join_later_choices(
     };
     let later_streams = try_join_all((1..choice_count).map(join_choice)).await?;
     Ok([first_stream].into_iter().chain(later_streams).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_of_several_choices_keeps_the_message_of_an_exceeded_disk_share() {
+        let [single_message, message] =
+            [1, 2].map(|count| describe_refusal(RequestError::DiskShareExceeded, count).message);
+        assert_eq!(message, single_message);
+    }
 }

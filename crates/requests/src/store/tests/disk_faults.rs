@@ -185,10 +185,25 @@ fn free_pages_count_as_free_disk_space() {
     let commands = [StoreCommand::Write(vec![create_canary_record(0, 100_000)]), create_deletion(&[0])];
     StoreWorker::open(files.clone(), Arc::clone(&counters)).unwrap().execute_batch(&commands).unwrap();
     assert!((1_000_000..1_300_000).contains(&counters.reusable_byte_count.load(Ordering::Relaxed)));
+    // They count for up to half of the minimum.
+    let cases = [(1 << 59, 0), (1 << 59, 1 << 59), ((1 << 59) - 1, 1 << 60)];
     assert_eq!(
-        [0, 1 << 60].map(|reusable_byte_count| files.is_nearly_full(reusable_byte_count).unwrap()),
-        [true, false]
+        cases.map(|(free_count, reusable_count)| files.refuses_requests(free_count, reusable_count)),
+        [true, false, true]
     );
+    assert!(files.is_nearly_full(1 << 60).unwrap());
+}
+
+/// `min_free_byte_count` limits how much of them counts against `disk_full`, but not the shares of the owners.
+#[test]
+fn all_free_pages_count_for_the_shares_of_the_disk() {
+    let (directory, counters) = (tempdir().unwrap(), Arc::<worker::StoreCounters>::default());
+    let files = StoreFiles { min_free_byte_count: 4096, ..get_files(directory.path()) };
+    let commands = [StoreCommand::Write(vec![create_canary_record(0, 100_000)]), create_deletion(&[0])];
+    StoreWorker::open(files.clone(), Arc::clone(&counters)).unwrap().execute_batch(&commands).unwrap();
+    assert!(counters.reusable_byte_count.load(Ordering::Relaxed) > 1_000_000);
+    let files = StoreFiles { min_free_byte_count: 1 << 60, ..files };
+    assert_eq!([1 << 59, 1 << 61].map(|count| files.find_scarce_space(count).unwrap()), [Some(0), None]);
 }
 
 #[test]

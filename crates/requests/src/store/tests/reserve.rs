@@ -94,3 +94,19 @@ fn exhausted_quota_pauses_generation_before_the_preallocated_blocks_are_used_and
     assert!(!files.is_nearly_full(0).unwrap() && !files.space_state.is_exhausted());
     assert_eq!(directory.path().join("requests.reserve").metadata().unwrap().len(), EXPECTED_BYTE_COUNT);
 }
+
+#[test]
+fn free_pages_end_the_refusal_and_the_pause_at_a_quota() {
+    let directory = create_preallocating_directory();
+    let files = get_files(directory.path());
+    assert!(!files.is_nearly_full(0).unwrap());
+    IS_QUOTA_EXHAUSTED.set(true);
+    files.space_state.record_blocked_growth(0);
+    for (reusable_byte_count, is_full) in [(63 << 20, true), (64 << 20, false)] {
+        assert_eq!(files.is_nearly_full(reusable_byte_count).unwrap(), is_full);
+        assert_eq!(
+            [files.refuses_requests(1 << 40, reusable_byte_count), files.space_state.is_exhausted()],
+            [is_full; 2]
+        );
+    }
+}
