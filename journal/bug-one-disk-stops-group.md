@@ -41,4 +41,4 @@ That is not implemented. The expected failure is `known_issue_group_without_fail
 Space that deleted requests left inside the store counts for up to 128 of the 256 MiB. The store allocates 8 MiB for its log and 8 MiB after
 its database in advance. If it cannot renew those, because of a quota or with under 32 MiB free, new requests are refused. Generation pauses
 once less than 4 MiB of either is left, or when a write fails. A failed write also releases the 8 MiB of `requests.reserve`. Both end within
-a second when 256 MiB are free and 32 MiB can be allocated.
+a second when 256 MiB are free and 32 MiB can be allocated. At a quota, 64 MiB of free pages in the store also suffice, unless a write has failed.

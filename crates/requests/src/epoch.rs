@@ -98,7 +98,7 @@ pub struct StoreProgress {
 pub struct GroupResources {
     /// The least memory that a node has planned for unfinished requests. `None` sets no limit.
     pub request_byte_count: Option<usize>,
-    /// A member's store has released its disk reserve. Generation pauses, which leaves that space to reads and deletions.
+    /// A member's store cannot grow, and has little space left. Generation pauses, which leaves that to reads and deletions.
     pub is_disk_exhausted: bool,
 }
 
