@@ -24,7 +24,8 @@ fn create_crashed_files(is_checkpointed: bool) -> ([Vec<u8>; 2], usize) {
     let records =
         [create_running_record(2)].into_iter().chain((0..RECORD_COUNT).map(|index| create_canary_record(index, 500)));
     worker.execute_batch(&[StoreCommand::Write(records.collect()), create_deletion(&[0])]).unwrap();
-    execute_command(&mut worker, StoreCommand::Write(vec![create_running_record(4)]));
+    // This changes the same pages as the last commit.
+    execute_command(&mut worker, StoreCommand::Write(vec![create_running_record(4), create_canary_record(102, 3)]));
     let offset = get_wal_path(&path).metadata().unwrap().len() as usize;
     execute_command(
         &mut worker,
@@ -70,7 +71,7 @@ fn torn_commit_needs_no_copy_of_the_database() {
         assert!((1..RECORD_COUNT).all(|index| read_one_record(&mut worker, index).unwrap().is_some()));
         salvage::run_merge(&mut worker, vec![create_growing_record(COMPLETED, 9), create_canary_record(101, 3)]);
         assert_last_commit(&mut worker, &format!("offset {offset}"));
-        execute_command(&mut worker, create_deletion(&[101]));
+        execute_command(&mut worker, create_deletion(&[101, 102]));
         assert_eq!(find_canaries(directory.path()), (1..RECORD_COUNT).collect(), "offset {offset}");
     }
     assert!(salvage_count > 2);

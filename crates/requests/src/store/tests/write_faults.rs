@@ -91,7 +91,8 @@ fn unwritable_block_in_any_file_of_the_store_prevents_only_a_few_epochs_and_lose
         let offset = if file_index == 1 { list_offsets(&paths[1], b"canary00001")[0] as u64 } else { 4096 };
         inject_write_fault(&paths[file_index], offset..offset + 1);
         let commands = [StoreCommand::BeginEpoch { counter: 2 }, StoreCommand::FinishMerge, create_deletion(&[1])];
-        assert!((0..4).any(|_| worker.execute_batch(&commands).is_ok()), "file {file_index}");
+        let run_epoch = |_| commands.chunks(1).all(|batch| worker.execute_batch(batch).is_ok());
+        assert!((0..4).any(run_epoch), "file {file_index}");
         assert_eq!(find_canaries(directory.path()), [2].into(), "file {file_index}");
         assert_eq!(read_one_record(&mut worker, 3).unwrap().unwrap().tokens.len(), 1, "file {file_index}");
     }
