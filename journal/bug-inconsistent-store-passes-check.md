@@ -17,6 +17,19 @@ every older copy has with other content: the metadata in the database, and the l
 **Tests.** `crates/requests/src/store/tests/stale_files.rs`.
 
 **Cost.** One more scan of the index at start, one more read of an image on its target, and two cached page reads for each commit.
-With 100,000 requests on two nodes, in four alternating runs on an overloaded machine, a start took 1.2 to 1.8 s with 0.7.0 and
-1.6 to 1.8 s with store format 6 in the dev profile. The median of a submission was 6 to 21 ms against 7 to 27 ms, and that of a
-deletion 4 to 20 ms against 5 to 25 ms. The noise exceeds the differences.
+
+Release builds of 870e0e86 (0.7.0) and ff04eebb (store format 6) ran alternately, three times each after one warm-up. Two nodes with `tiny`
+had 100,000 requests in stores of 128 MiB on ext4. Both nodes and the client shared 3 of the 32 vCPUs of a Xeon virtual machine. **Other
+programs kept its load average at 65 to 78**, and used the same disk. Each run timed the start until `/health` was 200 on both nodes, then 300
+sequential calls of one token, and then their deletions. A cell lists the runs in order, in ms.
+
+| | 0.7.0 | Format 6 |
+|---|---|---|
+| Start, polled every 50 ms | 1,450, 1,362, 1,566 | 1,504, 1,452, 1,507 |
+| Submission, median | 4.97, 4.77, 5.03 | 5.48, 4.64, 4.47 |
+| Submission, p90 | 12.7, 8.2, 16.8 | 16.0, 5.4, 12.8 |
+| Deletion, median | 4.03, 4.01, 3.74 | 4.92, 7.71, 4.37 |
+| Deletion, p90 | 4.8, 4.7, 4.8 | 11.1, 24.0, 5.1 |
+
+The start and the submission differ by less than the noise. A deletion was slower in every pair, by 0.6 and 0.9 ms, and by 3.7 ms in the noisiest
+run. The cause was not traced. The runs precede the [fixes for full and bad disks](bug-one-disk-stops-group.md).
