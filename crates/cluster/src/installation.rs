@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use caldera_requests::has_request_store;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
@@ -154,7 +155,7 @@ pub fn remove_authority_ids(data_directory: &Path) -> Result<()> {
 }
 
 pub(crate) fn has_saved_data(data_directory: &Path) -> bool {
-    [STORE_FILE_NAME, crate::network::API_KEY_FILE_NAME].iter().any(|name| data_directory.join(name).exists())
+    has_request_store(data_directory) || data_directory.join(crate::network::API_KEY_FILE_NAME).exists()
 }
 
 /// Removes the store and the API keys. The database is last, so that `has_saved_data` holds after an interruption.
@@ -187,7 +188,7 @@ pub fn check_data_directory(config: &ClusterConfig, rank: usize) -> Result<()> {
         |path: &PathBuf| [config.directory.join(path), directory.join(path.file_name().unwrap_or_default())];
     for previous_directory in previous_paths.flat_map(list_locations) {
         ensure!(
-            directory.join(STORE_FILE_NAME).exists() || !previous_directory.join(STORE_FILE_NAME).exists(),
+            has_request_store(&directory) || !has_request_store(&previous_directory),
             "this node's saved requests and keys are in its previous data directory {}; move its files to {}",
             previous_directory.display(),
             directory.display()

@@ -89,11 +89,14 @@ pub(crate) fn list_missing_ranges(own_summaries: Vec<Summary>, summaries: Vec<Su
     let own_summaries: BTreeMap<_, _> = own_summaries.into_iter().map(|summary| (summary.id, summary)).collect();
     let get_range = |summary: Summary| match own_summaries.get(&summary.id) {
         Some(own) if own.includes(&summary) => None,
-        own => Some(ReadRange {
-            id: summary.id,
-            includes_body: own.is_none_or(|own| own.state.is_erased()),
-            first_index: own.map_or(0, |own| own.token_count),
-        }),
+        own => {
+            let kept_count = own.and_then(|own| own.count_kept_tokens(&summary.state));
+            Some(ReadRange {
+                id: summary.id,
+                includes_body: kept_count.is_none(),
+                first_index: kept_count.unwrap_or(0),
+            })
+        }
     };
     summaries.into_iter().filter_map(get_range).collect()
 }

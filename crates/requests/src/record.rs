@@ -86,6 +86,18 @@ pub(crate) enum Phase {
     Marker(Marker),
 }
 
+/// How the group got a copy of a request. A join takes the maximum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Provenance {
+    /// By `caldera store import`, and no leader has written the state since. See `State::replaces_import`.
+    Imported,
+    /// By an import, and clients may have seen the state.
+    Adopted,
+    /// By a submission.
+    #[default]
+    Admitted,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub version: Version,
@@ -133,6 +145,7 @@ pub(crate) struct State {
     pub is_deleted: bool,
     /// `Some` with `is_expired`, `is_locally_expired` or `is_deleted`, unless damage has destroyed it.
     pub header: Option<Arc<RequestHeader>>,
+    pub provenance: Provenance,
 }
 
 impl State {
@@ -161,6 +174,7 @@ impl State {
             resuming_key: None,
             is_deleted: false,
             header: None,
+            provenance: Provenance::Admitted,
         }
     }
 
@@ -243,6 +257,15 @@ impl State {
         self
     }
 
+    /// Returns whether this is the group's own request, and `other` an imported copy, of which it then takes nothing: no
+    /// state, body or token. Only the group itself deletes an imported copy.
+    pub fn replaces_import(&self, other: &Self) -> bool {
+        self.provenance == Provenance::Admitted
+            && !self.is_provisional
+            && other.provenance == Provenance::Imported
+            && !other.is_deleted
+    }
+
     /// Returns whether stale disks wrote this state. On current ones, `release_limit` is never below `released_count`.
     fn is_from_stale_disks(&self) -> bool {
         self.released_count > Some(self.release_limit)
@@ -281,6 +304,7 @@ impl State {
         let Version { epoch_counter: previous_counter, sequence } = self.version;
         self.version = Version { epoch_counter: epoch_counter.max(previous_counter), sequence: sequence + 1 };
         self.erased_token_count = 0;
+        self.provenance = self.provenance.max(Provenance::Adopted);
     }
 
     /// The later run wins, and then the higher version, even over a final state: a node that was absent may hold a final
@@ -310,6 +334,7 @@ impl State {
                 joined.is_locally_expired && other.is_locally_expired || joined.pending_expiry.is_some();
         }
         joined.add_run_ids(&other.run_ids);
+        joined.provenance = joined.provenance.max(other.provenance);
         joined.is_deleted |= other.is_deleted;
         joined.is_cancelling = joined.is_cancelled() || other.is_cancelled();
         joined.is_completion_confirmed |= other.is_completion_confirmed;
@@ -339,8 +364,15 @@ impl Summary {
         self.clone().join_with(other) == *self
     }
 
+    /// Returns how many tokens of this copy stay in a join with `other`, or `None` if not even its body does.
+    pub fn count_kept_tokens(&self, other: &State) -> Option<u32> {
+        (!self.state.is_erased() && !other.replaces_import(&self.state)).then_some(self.token_count)
+    }
+
     /// Joins the states first, since a pairwise join drops the tokens at a tombstone that a later copy may replace.
     pub fn join_all<'a>(copies: impl Iterator<Item = &'a Self> + Clone) -> Option<Self> {
+        let is_replaced = |copy: &Self| copies.clone().any(|other| other.state.replaces_import(&copy.state));
+        let copies = copies.clone().filter(|copy| !is_replaced(copy));
         let states = copies.clone().map(|copy| &copy.state);
         let raised_states = states.clone().map(|state| state.clone().outrank_foreign_expiries(states.clone()));
         let state =

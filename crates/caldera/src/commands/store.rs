@@ -10,7 +10,9 @@ use caldera_cluster::{
     ClusterConfig, check_data_directory, create_private_directory, remove_authority_ids, replace_file,
 };
 use caldera_engine::{KvDisk, KvDiskOptions};
-use caldera_requests::{MERGED_EPOCH_FILE_NAME, OfflineStore, RequestOptions, is_unmerged_legacy_store};
+use caldera_requests::{
+    MERGED_EPOCH_FILE_NAME, OfflineStore, RequestOptions, has_request_store, is_unmerged_legacy_store,
+};
 use caldera_server::KeyFile;
 use clap::Subcommand;
 
@@ -46,7 +48,8 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
     let config = cluster.load_config()?;
     let retention =
         config.settings.request_retention_s.map_or(RequestOptions::default().retention, Duration::from_secs);
-    ensure!(directory.join("requests.sqlite3").try_exists()?, "{} has no request store", directory.display());
+    directory.read_dir().with_context(|| format!("cannot read {}", directory.display()))?;
+    ensure!(has_request_store(&directory), "{} has no request store", directory.display());
     let is_refused_by_node = |rank| {
         config.get_data_directory(rank).canonicalize().ok() == directory.canonicalize().ok()
             && check_data_directory(&config, rank).is_err()

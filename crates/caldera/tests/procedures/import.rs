@@ -163,3 +163,20 @@ fn review_leaves_the_store_of_an_earlier_release_unchanged() {
     assert!(text.contains("nothing was imported") && text.contains(first_call["ids"][0].as_str().unwrap()), "{text}");
     assert_eq!(hash_files(), expected_hashes);
 }
+
+#[test]
+fn import_continues_after_a_crash_between_the_renames_of_its_databases() {
+    let mut site = Site::start(2, "mesh", "");
+    let own_id = complete_request(&site, 0, "own", 5);
+    create_other_installation(&mut site);
+    import_other_directory(&mut site);
+    get_text(site.run_on_machine(0, &format!("requests delete {own_id}")), true);
+    let imported_id = complete_request(&site, 0, "other", 6);
+    stop_nodes(&mut site);
+    exchange_installations(&site);
+    let directory = site.get_path("other-data/ws1");
+    fs::copy(directory.join("requests.sqlite3"), directory.join("requests.image")).unwrap();
+    fs::rename(directory.join("requests.sqlite3"), directory.join("requests.replaced-0")).unwrap();
+    import_other_directory(&mut site);
+    assert_eq!([own_id, imported_id].map(|id| get_request_status_code(&site, 0, &id)), [200, 200]);
+}

@@ -248,15 +248,16 @@ impl Merge {
         for ((&id, summaries), copies) in listed.iter().zip(records) {
             let joined = Summary::join_all(summaries.values()).expect("an ID is listed with a summary");
             let target_ranks: Vec<_> = (0..self.rank_count).filter(|&rank| copies[rank] != Some(&joined)).collect();
-            let stored_counts = target_ranks.iter().map(|&rank| {
-                copies[rank].filter(|summary| !summary.state.is_erased()).map(|summary| summary.token_count)
-            });
+            let stored_counts = target_ranks.iter().map(|&rank| copies[rank]?.count_kept_tokens(&joined.state));
             // `None`, a target without the content, is the minimum.
             let Some(min_stored_count) = stored_counts.min() else { continue };
             let (&source_rank, _) = summaries
                 .iter()
                 .filter(|(_, summary)| summary.state.is_erased() == joined.state.is_erased())
-                .min_by_key(|(_, summary)| (summary.token_count != joined.token_count, summary.state != joined.state))
+                .min_by_key(|(_, summary)| {
+                    let is_import = joined.state.replaces_import(&summary.state);
+                    (summary.token_count != joined.token_count, is_import, summary.state != joined.state)
+                })
                 .expect("one copy has the joined state");
             let range =
                 ReadRange { id, includes_body: min_stored_count.is_none(), first_index: min_stored_count.unwrap_or(0) };

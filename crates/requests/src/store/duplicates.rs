@@ -6,7 +6,7 @@ use super::lookup::LookupKey;
 use super::{BUCKET_COUNT, Database, Row, Store, StoreReply, StoreResult};
 use crate::api::{Owner, RequestId};
 use crate::marker::{UPGRADE_MARKER_ID, compute_retry_marker_id};
-use crate::record::Version;
+use crate::record::{Provenance, Version};
 
 impl<D: Database> Store<D> {
     /// Returns (binding counter, order of admission, ID) of each request with `key_hash`. The key selects the maximum.
@@ -40,14 +40,19 @@ impl<D: Database> Store<D> {
                 let bindings = self.list_key_bindings(&key.key_hash)?;
                 for &(binding_counter, order, other_id) in bindings.iter().filter(|binding| binding.2 != id) {
                     let is_superseded = (binding_counter, order) < binding_limit;
-                    let is_duplicate = if self.database.read_body(other_id)?.request.idempotency.as_ref() == Some(key) {
-                        // Epoch counters on stale disks do not order a request and its retry. But a request of format 3
-                        // or earlier may be unacknowledged, and must not take its acknowledged retry with it.
-                        is_superseded || state.released_count.is_some()
-                    } else {
-                        // Another body is another call, which a later format saves only to acknowledge it.
-                        is_superseded && self.read_state(other_id)?.released_count.is_none()
-                    };
+                    let other_state = self.read_state(other_id)?;
+                    let is_duplicate =
+                        if state.provenance != Provenance::Admitted && other_state.provenance == Provenance::Admitted {
+                            // The key selects the group's own request, which no import may change.
+                            false
+                        } else if self.database.read_body(other_id)?.request.idempotency.as_ref() == Some(key) {
+                            // Epoch counters on stale disks do not order a request and its retry. But a request of format 3
+                            // or earlier may be unacknowledged, and must not take its acknowledged retry with it.
+                            is_superseded || state.released_count.is_some()
+                        } else {
+                            // Another body is another call, which a later format saves only to acknowledge it.
+                            is_superseded && other_state.released_count.is_none()
+                        };
                     ids.extend(is_duplicate.then_some(other_id));
                 }
                 // The marker must not select another request that the group has.

@@ -13,7 +13,7 @@ use super::{BUCKET_COUNT, ReadRange, StoreCommand, StoreError, StoreReply, Store
 use crate::catch_up::list_missing_ranges;
 use crate::listing::RequestListing;
 use crate::marker::Marker;
-use crate::record::{Body, Phase, State, Summary, Update, Version};
+use crate::record::{Body, Phase, Provenance, State, Summary, Update, Version};
 
 /// A subdirectory of the data directory, for a temporary store.
 const TEMPORARY_DIRECTORY_NAME: &str = "requests.import";
@@ -54,7 +54,7 @@ impl OfflineStore {
                 (Self::open(directory, retention)?, Self::open(&target_files.directory, retention)?);
             source.complete_records()?;
             let listings = source.visit_requests(|records| {
-                let command = StoreCommand::Write(records.into_iter().map(reset_epoch_counters).collect());
+                let command = StoreCommand::Write(records.into_iter().map(convert_to_import).collect());
                 target.worker.execute_batch(&[command]).map(drop)
             })?;
             for bucket in 0..BUCKET_COUNT {
@@ -119,6 +119,12 @@ impl OfflineStore {
     }
 }
 
+/// Returns whether `directory` has a store. After a crash during its replacement, it has only a quarantined database.
+pub fn has_request_store(directory: &Path) -> bool {
+    let files = StoreFiles::new(directory);
+    files.get_database_path().exists() || files.list_quarantined_databases().is_ok_and(|paths| !paths.is_empty())
+}
+
 /// Erases the temporary store that an interrupted import has left in `directory`, if any.
 pub(crate) fn erase_temporary_store(directory: &Path) -> StoreResult<()> {
     let files = StoreFiles::new(&directory.join(TEMPORARY_DIRECTORY_NAME));
@@ -150,15 +156,16 @@ fn create_deletion_marker(Summary { id, state, .. }: &Summary) -> Option<Update>
 }
 
 /// Puts `record` in epoch 0, since another installation's epoch counters say nothing about the group's. So the group's own
-/// copy of the request prevails, and so does its own request with the same idempotency key.
-fn reset_epoch_counters(record: Update) -> Update {
+/// request with the same idempotency key prevails.
+pub(crate) fn convert_to_import(record: Update) -> Update {
     let reset_body = |body: &Arc<Body>| {
         // This keeps the order among the imported requests.
         let sequence = (body.get_binding_counter(&record.state) << 32).wrapping_add(body.order.sequence);
         Arc::new(Body { request: Arc::clone(&body.request), order: Version { epoch_counter: 0, sequence }, ..**body })
     };
     let body = record.body.as_ref().map(reset_body);
-    Update { body, state: State { version: Version::default(), retry_epoch_counter: 0, ..record.state }, ..record }
+    let (version, provenance) = (Version::default(), Provenance::Imported);
+    Update { body, state: State { version, provenance, retry_epoch_counter: 0, ..record.state }, ..record }
 }
 
 /// Adds what the store in `source_directory` has to the one in `target_directory`. See `OfflineStore::open`.
@@ -176,21 +183,4 @@ pub fn import_store(source_directory: &Path, target_directory: &Path, retention:
     }
     // A larger group may use the source again.
     OfflineStore::permit_merge(source_directory)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::{RequestError, RequestId};
-
-    #[test]
-    #[should_panic(expected = "the imported cancellation applies to the group's own request")]
-    fn known_issue_import_cancels_own_request() {
-        let version = Version { epoch_counter: 1, sequence: 1 };
-        let own_state = State::new(version, Phase::Interrupted { last_delivered_index: 4 });
-        let record =
-            Update::from_state(RequestId([1; 16]), State::new(version, Phase::Failed(RequestError::Cancelled)));
-        let joined_state = own_state.join_with(&reset_epoch_counters(record).state);
-        assert!(!joined_state.is_cancelled(), "the imported cancellation applies to the group's own request");
-    }
 }

@@ -8,7 +8,7 @@ use crate::api::RequestId;
 use crate::marker::{
     EpochId, MAX_MARKER_LIST_LENGTH, Marker, UPGRADE_MARKER_ID, compute_retry_marker_id, list_met_conditions,
 };
-use crate::record::{Phase, State, Update, Version};
+use crate::record::{Phase, Provenance, State, Update, Version};
 use crate::retention::NodeRetentions;
 use crate::tombstone::Erasure;
 
@@ -94,10 +94,7 @@ impl<D: Database> Store<D> {
         for id in self.index.markers.imported_deletion_ids.clone() {
             // Most IDs have no row, and `Self::read_row` would read a whole bucket for each.
             if let Some(row) = self.database.read_row(id)?.filter(|row| !row.summary.state.is_erased())
-                && let body = self.database.read_body(id)?
-                && body.order.epoch_counter == 0
-                // This store may have an imported body of a request that the group itself has admitted.
-                && !self.index.markers.parent_ids.contains_key(&body.epoch_id)
+                && row.summary.state.provenance != Provenance::Admitted
             {
                 tombstones.push(self.create_tombstone(row.summary, Erasure::Deletion)?);
             }

@@ -409,7 +409,8 @@ impl<D: Database> Store<D> {
         // A whole record is new or comes from a merge, which has verified its bucket.
         let previous = if update.body.is_some() { self.database.read_row(id)? } else { self.read_row(id)? };
         let previous_summary = previous.as_ref().map(|row| &row.summary);
-        let stored_count = previous_summary.map_or(0, |summary| summary.token_count);
+        let kept_count = previous_summary.and_then(|summary| summary.count_kept_tokens(&update.state));
+        let stored_count = kept_count.unwrap_or(0);
         let summary = match update.state.pending_expiry.filter(|_| update.state.is_restorable()) {
             // See `ExpiryStep::Review`.
             Some(pending) if pending.epoch_counter < self.index.markers.retentions.get_served_epoch_counter() => {
@@ -436,9 +437,11 @@ impl<D: Database> Store<D> {
         } else {
             // The earlier part is missing only after a salvage, a local expiry or a failed write. A merge follows each.
             let Some(known_count) = stored_count.checked_sub(update.first_index) else { return Ok(()) };
-            match (previous.as_ref().filter(|previous| !previous.summary.state.is_erased()), &update.body) {
+            match (previous.as_ref().filter(|_| kept_count.is_some()), &update.body) {
                 (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },
                 (None, Some(body)) => {
+                    let imported_row = previous.as_ref().filter(|previous| !previous.summary.state.is_erased());
+                    imported_row.into_iter().try_for_each(|row| self.database.erase_content(row))?;
                     (row.part_count, row.lookup_keys) = (self.database.write_body(id, body)?, list_lookup_keys(body));
                     row.copy_request_fields(&body.request);
                 }

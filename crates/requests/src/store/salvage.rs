@@ -104,6 +104,8 @@ impl Salvage<'_> {
 
     /// Writes the highest state of `rows` that `content` suffices for.
     pub fn add_record(&mut self, id: RequestId, mut rows: Vec<Row>, mut content: SalvagedContent) -> StoreResult<()> {
+        let states = Vec::from_iter(rows.iter().map(|row| row.summary.state.clone()));
+        rows.retain(|row| !states.iter().any(|state| state.replaces_import(&row.summary.state)));
         let latest_state = find_latest_row(&rows).map(|row| row.summary.state.clone());
         // A join adds a cancellation without raising the version.
         let is_cancelled = rows.iter().any(|row| row.summary.state.is_cancelled());

@@ -10,6 +10,7 @@ mod fault_sequences;
 mod final_counts;
 mod group;
 mod history;
+mod imports;
 mod load;
 mod model;
 mod old_disks;

@@ -27,7 +27,7 @@ use super::packed::{PackedToken, SavedList, pack_list};
 use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{Condition, EpochId, Marker};
-use crate::record::{CrashHistory, Phase, State, Summary, Version};
+use crate::record::{CrashHistory, Phase, Provenance, State, Summary, Version};
 use crate::retention::PendingExpiry;
 use crate::tombstone::RequestHeader;
 use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
@@ -258,6 +258,16 @@ struct StoredState {
     is_deleted: bool,
     #[serde(rename = "h", with = "super::packed::header", default, skip_serializing_if = "is_default")]
     header: Option<Arc<RequestHeader>>,
+    #[serde(with = "StoredProvenance", default, skip_serializing_if = "is_default")]
+    provenance: Provenance,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Provenance")]
+enum StoredProvenance {
+    Imported,
+    Adopted,
+    Admitted,
 }
 
 #[derive(Serialize, Deserialize)]

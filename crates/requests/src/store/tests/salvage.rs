@@ -351,3 +351,43 @@ fn request_returns_to_its_last_readable_state_if_the_only_store_loses_its_latest
     let record = salvage_log_without([create_running_record(), cancelled_record], b"Cancelled");
     assert!(is_same_record(&record, &create_running_record()));
 }
+
+/// An imported cancellation, and the group's own copy of its request, which has fewer tokens.
+fn create_imported_and_own_records() -> [Update; 2] {
+    let cancelled_record = create_record(create_id(1), create_request(1, 9), Phase::Failed(RequestError::Cancelled), 8);
+    [import::convert_to_import(cancelled_record), create_interrupted_record(2)]
+}
+
+#[test]
+fn own_request_replaces_an_imported_copy_in_a_write_and_in_an_image() {
+    let [imported_record, own_record] = create_imported_and_own_records();
+    for records in [[&imported_record, &own_record], [&own_record, &imported_record]] {
+        let directories = [(); 3].map(|()| tempdir().unwrap());
+        let [mut source, mut target, mut writer] =
+            directories.each_ref().map(|directory| open_worker(directory.path()));
+        for (worker, record) in [&mut source, &mut target].into_iter().zip(records) {
+            execute_command(worker, StoreCommand::Write(vec![record.clone()]));
+            execute_command(&mut writer, StoreCommand::Write(vec![record.clone()]));
+        }
+        images::install_image(&mut target, &images::read_image(&mut source).unwrap());
+        drop((target, writer));
+        for directory in &directories[1..] {
+            let mut worker = open_worker(directory.path());
+            assert!(is_same_record(&read_one_record(&mut worker, 1).unwrap().unwrap(), &own_record));
+            assert!(!worker.has_unmerged_loss());
+        }
+    }
+}
+
+#[test]
+fn salvage_takes_no_cancellation_from_a_replaced_import() {
+    let (source, directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut bytes = Vec::new();
+    for record in create_imported_and_own_records() {
+        execute_command(&mut open_worker(source.path()), StoreCommand::Write(vec![record]));
+        bytes.extend(fs::read(get_files(source.path()).get_database_path()).unwrap());
+    }
+    fs::write(directory.path().join("requests.corrupt-0"), bytes).unwrap();
+    let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap();
+    assert_eq!(record.state, create_interrupted_record(2).state);
+}
