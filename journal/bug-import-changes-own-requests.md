@@ -16,9 +16,7 @@ same key and a lower counter for an unacknowledged duplicate. The review opened 
 in epoch 0, so the group's own copy and its own idempotency key prevail. A deletion includes a request with another body only
 if that one is of store format 3 or earlier, which did not save whether it was acknowledged. That also covers restored disks.
 
-**Remains.** A cancellation of the imported copy still cancels the group's own request
-(`known_issue_import_cancels_own_request`). Requests with the same owner, key and body count as one call, so they are deleted together. A copy that the other
-installation has resumed is a later run, so its state prevails.
+**Later.** Cancelled and resumed copies needed [a further fix](bug-import-cancels-own-request.md).
 
 **Tests.** `crates/caldera/tests/procedures/import.rs`.
 

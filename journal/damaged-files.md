@@ -48,12 +48,14 @@ backup without them, and that only the newer database returns.
 An unreadable `.partial` counted as empty, so the file was imported, and the next save overwrote `skips_salvage`. It now counts as
 an unreadable block of its file: it is retried, nothing overwrites it, and the 60 s rule applies. Meanwhile the file is imported
 only if its header has format 5 or later, which 0.6.0 cannot have marked. Waiting at the start would have needed a guess after
-60 s. The cost is that a restart forgets the age and a due erasure while the state is unreadable, so the file can stay until the
-next deletion or expiry.
+60 s. The cost is that a restart forgets the age and a due erasure while the state is unreadable, which
+[a later fix](bug-unreadable-state-forgets-erasure.md) ended.
 
 Of the same kind, `files.rs` took a failed `stat` for an absent file, which could separate a database from its write-ahead log.
 
 ## Two limits of damage to the only store
+
+Both now need the loss of [two copies](bug-one-block-undoes-cancellation.md).
 
 **The clock.** A store that was idle for a second and one that was idle for a day differ only in the clock. Without it, the
 latest end time is the only lower bound, and any higher guess can erase a request early. The wall clock can jump, and a copy
