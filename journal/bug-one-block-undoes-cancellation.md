@@ -9,6 +9,9 @@ the write-ahead log, and the latest end time as the clock.
 the same database and in the same commit, so it cannot belong to another store. A salvage finds it like any frame. It ignores the
 checksums of the copied metadata, which is up to 1 s old. An erasure removes the row's copy.
 
+**Wrong guess.** Two pages are not always in two blocks. Frames of the write-ahead log are not aligned, and the test destroyed both
+copies in adjacent frames. Such a commit now writes the metadata's page between them.
+
 **No fix** exists if both copies are destroyed, by the arguments for those limits.
 
 **Tests.** `no_destroyed_block_of_the_only_store_undoes_a_cancellation`, `no_destroyed_block_of_the_only_store_delays_an_expiry`

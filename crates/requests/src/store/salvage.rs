@@ -14,7 +14,7 @@ use std::sync::Arc;
 use super::cells::{INDEX_LEAF_TYPE, MIN_FREE_BLOCK_BYTE_COUNT, Page};
 use super::files::{BLOCK_BYTE_COUNT, DamagedFileReader, get_wal_path};
 use super::frame::{BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_COUNT, ValueAssembler, scan_frames};
-use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
+use super::sqlite::{METADATA_BACKUP_KEY, PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
 use super::stored::{decode_body, decode_metadata, decode_row, decode_tokens};
 use super::{Database, Metadata, Row, Store, StoreCommand, StoreResult, legacy, wal};
 use crate::api::{RequestId, Token};
@@ -296,7 +296,9 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             }
             corrected_count += usize::from(location.payload_offset.is_none());
             let payload = match location.payload_offset {
-                _ if kind == FrameKind::Metadata => return metadata_payloads.push(payload.to_vec()),
+                _ if kind == FrameKind::Metadata => {
+                    return metadata_payloads.push((key == METADATA_BACKUP_KEY, payload.to_vec()));
+                }
                 Some(_) => Payload::InFile { file_index, range: location.range },
                 None => Payload::InMemory(payload.to_vec()),
             };
@@ -308,9 +310,9 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         tracing::warn!(corrected_count, "corrected flipped bits in a quarantined request store");
     }
     let (id_checksum, mut saved_checksums) = (sum_id_hashes(record_frames.keys()), Vec::new());
-    for payload in metadata_payloads {
+    for (is_backup, payload) in metadata_payloads {
         let metadata = decode_metadata(&payload)?;
-        saved_checksums.push(metadata.id_checksum);
+        saved_checksums.extend((!is_backup).then_some(metadata.id_checksum));
         salvage.add_metadata(metadata)?;
     }
     let (mut unconfirmed_ids, mut rowless_ids) = (Vec::new(), Vec::new());

@@ -6,6 +6,7 @@
 //! | `chunks` | Up to 4,000 bytes of a request's body, or of a run of its tokens | The only client text |
 //! | `lookup_keys` | An idempotency key of a request, choice 0 of an expired one, or a condition of a deletion marker | A hash and the request ID |
 //! | `metadata` | The store | The last epoch counter, the clock, checksums of all request IDs and states, and whether it needs its write-ahead log |
+//! | `backups` | A cancelled or failed request that has content, or the store | A second copy of its row, or of the metadata up to 1 s earlier. Only a salvage reads it |
 //!
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
 //! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.
@@ -41,13 +42,16 @@ use super::vfs::{KEEPS_WAL_SPACE, VFS_NAME};
 use super::wal::verify_wal;
 use super::{Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
-use crate::record::Body;
+use crate::record::{Body, Phase, Summary};
 
 /// Covers the schema, the frames, and the meaning of the names in `stored`.
 pub const STORE_FORMAT_VERSION: u32 = 6;
 
-/// The first format with `SCHEMA`.
+/// The first format with `SCHEMA`, except for its last table.
 const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;
+
+/// The first format with the table `backups`.
+pub(super) const BACKUP_FORMAT_VERSION: u32 = 6;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
 pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
@@ -68,16 +72,24 @@ const MAX_ERASED_PART_COUNT: usize = 256;
 const PROGRESS_STEP_COUNT: i32 = 64;
 
 /// `frame` defines `key` and `data`, which must stay adjacent. `vfs` needs `metadata` to be the first table.
-const SCHEMA: [&str; 4] = [
+const SCHEMA: [&str; 5] = [
     "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE requests (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE chunks (key BLOB NOT NULL UNIQUE, data BLOB NOT NULL) STRICT",
     "CREATE TABLE lookup_keys (key BLOB, id BLOB, PRIMARY KEY (key, id)) STRICT, WITHOUT ROWID",
+    "CREATE TABLE backups (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
 ];
 
 const METADATA_KEY: [u8; 16] = [0; 16];
 
+/// The checksums in this copy may be outdated.
+pub(super) const METADATA_BACKUP_KEY: [u8; 16] = [u8::MAX; 16];
+
+/// Each copy of the metadata adds a page to its commit.
+const METADATA_BACKUP_INTERVAL_MS: i64 = 1000;
+
 const SELECT_PARTS: &str = "SELECT key, data FROM chunks WHERE key BETWEEN ? AND ? ORDER BY key";
+const INSERT_BACKUP: &str = "INSERT OR REPLACE INTO backups VALUES (?, ?)";
 const DELETE_PARTS: &str = "DELETE FROM chunks WHERE key BETWEEN ? AND ?";
 
 impl From<rusqlite::Error> for StoreError {
@@ -174,7 +186,7 @@ fn verify_schema(connection: &Connection) -> StoreResult<()> {
         Err(StoreError::Corrupt(format!("user_version {version} does not match application_id {application_id:#x}")))
     } else if !(MIN_SCHEMA_FORMAT_VERSION.into()..=STORE_FORMAT_VERSION.into()).contains(&version) {
         Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION })
-    } else if schema != SCHEMA {
+    } else if schema != SCHEMA && (version >= BACKUP_FORMAT_VERSION.into() || schema != SCHEMA[..SCHEMA.len() - 1]) {
         Err(StoreError::Corrupt(format!("its schema is not that of format {version}")))
     } else {
         // A damaged header can make the database read-only.
@@ -198,6 +210,10 @@ pub(crate) struct SqliteDatabase {
     has_wal: bool,
     /// The size of the database file at the last successful `preallocate_space`, unless the WAL was truncated since.
     preallocated_offset: Cell<Option<u64>>,
+    /// The rows that the next commit copies to the table `backups`.
+    pending_backups: HashMap<RequestId, Vec<u8>>,
+    /// The clock in the last copy of the metadata that this connection has written.
+    backup_clock_ms: Option<i64>,
     /// Of the parts of new values. At most `MAX_PART_BYTE_COUNT`.
     pub(super) part_byte_count: usize,
 }
@@ -225,6 +241,8 @@ impl SqliteDatabase {
             has_erased_content: true,
             has_wal: true,
             preallocated_offset: Cell::new(None),
+            pending_backups: HashMap::new(),
+            backup_clock_ms: None,
             part_byte_count: MAX_PART_BYTE_COUNT,
         };
         database.set_cache_size(CACHE_KIB).map(|()| database)
@@ -242,6 +260,11 @@ impl SqliteDatabase {
 
     pub fn get_format_version(&self) -> StoreResult<u32> {
         Ok(self.connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
+    }
+
+    /// Must precede the first commit to a store of an earlier format.
+    pub fn create_backup_table(&self) -> StoreResult<()> {
+        self.execute_sql(&SCHEMA[SCHEMA.len() - 1].replace("TABLE", "TABLE IF NOT EXISTS"))
     }
 
     /// No transaction may be open. A salvage trusts the version, so no page of the old format may stay in either file.
@@ -575,8 +598,15 @@ impl Database for SqliteDatabase {
     }
 
     fn write_row(&mut self, row: &Row, previous_keys: &[LookupKey]) -> StoreResult<()> {
-        let id = row.summary.id;
-        self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?)", params![id.0, encode_row(row)])?;
+        let (Summary { id, state, .. }, data) = (&row.summary, encode_row(row));
+        self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?)", params![id.0, data])?;
+        // If damage destroyed this row, a salvage could find an earlier one, and the request would run again.
+        if !state.is_erased() && (state.is_cancelling || matches!(state.phase, Phase::Failed(_))) {
+            self.pending_backups.insert(*id, data);
+        } else {
+            self.pending_backups.remove(id);
+            self.execute_statement("DELETE FROM backups WHERE key = ?", [id.0])?;
+        }
         for key in previous_keys.iter().filter(|key| !row.lookup_keys.contains(key)) {
             if self.execute_statement("DELETE FROM lookup_keys WHERE key = ? AND id = ?", [key.0, id.0])? != 1 {
                 return Err(StoreError::Corrupt(format!("the table lookup_keys lacks a key of {id}")));
@@ -594,9 +624,10 @@ impl Database for SqliteDatabase {
     }
 
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
-        // A later run replaces a tombstone, whose parts may be left.
+        // A later run replaces a tombstone, whose parts may be left, and the group's own request replaces an imported copy.
         if let Some(index) = self.unerased_ids.iter().position(|&unerased_id| unerased_id == id) {
             self.unerased_ids.swap_remove(index);
+            self.has_erased_content = true;
             self.execute_statement(DELETE_PARTS, get_key_bounds(id, [0, BODY_INDEX]))?;
         }
         self.write_value(id, BODY_INDEX, &encode_body(body))
@@ -622,7 +653,20 @@ impl Database for SqliteDatabase {
 
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()> {
         let frame = Frame { kind: FrameKind::Metadata, key: &METADATA_KEY, payload: &encode_metadata(metadata) };
+        // A disk block spans two frames of the WAL, so the metadata's frame must separate each row from its copy.
+        let backups = std::mem::take(&mut self.pending_backups);
+        let flush_pages = |connection: &Connection| if backups.is_empty() { Ok(()) } else { connection.cache_flush() };
+        flush_pages(&self.connection)?;
         self.execute_statement("INSERT OR REPLACE INTO metadata VALUES (?, ?)", [frame.key, &frame.encode_data()])?;
+        flush_pages(&self.connection)?;
+        for (id, data) in &backups {
+            self.execute_statement(INSERT_BACKUP, params![id.0, data])?;
+        }
+        if self.backup_clock_ms.is_none_or(|clock_ms| metadata.clock_ms - clock_ms >= METADATA_BACKUP_INTERVAL_MS) {
+            let frame = Frame { key: &METADATA_BACKUP_KEY, ..frame };
+            self.execute_statement(INSERT_BACKUP, [frame.key, &frame.encode_data()])?;
+            self.backup_clock_ms = Some(metadata.clock_ms);
+        }
         self.erase_next_parts()?;
         self.connection.execute_batch("COMMIT")?;
         self.record_progress();

@@ -11,13 +11,13 @@ use std::thread::{self, JoinHandle};
 use rusqlite::{Connection, OpenFlags, Params};
 
 use super::frame::Frame;
-use super::sqlite::convert_header_error;
+use super::sqlite::{BACKUP_FORMAT_VERSION, convert_header_error};
 use super::{StoreError, StoreResult};
 
 type Check = fn(&Connection, &AtomicU64) -> StoreResult<()>;
 
 /// They leave the tables `requests` and `lookup_keys` to `Store::open`.
-pub const CHECKS: [Check; 3] = [verify_pages, verify_chunks, verify_chunk_index];
+pub const CHECKS: [Check; 4] = [verify_pages, verify_chunks, verify_chunk_index, verify_backups];
 
 /// `CHECKS` on their own threads.
 #[derive(Default)]
@@ -57,6 +57,15 @@ pub fn verify_pages(connection: &Connection, _: &AtomicU64) -> StoreResult<()> {
 
 fn verify_chunks(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
     visit_frames(connection, "SELECT key, data FROM chunks NOT INDEXED", [], progress_count, |_| Ok(()))
+}
+
+fn verify_backups(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
+    let version: u32 =
+        connection.pragma_query_value(None, "user_version", |row| row.get(0)).map_err(convert_header_error)?;
+    if version < BACKUP_FORMAT_VERSION {
+        return Ok(());
+    }
+    visit_frames(connection, "SELECT key, data FROM backups", [], progress_count, |_| Ok(()))
 }
 
 /// Compares sums of hashes in two scans. `PRAGMA integrity_check` looks up each row, which takes five times as long.

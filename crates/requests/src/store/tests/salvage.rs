@@ -391,3 +391,71 @@ fn salvage_takes_no_cancellation_from_a_replaced_import() {
     let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap();
     assert_eq!(record.state, create_interrupted_record(2).state);
 }
+
+/// Calls `verify_store` with the store of `source` after the loss of each block of its files in turn.
+fn destroy_each_block(source: &Path, mut verify_store: impl FnMut(&mut StoreWorker, String)) {
+    let list_paths = |directory: &Path| {
+        let path = get_files(directory).get_database_path();
+        [get_wal_path(&path), path]
+    };
+    let contents = list_paths(source).map(|path| fs::read(path).unwrap_or_default());
+    for (file_index, content) in contents.iter().enumerate() {
+        for offset in (0..content.len()).step_by(4096) {
+            let (directory, mut contents) = (tempdir().unwrap(), contents.clone());
+            contents[file_index][offset..content.len().min(offset + 4096)].fill(0);
+            list_paths(directory.path()).iter().zip(contents).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+            verify_store(&mut open_worker(directory.path()), format!("file {file_index}, offset {offset}"));
+        }
+    }
+}
+
+#[test]
+fn no_destroyed_block_of_the_only_store_undoes_a_cancellation() {
+    let source = tempdir().unwrap();
+    let mut worker = open_worker(source.path());
+    let mut cancelled_record = create_running_record();
+    cancelled_record.state.phase = Phase::Failed(RequestError::Cancelled);
+    cancelled_record.state.increment_version(1);
+    for record in [create_running_record(), cancelled_record] {
+        execute_command(&mut worker, StoreCommand::Write(vec![record]));
+    }
+    let mut lost_count = 0;
+    destroy_each_block(source.path(), |worker, location| match read_one_record(worker, 1).unwrap() {
+        Some(record) => assert!(record.state.is_cancelled(), "{location}"),
+        None => lost_count += 1,
+    });
+    assert_eq!(lost_count, 1, "only one block has the body");
+}
+
+#[test]
+fn no_destroyed_block_of_the_only_store_delays_an_expiry() {
+    let source = tempdir().unwrap();
+    let files = get_files(source.path());
+    let path = files.create_database_file().unwrap();
+    let mut store = Store::open(SqliteDatabase::open(&path, files, Arc::default()).unwrap()).unwrap();
+    for command in [StoreCommand::Write(vec![create_canary_record(2, 3)]), StoreCommand::SaveClock] {
+        store.execute_command(&command).unwrap();
+        store.commit_commands().unwrap();
+        store.advance_clock(900_000);
+    }
+    store.database.close_cleanly().unwrap();
+    let mut lost_count = 0;
+    destroy_each_block(source.path(), |worker, location| match read_one_record(worker, 2).unwrap() {
+        Some(record) => assert!((900_000..1_000_000).contains(&record.age_ms), "{location}: {} ms", record.age_ms),
+        None => lost_count += 1,
+    });
+    assert_eq!(lost_count, 2, "one block has the body, and one has the row");
+}
+
+#[test]
+fn deletion_of_a_cancelled_request_erases_the_backup_of_its_row() {
+    let directory = tempdir().unwrap();
+    let (mut worker, record) = (open_worker(directory.path()), create_format_records().remove(3));
+    let lookup_key = lookup::LookupKey::from_idempotency_key(&get_key_hash(&record));
+    let tombstone = create_tombstone(&record, Erasure::Deletion);
+    let path = get_files(directory.path()).get_database_path();
+    for (update, expected_count) in [(record, 3), (tombstone, 0)] {
+        execute_command(&mut worker, StoreCommand::Write(vec![update]));
+        assert_eq!(list_offsets(&path, &lookup_key.0).len(), expected_count);
+    }
+}
