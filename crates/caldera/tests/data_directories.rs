@@ -330,10 +330,68 @@ fn api_keys_of_a_refused_directory_do_not_reach_the_group_through_an_empty_node(
     assert_eq!([&key, &legacy_key].map(|key| get_status_code(&site, 0, "/v1/requests", key)), [200, 401]);
 }
 
+/// Adds the API keys of the stopped node `source_index` to those of `target_index`, as replication would have.
+fn copy_keys(site: &Site, source_index: usize, target_index: usize) {
+    let get_file = |index| KeyFile::new(&site.get_path(&format!("data/ws{index}")));
+    get_file(target_index).merge_keys(&get_file(source_index).read().unwrap()).unwrap();
+}
+
+#[test]
+fn legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete() {
+    let mut site = Site::install(3, "mesh", "max_missing_nodes = 1");
+    let [key, _, foreign_key] = [0, 1, 2].map(|index| install_legacy_directory(&site, index).0);
+    copy_keys(&site, 0, 1);
+    let wait_for_refusal = |site: &Site, index: usize| {
+        wait_until(TIMEOUT, "the status names the refusal of ws2", || {
+            assert!(!site.is_healthy(2), "ws2 serves");
+            let status = site.run_on_machine(index, &format!("status --name ws{index}")).stdout;
+            String::from_utf8(status).unwrap().contains("no API key in common")
+        })
+    };
+    (0..3).for_each(|index| site.start_node(index));
+    wait_for_refusal(&site, 0);
+    site.stop_node(2, Signal::KILL);
+    wait_until(TIMEOUT, "failover succeeds", || site.run_on_machine(0, "failover --without ws2").status.success());
+    wait_until(TIMEOUT, "ws0 serves", || site.is_healthy(0));
+    site.start_node(2);
+    wait_for_refusal(&site, 2);
+    site.stop_node(2, Signal::KILL);
+    get_text(site.run_on_machine(2, "store import data/ws2 --yes"), true);
+    site.start_node(2);
+    site.wait_until_serving();
+    assert_eq!([&key, &foreign_key].map(|key| get_status_code(&site, 2, "/v1/requests", key)), [200, 401]);
+}
+
+#[test]
+fn emptied_node_without_peers_shows_its_status_only_if_it_never_had_api_keys() {
+    let mut site = Site::start(2, "mesh", "");
+    let restart_emptied_node = |site: &mut Site| {
+        (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+        std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+        site.start_node(1);
+        wait_until(TIMEOUT, "ws1 listens", || get_status_code(site, 1, "/health", "") == 503);
+        ["/v1/cluster", "/metrics"].map(|path| get_status_code(site, 1, path, "unknown"))
+    };
+    assert_eq!(restart_emptied_node(&mut site), [200; 2]);
+    site.start_node(0);
+    site.wait_until_serving();
+    create_key(&site, 0, "alice --name ws0");
+    assert_eq!(restart_emptied_node(&mut site), [503; 2]);
+    // The operator has emptied every directory, and so removed all keys.
+    std::fs::remove_dir_all(site.get_path("data/ws0")).unwrap();
+    site.start_node(0);
+    site.wait_until_serving();
+    wait_until(TIMEOUT, "ws1 removes its marker", || {
+        !site.get_path("site/bundles/ws1/certificates/ws1.has-keys").exists()
+    });
+    assert_eq!(restart_emptied_node(&mut site), [200; 2]);
+}
+
 #[test]
 fn node_that_was_absent_during_the_upgrade_joins_with_its_api_keys() {
     let mut site = Site::install(3, "mesh", "max_missing_nodes = 1");
     let directories = [0, 1, 2].map(|index| install_legacy_directory(&site, index));
+    (1..3).for_each(|index| copy_keys(&site, 0, index));
     (0..2).for_each(|index| site.start_node(index));
     wait_until(TIMEOUT, "failover succeeds", || site.run_on_machine(0, "failover --without ws2").status.success());
     site.start_node(2);

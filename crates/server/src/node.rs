@@ -212,7 +212,12 @@ async fn merge_peer_keys(membership: &Membership, ring: &Arc<KeyRing>) {
                 let Ok(()) = spawn_blocking(move || ring.merge_peer_keys(&json)).await else { return };
             }
         }
+        let was_stale = ring.is_stale();
         ring.set_stale(peer_keys.is_incomplete(membership.get_peer_count()));
+        if was_stale && !ring.is_stale() {
+            let ring = Arc::clone(ring);
+            spawn_blocking(move || ring.update_key_marker());
+        }
         merged_lists = peer_keys.lists;
         let Ok(()) = receiver.changed().await else { return };
     }
@@ -234,7 +239,10 @@ async fn save_keys(membership: &Membership, ring: &Arc<KeyRing>) {
     let mut receiver = ring.subscribe_keys();
     loop {
         let (keys, ring) = (Arc::clone(&receiver.borrow_and_update()), Arc::clone(ring));
-        let save_list = move || ring.save_keys(&keys).map(|()| (keys.compute_digest(), ring.has_unreadable_file()));
+        let save_list = move || {
+            ring.update_key_marker();
+            ring.save_keys(&keys).map(|()| (keys.compute_digest(), ring.has_unreadable_file()))
+        };
         let Ok(result) = spawn_blocking(save_list).await else {
             return;
         };

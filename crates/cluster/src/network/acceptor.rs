@@ -259,6 +259,7 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
     }
     if hello.purpose != Purpose::Probe {
         membership.check_upgrade_state(&mut membership.lock_state(), &hello.upgrade_state)?;
+        membership.check_key_origin(hello)?;
     }
     let expected_address = match kind {
         ChannelKind::Control => Some(config.nodes[*rank].control),

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::membership::{Membership, State};
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, NodeReport, encode_frame};
 use crate::formation::{ChannelId, ChannelKind, SILENCE_TIMEOUT_NS, Stage};
+use crate::machine_marker::MachineMarker;
 
 /// In a node's data directory. It does not exist before the first key.
 pub const API_KEY_FILE_NAME: &str = "api-keys.json";
@@ -64,6 +65,11 @@ impl Membership {
 
     pub fn set_has_api_keys(&self, has_api_keys: bool) {
         self.lock_state().has_api_keys[self.rank] = has_api_keys;
+    }
+
+    /// Blocks on the disk.
+    pub fn get_api_key_marker(&self) -> MachineMarker {
+        MachineMarker::for_api_keys(&self.config, self.rank)
     }
 
     /// Every heartbeat carries this flag, so it is true before `get_status` has any data from a peer with API keys.

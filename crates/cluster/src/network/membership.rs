@@ -27,7 +27,7 @@ use super::reconfiguration::{Configurator, Reconfiguration};
 use super::stall_watch::{StallWatch, TickView};
 use super::straggler::StragglerDetector;
 use super::tls::Credentials;
-use super::upgrade::UpgradeState;
+use super::upgrade::{UpgradeState, read_oldest_key_ids};
 use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeReport, Purpose, encode_frame};
 use crate::config::ClusterConfig;
 use crate::formation::{
@@ -177,6 +177,8 @@ pub struct Membership {
     pub(super) credentials: Credentials,
     pub(super) incarnation: u64,
     pub(super) membership_entries: Vec<String>,
+    /// Read at the start.
+    pub(super) oldest_key_ids: Vec<u64>,
     pub(super) reconfiguration: Reconfiguration,
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
@@ -271,6 +273,7 @@ impl Membership {
         let (sessions, session_receiver) = mpsc::unbounded_channel();
         let membership = Arc::new(Self {
             membership_entries: config.list_membership_entries(),
+            oldest_key_ids: read_oldest_key_ids(&config.get_data_directory(rank)),
             reconfiguration: Reconfiguration::new(&config, rank),
             link_inbox: LinkInbox::new(rank_count),
             leader_tick: Notify::new(),
@@ -493,6 +496,7 @@ impl Membership {
             applied_version: self.config.applied_version,
             purpose,
             upgrade_state,
+            oldest_key_ids: self.oldest_key_ids.clone(),
             identity,
             request_retention_s,
         }

@@ -181,6 +181,7 @@ impl Credentials {
             applied_version,
             purpose,
             upgrade_state,
+            oldest_key_ids: Vec::new(),
             identity,
             request_retention_s,
         }

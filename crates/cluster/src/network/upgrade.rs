@@ -3,17 +3,40 @@
 //! Such a node sends no API keys until it is in an epoch of which no member refuses it. The merge of the stores waits for
 //! those keys. The refusal of connections only lets the others serve without that node, and tells the operator why.
 
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use caldera_requests::is_unmerged_legacy_store;
 use caldera_system::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::API_KEY_FILE_NAME;
 use super::membership::{Membership, State};
+use super::wire::Hello;
 use crate::config::ClusterConfig;
 use crate::installation::describe_legacy_directory;
 
 const ADMISSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds a `Hello`. No record is ever removed, so two lists of one installation share their oldest keys.
+const COMPARED_KEY_COUNT: usize = 16;
+
+/// Returns the first 64 bits of the hashes of the oldest API keys in `data_directory`, or none if its list is unreadable.
+pub(super) fn read_oldest_key_ids(data_directory: &Path) -> Vec<u64> {
+    #[derive(Deserialize)]
+    struct KeyRecord {
+        /// 0 for a key whose creation was undone.
+        created_unix_s: u64,
+    }
+    let json = std::fs::read(data_directory.join(API_KEY_FILE_NAME)).unwrap_or_default();
+    let records: BTreeMap<String, KeyRecord> = serde_json::from_slice(&json).unwrap_or_default();
+    let parse_record = |(hash, record): (String, KeyRecord)| {
+        Some((record.created_unix_s, u64::from_str_radix(hash.get(..16)?, 16).ok()?)).filter(|&(unix_s, _)| unix_s > 0)
+    };
+    let mut keys = Vec::from_iter(records.into_iter().filter_map(parse_record));
+    keys.sort_unstable();
+    keys.into_iter().take(COMPARED_KEY_COUNT).map(|(_, id)| id).collect()
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UpgradeState {
@@ -71,6 +94,26 @@ impl Membership {
             *upgrade_state =
                 if requests.is_upgrade_complete() { UpgradeState::Complete } else { UpgradeState::Incomplete };
         }
+    }
+
+    /// Returns the reason to refuse the sender of `hello`, if it or this node has a legacy directory, and their API keys differ.
+    /// Such a directory has no ID, so before the upgrade is complete, only its keys show its installation.
+    pub(super) fn check_key_origin(&self, hello: &Hello) -> Result<(), String> {
+        let is_legacy = |state: &UpgradeState| matches!(state, UpgradeState::Legacy { .. });
+        let (own_ids, peer_ids) = (&self.oldest_key_ids, &hello.oldest_key_ids);
+        let are_unrelated =
+            !(own_ids.is_empty() || peer_ids.is_empty() || own_ids.iter().any(|id| peer_ids.contains(id)));
+        if are_unrelated
+            && (is_legacy(&hello.upgrade_state)
+                || is_legacy(&self.get_own_report(&mut self.lock_state()).upgrade_state))
+        {
+            return Err(format!(
+                "{} and {} have no API key in common, so one of them may have another installation's data directory from \
+                 before version 0.6.0; stop that node, and then empty its directory, or run `caldera store import` on it",
+                self.config.nodes[self.rank].name, hello.name
+            ));
+        }
+        Ok(())
     }
 
     /// Returns the reason to refuse a peer with `peer_state`.

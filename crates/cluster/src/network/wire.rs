@@ -32,6 +32,8 @@ pub struct Hello {
     pub applied_version: u64,
     pub purpose: Purpose,
     pub upgrade_state: UpgradeState,
+    /// See `upgrade::read_oldest_key_ids`.
+    pub oldest_key_ids: Vec<u64>,
     /// See `NodeReport`. An operator's `Hello` has neither.
     pub identity: Vec<(String, String)>,
     pub request_retention_s: u64,

@@ -32,6 +32,8 @@ pub struct KeyRing {
     /// Set with several groups. It replaces `membership` on a node without a store.
     store_client: OnceLock<Arc<StoreClient>>,
     peer_list_deadline: OnceLock<Instant>,
+    /// Whether an earlier process on this machine had keys, according to a file outside the data directory.
+    has_key_marker: OnceLock<bool>,
 }
 
 impl KeyRing {
@@ -55,6 +57,7 @@ impl KeyRing {
             membership: OnceLock::new(),
             store_client: OnceLock::new(),
             peer_list_deadline: OnceLock::new(),
+            has_key_marker: OnceLock::new(),
         };
         if !ring.merge_unreadable_files() || is_file_damaged {
             ring.add_keys(&KeyList::create_placeholder());
@@ -95,12 +98,24 @@ impl KeyRing {
         self.is_stale.send_replace(is_stale);
     }
 
-    /// Returns whether a key has ever been created, according to this node's list or to a peer whose list it may lack.
+    /// Returns whether a key has ever been created, according to this node's list. While it may lack a peer's list, that peer
+    /// and the key marker count too.
     pub fn has_group_had_keys(&self) -> bool {
         // A merge precedes the end of `is_stale`, so the list must be read last.
-        self.is_stale()
-            && self.membership.get().is_some_and(|membership| membership.get_current().has_peer_with_api_keys())
+        let has_peer_with_keys =
+            || self.membership.get().is_some_and(|membership| membership.get_current().has_peer_with_api_keys());
+        self.is_stale() && (self.has_key_marker.get() == Some(&true) || has_peer_with_keys())
             || self.get_keys().has_had_keys()
+    }
+
+    /// Saves the key marker, or removes it once the peers confirm that no key exists. Blocks on the disk.
+    pub fn update_key_marker(&self) {
+        let Some(marker) = self.membership.get().map(|membership| membership.get_api_key_marker()) else { return };
+        match (self.is_stale(), self.get_keys().has_had_keys(), marker.is_saved()) {
+            (_, true, false) => marker.save_file(),
+            (false, false, true) => marker.remove_file(),
+            _ => {}
+        }
     }
 
     /// Waits while `is_stale` holds, but only within `PEER_LIST_TIMEOUT` of `set_membership`.
@@ -142,6 +157,7 @@ impl KeyRing {
     }
 
     pub fn set_membership(&self, membership: Arc<Membership>) {
+        self.has_key_marker.get_or_init(|| membership.get_api_key_marker().is_saved());
         self.membership.get_or_init(|| membership);
         self.peer_list_deadline.get_or_init(|| Instant::now() + PEER_LIST_TIMEOUT);
     }
