@@ -112,6 +112,18 @@ fn the_allowed_terminator_replaces_a_forbidden_one_after_a_string() {
     assert!(forced_count > 200, "{forced_count}");
 }
 
+/// No model was trained on that character in a call, and a small one then often misspells its next end tag.
+#[test]
+#[should_panic(expected = "the substitute is a form feed")]
+fn known_issue_substitute_of_a_forbidden_terminator_is_in_the_trained_layout() {
+    let (fixture, parameters) =
+        (Fixture::new(), json!({"properties": {"text": {"type": "string"}}, "required": ["text", "count"]}));
+    let call = StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::QwenCoder), 0), &parameters).unwrap();
+    let intended_ids = encode_bytes("<tool_call><function=chart><parameter=text>a</parameter></function>");
+    let generated = fixture.generate_until_substitute(&call.constraint, &intended_ids).unwrap();
+    assert!(!fixture.spell_tokens(&generated).contains('\x0c'), "the substitute is a form feed");
+}
+
 #[test]
 fn a_string_may_have_its_end_tag_before_another_tag() {
     let parameters = json!({"properties": {"text": {"type": "string"}}, "required": ["text", "count"]});
