@@ -38,3 +38,6 @@ A compaction without labels now takes those of its `previous_response_id`
 (`compaction_without_labels_has_those_of_its_previous_response`). For the rest, no server can have a fix: the upstream body has no
 trace of a dropped label, so it equals that of a valid call without it. Refusing every such body would refuse all compactions, and every
 call with exactly 16 labels.
+
+A hook inside LiteLLM was tried too. It forwarded every label of chats, completions and responses, but also LiteLLM's copy of the
+client's headers, and still none of a compaction or of Messages. It was not kept.

@@ -196,6 +196,8 @@ fn empty_node_on_loopback_reveals_no_data_of_a_peer_with_keys() {
     get_text(site.run_on_machine(0, "keys revoke alice --name ws0"), true);
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
     std::fs::remove_dir_all(site.get_path("data/ws1")).unwrap();
+    // A read-only bundle has no such marker.
+    std::fs::remove_file(site.get_path("site/bundles/ws1/certificates/ws1.has-keys")).unwrap();
     site.start_node(1);
     // Without a peer, it equals a new node of a group without keys.
     site.wait_for_problem(1, TIMEOUT, "ws0");
