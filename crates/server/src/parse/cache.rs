@@ -26,7 +26,7 @@ pub struct CacheParameters {
 impl CacheParameters {
     /// `json` is the text of `body`.
     pub fn parse_body(endpoint: Endpoint, body: &Fields, json: &[u8]) -> Result<Self, ApiError> {
-        let salt = body.get_structured::<Value>("cache_salt", "a string without unpaired surrogates")?;
+        let salt = parse_identifier(body, "cache_salt")?;
         Ok(Self {
             owner_partition: hash_cache_partition(endpoint, body)?,
             salt_hash: blake3::hash(Value::from(salt.filter(|salt| salt != "")).to_string().as_bytes()),
@@ -86,14 +86,21 @@ fn find_longest_ttl(object: &Fields, member_names: &[&str]) -> Result<u32, ApiEr
     Ok(longest_s)
 }
 
+/// Some clients send a number or an object as `user`. Such a value is identified by its text, since a `Value` rounds numbers.
+fn parse_identifier(fields: &Fields, name: &str) -> Result<Option<Value>, ApiError> {
+    Ok(match fields.get_structured::<Value>(name, "a string without unpaired surrogates")? {
+        Some(value) if !value.is_string() => fields.get_raw(name)?.map(|json| Value::from([json.get()])),
+        value => value,
+    })
+}
+
 /// `safety_identifier` is OpenAI's successor of `user`. An empty string equals an omitted parameter.
 fn hash_cache_partition(endpoint: Endpoint, body: &Fields) -> Result<Option<[u8; 32]>, ApiError> {
     let anthropic_metadata = if endpoint == Endpoint::Messages { body.get_object("metadata")? } else { None };
     let sources = ["cache_salt", "user", "safety_identifier"].map(|name| (body, name));
     let mut values = Vec::new();
     for (fields, name) in sources.into_iter().chain(anthropic_metadata.as_ref().map(|metadata| (metadata, "user_id"))) {
-        // Some clients send a number or an object as `user`.
-        let value = fields.get_structured::<Value>(name, "a string without unpaired surrogates")?;
+        let value = parse_identifier(fields, name)?;
         let user_id = value.as_ref().and_then(Value::as_str).filter(|_| name == "user_id");
         let value = user_id.and_then(remove_session_id).or(value);
         values.extend(value.filter(|value| value != "").map(|value| (name, value)));
@@ -120,6 +127,21 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn numbers_that_round_to_one_value_select_different_caches() {
+        for (name, scope) in
+            [("user", None), ("safety_identifier", None), ("cache_salt", None), ("cache_salt", Some("team"))]
+        {
+            let [first, second] = ["100000000000000000001", "100000000000000000002"].map(|number| {
+                let json = format!(r#"{{"{name}": {number}}}"#).into_bytes();
+                let parameters =
+                    CacheParameters::parse_body(Endpoint::Completions, &Fields::parse_body(&json).unwrap(), &json);
+                parameters.unwrap().compute_partition(scope)
+            });
+            assert_ne!(first, second, "{name} in the scope {scope:?}");
+        }
+    }
 
     #[test]
     fn longest_hint_at_any_position_sets_the_retention() {
