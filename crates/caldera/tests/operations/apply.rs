@@ -297,6 +297,59 @@ fn imported_directory_contributes_only_its_requests() {
 }
 
 #[test]
+fn control_address_that_a_peer_cannot_reach_is_refused() {
+    let site = start_site(2, 0);
+    // With a full backlog, the kernel drops further connections, as a firewall does.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    rustix::net::listen(&listener, 0).unwrap();
+    let (dial_address, port) = (listener.local_addr().unwrap(), caldera_cluster::PortReservation::new(0).unwrap());
+    let _connection = std::net::TcpStream::connect(dial_address).unwrap();
+    edit_site_config(&site, |config| {
+        config.nodes[0].control.set_port(port.port);
+        config.nodes[0].control_dial = Some(dial_address);
+    });
+    let text = get_text(site.run_on_machine(1, "apply site/cluster.toml"), false);
+    assert!(text.contains("nothing has changed: the group would stop, because ws1 cannot reach the control"), "{text}");
+    site.wait_until_serving();
+}
+
+#[test]
+fn reinstalled_machine_keeps_its_new_address_until_that_is_applied() {
+    let mut site = start_site(3, 1);
+    edit_site_config(&site, |config| config.settings.queue_limit = Some(200));
+    assert_apply(&site, true, "serves with configuration 1");
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let (old_address, port) = (site.load_config(2).nodes[2].api, caldera_cluster::PortReservation::new(0).unwrap());
+    let _other_program = std::net::TcpListener::bind(old_address).unwrap();
+    ["data/ws2", "machines/ws2"].iter().for_each(|path| fs::remove_dir_all(site.get_path(path)).unwrap());
+    edit_site_config(&site, |config| config.nodes[2].api.set_port(port.port));
+    run_init(&site, "");
+    install_machine(&mut site, 2);
+    wait_until(TIMEOUT, "ws2 has seen the older configuration", || {
+        fs::read_to_string(site.get_path("ws2.log")).unwrap().contains("cannot adopt configuration 1")
+    });
+    assert_apply(&site, true, "serves with configuration 2");
+    wait_until_full(&site, 0, 3);
+    assert_eq!(site.load_config(2).nodes[2].api.port(), port.port);
+}
+
+#[test]
+fn own_file_of_a_machine_that_missed_an_addition_removes_no_node() {
+    let mut site = start_site(3, 1);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    add_machine(&site, 3);
+    install_machine(&mut site, 3);
+    wait_until(TIMEOUT, "the new node runs", || site.send_get(3, "/health").is_ok());
+    assert_apply(&site, true, "add node ws3");
+    let text = get_text(site.run_on_machine(2, "apply"), false);
+    assert!(text.contains("from before ws3 joined"), "{text}");
+    site.start_node(2);
+    wait_until_full(&site, 2, 4);
+}
+
+#[test]
 fn change_whose_cables_or_api_address_do_not_work_is_refused() {
     let site = start_site(2, 0);
     let original = ClusterConfig::load(&site.get_path("site")).unwrap();

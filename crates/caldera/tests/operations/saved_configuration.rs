@@ -463,3 +463,35 @@ fn node_with_a_record_of_version_0_7_0_starts_with_the_bundle_of_a_change_that_i
     restart_nodes(&mut site, 2);
     assert_eq!(list_retentions(&site), [7200; 2]);
 }
+
+#[test]
+fn group_of_release_0_7_0_keeps_its_applied_setting_machine_and_rotation() {
+    let mut site = Site::install(3, "mesh", "");
+    let node = site.load_config(0).nodes[0].clone();
+    let first_ip = node.control.ip().to_string();
+    let replace_addresses = |text: &str| {
+        let text = text.replace("127.0.99.", &first_ip[..first_ip.len() - 1]);
+        text.replace(":17900", &format!(":{}", node.api.port())).replace(":17901", &format!(":{}", node.control.port()))
+    };
+    copy_directory(&site, concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.7.0/applied"), "machines");
+    for index in 0..3 {
+        let path = site.get_path(&format!("machines/ws{index}/cluster.toml"));
+        fs::write(&path, replace_addresses(&fs::read_to_string(&path).unwrap())).unwrap();
+        let path = path.with_file_name(format!("data/ws{index}/configuration"));
+        let text = replace_addresses(fs::read_to_string(&path).unwrap().split_once('\n').unwrap().1);
+        fs::write(path, format!("# {}\n{text}", blake3::hash(text.as_bytes()))).unwrap();
+    }
+    // It has the first cluster file, and the certificates from before the rotation.
+    copy_directory(&site, "machines/ws0", "lost-bundle");
+    fs::remove_dir_all(site.get_path("lost-bundle/data")).unwrap();
+    for has_empty_directory in [false, true] {
+        if has_empty_directory {
+            site.stop_node(0, Signal::KILL);
+            fs::remove_dir_all(site.get_path("machines/ws0/data")).unwrap();
+        }
+        restart_nodes(&mut site, 3);
+        assert_eq!(list_retentions(&site), [7200; 3]);
+        get_text(site.run_on_machine(0, "status"), true);
+        assert!(get_text(site.run_command("status --config lost-bundle"), false).contains("no node answers"));
+    }
+}

@@ -97,28 +97,42 @@ impl<'a> Change<'a> {
         self.check_fenced_stores(self.members, self.may_lack_writes)?;
         check_online_change(&self.old, self.new, self.leader)?;
         let absent_nodes = self.check_new_nodes(&self.get_new_node_states().await)?;
-        self.check_cables(absent_nodes).await.map(|()| absent_nodes)
+        self.check_channels(absent_nodes).await.map(|()| absent_nodes)
     }
 
-    /// Fails unless working cables join the nodes of `new` but `absent_nodes`.
-    async fn check_cables(&self, absent_nodes: NodeSet) -> Result<()> {
+    /// Fails unless the nodes of `new` but `absent_nodes` reach their control addresses, and working cables join them.
+    async fn check_channels(&self, absent_nodes: NodeSet) -> Result<()> {
         let ready_nodes = NodeSet::from_count(self.new.nodes.len()) - absent_nodes;
-        let probe_cables = async |rank: NodeId| {
+        let probe_channels = async |rank: NodeId| {
             let node = &self.new.nodes[rank];
             let running_node = self.old.find_node(&node.into()).map_or(node, |old_rank| &self.old.nodes[old_rank]);
             let probe = async {
-                ConfigurationSession::connect(self.credentials, running_node).await?.probe_cables(self.new).await
+                ConfigurationSession::connect(self.credentials, running_node)
+                    .await?
+                    .probe_channels(self.new, ready_nodes)
+                    .await
             };
-            probe.await.map(|peers| (rank, peers)).with_context(|| format!("{} cannot test its cables", node.name))
+            probe.await.map(|peers| (rank, peers)).with_context(|| format!("{} cannot test its connections", node.name))
         };
-        let peers = BTreeMap::from_iter(try_join_all(ready_nodes.iter().map(probe_cables)).await?);
+        let peers = BTreeMap::from_iter(try_join_all(ready_nodes.iter().map(probe_channels)).await?);
+        for (&rank, reached) in &peers {
+            if let Some(peer_rank) = ((ready_nodes & NodeSet::from_count(rank)) - reached.by_control).first() {
+                let (name, peer) = (&self.new.nodes[rank].name, &self.new.nodes[peer_rank]);
+                bail!(
+                    "the group would stop, because {name} cannot reach the control address {} of {}; check the routes and \
+                     the firewalls",
+                    peer.control,
+                    peer.name
+                );
+            }
+        }
         let cables = self
             .new
             .list_cable_ranks()
             .into_iter()
             .filter(|&(a, b)| ready_nodes.contains(a) && ready_nodes.contains(b));
         let (up_cables, down_cables): (Vec<_>, Vec<_>) =
-            cables.partition(|&(a, b)| peers[&a.max(b)].contains(a.min(b)));
+            cables.partition(|&(a, b)| peers[&a.max(b)].by_cable.contains(a.min(b)));
         let names = Vec::from_iter(
             down_cables.iter().map(|&(a, b)| format!("{} to {}", self.new.nodes[a].name, self.new.nodes[b].name)),
         );
@@ -275,7 +289,7 @@ impl<'a> Change<'a> {
             let loading_names = Vec::from_iter(loading_nodes.map(|(name, _)| name.as_str()));
             if loading_names.is_empty() {
                 self.check_standby_copies(&ranks, &mut sessions, *absent_nodes).await?;
-                self.check_cables(*absent_nodes).await?;
+                self.check_channels(*absent_nodes).await?;
                 self.send_certificates_to_excluded_nodes().await;
                 return Ok(sessions);
             }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use caldera_system::{NodeId, NodeSet};
 use futures_util::future::join_all;
 
+use super::messages::ReachedPeers;
 use crate::config::ClusterConfig;
 use crate::configuration::keep_local_settings;
 use crate::formation::ChannelId;
@@ -63,16 +64,36 @@ fn list_tcp_listeners() -> Vec<SocketAddr> {
     tables.iter().flat_map(|table| table.lines()).filter_map(parse_line).collect()
 }
 
+/// The peer listens on a new address only after the change, but its refusal has taken the route.
+async fn is_reachable(route: DialRoute<'_>) -> bool {
+    for _ in 0..PROBE_ATTEMPT_COUNT {
+        if open_socket(route).await.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused) {
+            return true;
+        }
+    }
+    false
+}
+
 impl Membership {
-    /// Returns the lower ranks of `new` that this node reaches through a cable of `new`.
-    pub(super) async fn probe_cables(&self, new: ClusterConfig) -> Result<NodeSet> {
+    /// Tries the control connections and the cables that this node would dial with `new`, but only those to `peers`.
+    pub(super) async fn probe_channels(&self, new: ClusterConfig, peers: NodeSet) -> Result<ReachedPeers> {
         let new = keep_local_settings(new, &self.config);
         let rank = new.get_rank(&self.credentials.name)?;
+        let is_connected = |id| self.lock_state().formation.get_round_trip_ns(id).is_some();
+        let probe_control = async |peer_rank: NodeId| {
+            let route = DialRoute::for_control(&new.nodes[peer_rank]);
+            let is_in_use = self.config.find_node(&route.peer.into()).is_some_and(|old_rank| {
+                old_rank < self.rank
+                    && DialRoute::for_control(&self.config.nodes[old_rank]).address == route.address
+                    && is_connected(ChannelId::for_control(old_rank))
+            });
+            (is_in_use || is_reachable(route).await).then_some(peer_rank)
+        };
         let probe_cable = async |peer_rank: NodeId| {
             let (ends, peer) = (new.find_cable(rank, peer_rank)?, &new.nodes[peer_rank]);
-            let is_connected = self.config.find_node(&peer.into()).is_some_and(|old_rank| {
+            let is_in_use = self.config.find_node(&peer.into()).is_some_and(|old_rank| {
                 self.config.find_cable(self.rank, old_rank) == Some(ends)
-                    && self.lock_state().formation.get_round_trip_ns(ChannelId::for_cable(old_rank)).is_some()
+                    && is_connected(ChannelId::for_cable(old_rank))
             });
             let (own_end, peer_end) = ends;
             let route = DialRoute {
@@ -80,16 +101,15 @@ impl Membership {
                 address: peer_end.dial.unwrap_or(peer_end.address),
                 source_ip: Some(own_end.address.ip()),
             };
-            for _ in 0..PROBE_ATTEMPT_COUNT {
-                // The peer listens on a new address only after the change, but its refusal has passed the cable.
-                if is_connected
-                    || open_socket(route).await.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused)
-                {
-                    return Some(peer_rank);
-                }
-            }
-            None
+            (is_in_use || is_reachable(route).await).then_some(peer_rank)
         };
-        Ok(join_all((0..rank).map(probe_cable)).await.into_iter().flatten().collect())
+        let dialed_peers = peers & NodeSet::from_count(rank);
+        let (control_results, cable_results) = tokio::join!(
+            join_all(dialed_peers.iter().map(probe_control)),
+            join_all(dialed_peers.iter().map(probe_cable))
+        );
+        let [by_control, by_cable] =
+            [control_results, cable_results].map(|results| results.into_iter().flatten().collect());
+        Ok(ReachedPeers { by_control, by_cable })
     }
 }

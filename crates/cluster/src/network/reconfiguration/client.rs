@@ -7,7 +7,7 @@ use caldera_system::NodeSet;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::messages::{CommitReply, ConfigurationRequest, ConfigurationState, Preparation};
+use super::messages::{CommitReply, ConfigurationRequest, ConfigurationState, Preparation, ReachedPeers};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::configuration::{CertificateFiles, ConfigurationRecord};
 use crate::network::tls::{ClientStream, Credentials, DialRoute};
@@ -37,9 +37,9 @@ impl ConfigurationSession {
         self.send_request(ConfigurationRequest::Stage { record, certificates }).await
     }
 
-    /// Returns the lower ranks of `config` to which the node's cables work.
-    pub async fn probe_cables(&mut self, config: &ClusterConfig) -> Result<NodeSet> {
-        self.send_request(ConfigurationRequest::ProbeCables(config.format_text()?)).await
+    /// `peers` are ranks in `config`.
+    pub async fn probe_channels(&mut self, config: &ClusterConfig, peers: NodeSet) -> Result<ReachedPeers> {
+        self.send_request(ConfigurationRequest::ProbeChannels { text: config.format_text()?, peers }).await
     }
 
     pub async fn get_preparation(&mut self) -> Result<Preparation> {

@@ -1,6 +1,6 @@
 //! A process's saved configuration and its staged change. They outlive each `Membership`.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use anyhow::{Result, bail, ensure};
@@ -37,6 +37,8 @@ pub struct Configurator {
     staged: watch::Sender<Option<Arc<StagedChange>>>,
     /// Why the node must stop: an adopted record conflicts with the edits with which it has started.
     edit_conflict: OnceLock<String>,
+    /// The latest version for which `check_successor_addresses` has logged an error.
+    refused_version: AtomicU64,
 }
 
 /// A change for which the node prepares, and that has no effect yet.
@@ -118,7 +120,7 @@ impl Configurator {
         let saved = if file.has_several_groups() { SavedConfiguration::default() } else { saved };
         let (saved, staged) = (watch::Sender::new(saved), watch::Sender::default());
         let (served_epoch_file, write_lock) = (ServedEpochFile::open(&data_directory), Mutex::default());
-        let edit_conflict = OnceLock::new();
+        let (edit_conflict, refused_version) = Default::default();
         Ok(Arc::new(Self {
             file,
             rank,
@@ -129,6 +131,7 @@ impl Configurator {
             write_lock,
             staged,
             edit_conflict,
+            refused_version,
         }))
     }
 
@@ -167,6 +170,18 @@ impl Configurator {
 
     fn load_installed_file(&self) -> ClusterConfig {
         ClusterConfig::load(&self.file.get_path()).unwrap_or_else(|_| self.file.clone())
+    }
+
+    /// A node that could not listen after an adoption could not learn of the change that gives it a usable address.
+    fn check_successor_addresses(&self, saved: &SavedConfiguration, successor: &SavedConfiguration) -> Result<()> {
+        let (running, config) = (self.get_running_config(saved)?, successor.parse_applied_config()?);
+        let ranks = (running.get_rank(&self.name)?, config.get_rank(&self.name)?);
+        let version = successor.record.version;
+        check_new_addresses((&running, ranks.0), (&config, ranks.1)).inspect_err(|error| {
+            if self.refused_version.swap(version, Ordering::Relaxed) != version {
+                tracing::error!("this node cannot adopt configuration {version}, and waits for another: {error:#}");
+            }
+        })
     }
 
     /// Calls `SavedConfiguration::keep_hand_edits` on `successor`, and returns why the node must stop.
@@ -312,7 +327,10 @@ impl Configurator {
                 let mut successor = configurator.derive_successor(record, &peer)?;
                 let conflict = match configurator.is_staged(&successor.record) {
                     true => None,
-                    false => configurator.find_edit_conflict(&saved, &mut successor)?,
+                    false => {
+                        configurator.check_successor_addresses(&saved, &successor)?;
+                        configurator.find_edit_conflict(&saved, &mut successor)?
+                    }
                 };
                 // No peer learns of the change from this node before its bundle has it.
                 successor.save_and_install(&configurator.file, configurator.rank)?;

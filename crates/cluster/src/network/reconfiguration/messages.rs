@@ -10,8 +10,8 @@ use crate::configuration::{CertificateFiles, ConfigurationRecord};
 pub enum ConfigurationRequest {
     /// Answered with a `ConfigurationState`.
     GetState,
-    /// Answered with the `NodeSet` of the lower ranks that the node reaches through the cables of this cluster file.
-    ProbeCables(String),
+    /// Answered with the `ReachedPeers` among `peers`, which are ranks in the cluster file `text`.
+    ProbeChannels { text: String, peers: NodeSet },
     /// The node prepares for `record` until this connection closes.
     Stage { record: ConfigurationRecord, certificates: Option<CertificateFiles> },
     /// Answered with the `Preparation` of the staged change.
@@ -33,6 +33,13 @@ pub struct AdoptedRecord {
     pub record: ConfigurationRecord,
     /// What the sender runs, which has the edits since `record`. `None` if there are none yet.
     pub running_text: Option<String>,
+}
+
+/// The lower ranks that a node can dial with a new cluster file.
+#[derive(Serialize, Deserialize)]
+pub struct ReachedPeers {
+    pub by_control: NodeSet,
+    pub by_cable: NodeSet,
 }
 
 #[derive(Serialize, Deserialize)]

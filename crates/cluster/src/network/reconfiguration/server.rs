@@ -56,9 +56,9 @@ pub async fn answer_configuration_requests(membership: &Arc<Membership>, mut str
                 let result = spawn_blocking(stage_change).await?;
                 write_answer(stream, result.map(|new_guard| guard = Some(new_guard))).await?
             }
-            ConfigurationRequest::ProbeCables(text) => {
-                write_answer(stream, async { membership.probe_cables(ClusterConfig::parse(&text)?).await }.await)
-                    .await?
+            ConfigurationRequest::ProbeChannels { text, peers } => {
+                let probe = async { membership.probe_channels(ClusterConfig::parse(&text)?, peers).await };
+                write_answer(stream, probe.await).await?
             }
             ConfigurationRequest::GetPreparation => {
                 write_answer(stream, staged.and_then(|change| change.get_preparation())).await?
