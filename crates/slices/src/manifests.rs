@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -13,9 +14,13 @@ use crate::store::write_temporary_file;
 
 /// The number is the version of the format. The start of the digest follows.
 const FILE_NAME_PREFIX: &str = "manifest-2-";
-/// Release 0.7.0 had one manifest, and a copy of its text files. Both stay until their revision is replaced, for a rollback.
+/// Release 0.7.0 had one manifest, and a copy of its text files. For a rollback, it has the last revision that has served.
 const FORMAT_1_FILE_NAME: &str = "manifest-1";
+/// Follows the message in that file once this release has run. Release 0.7.0 ignores it, and removes it at each start.
+const FORMAT_1_MARKER: u8 = 2;
 const FORMAT_1_TOKENIZER_DIRECTORY_NAME: &str = "tokenizer";
+/// The length and the checksum of `encode_message`.
+const PREFIX_BYTE_COUNT: u64 = 16;
 /// Contains `ModelSettings::name` of the last start with the model's files. A node may have no manifest after such a start.
 const SOURCE_NAME_FILE_NAME: &str = "source-name";
 
@@ -44,6 +49,16 @@ fn read_manifest_file(path: &Path) -> Option<(SavedRevision, Manifest)> {
     Some((SavedRevision { revision, local_name: None, source_stamp: None, sequence_number: 0 }, manifest))
 }
 
+/// Returns whether `path` is an intact manifest of format 1 without `FORMAT_1_MARKER`.
+fn is_written_by_format_1_release(path: &Path) -> bool {
+    let is_unmarked = |mut file: File| {
+        let mut byte_count = [0; 8];
+        file.read_exact(&mut byte_count).ok()?;
+        Some(file.metadata().ok()?.len().checked_sub(PREFIX_BYTE_COUNT)? == u64::from_le_bytes(byte_count))
+    };
+    File::open(path).ok().and_then(is_unmarked) == Some(true) && read_manifest_file(path).is_some()
+}
+
 impl ModelOptions {
     /// Returns the directories of the durable and of the cached slices.
     pub(crate) fn list_directories(&self) -> [PathBuf; 2] {
@@ -62,9 +77,29 @@ impl ModelOptions {
         entries.filter(|entry| entry.file_name().to_str().is_some_and(is_manifest)).map(|entry| entry.path()).collect()
     }
 
+    fn get_format_1_path(&self) -> PathBuf {
+        self.list_directories()[0].join(FORMAT_1_FILE_NAME)
+    }
+
+    /// Deletes the manifests from before a rollback, if release 0.7.0 has run last. That has kept only its own revision.
+    fn complete_upgrade(&self) -> Result<()> {
+        let format_1_path = self.get_format_1_path();
+        if !is_written_by_format_1_release(&format_1_path) {
+            return Ok(());
+        }
+        let mark_file = || {
+            self.list_manifest_paths().iter().filter(|&path| *path != format_1_path).try_for_each(fs::remove_file)?;
+            File::open(&self.list_directories()[0])?.sync_all()?;
+            let mut file = File::options().append(true).open(&format_1_path)?;
+            file.write_all(&[FORMAT_1_MARKER]).and_then(|()| file.sync_all())
+        };
+        mark_file().with_context(|| format!("cannot write {}", format_1_path.display()))
+    }
+
     /// Returns each digest once, in the order in which this node has last opened them.
     pub(crate) fn list_saved_revisions(&self) -> Vec<SavedRevision> {
-        let paths = self.list_manifest_paths();
+        let path = self.get_format_1_path();
+        let paths = if is_written_by_format_1_release(&path) { vec![path] } else { self.list_manifest_paths() };
         let mut files = Vec::from_iter(paths.iter().filter_map(|path| Some(read_manifest_file(path)?.0)));
         files.sort_by_key(|saved| (saved.revision.digest, std::cmp::Reverse(saved.sequence_number)));
         files.dedup_by_key(|saved| saved.revision.digest);
@@ -79,7 +114,7 @@ impl ModelOptions {
     }
 
     pub(crate) fn load_manifest(&self, digest: &Digest) -> Option<Manifest> {
-        let paths = [self.get_manifest_path(digest), self.list_directories()[0].join(FORMAT_1_FILE_NAME)];
+        let paths = [self.get_manifest_path(digest), self.get_format_1_path()];
         let mut files = paths.iter().filter_map(|path| read_manifest_file(path));
         files.find_map(|(saved, manifest)| (saved.revision.digest == *digest).then_some(manifest))
     }
@@ -128,7 +163,9 @@ impl ModelOptions {
         if saved.last() == Some(&entry) {
             return Ok(());
         }
-        match self.write_file(&self.get_manifest_path(&revision.digest), &encode_message(&(&entry, manifest))) {
+        let write_entry =
+            |()| self.write_file(&self.get_manifest_path(&revision.digest), &encode_message(&(&entry, manifest)));
+        match self.complete_upgrade().and_then(write_entry) {
             // A full disk must not prevent a restart with the same revision.
             Err(error) if is_last => {
                 tracing::warn!("{error:#}");
@@ -138,7 +175,21 @@ impl ModelOptions {
         }
     }
 
-    /// Deletes all manifests but that of `retained_digest`.
+    /// Writes the saved revision `digest` in format 1, unless that file has it.
+    fn save_format_1_manifest(&self, digest: &Digest) -> Result<()> {
+        let (saved, manifest) =
+            read_manifest_file(&self.get_manifest_path(digest)).context("its manifest is unreadable")?;
+        let (path, settings) = (self.get_format_1_path(), &saved.revision.settings);
+        if read_manifest_file(&path).is_some_and(|(other, _)| other.revision.settings == *settings) {
+            return Ok(());
+        }
+        let (time_ns, change_time_ns) = (0_u64, 0_u64);
+        let mut bytes = encode_message(&(digest, time_ns, settings, manifest, change_time_ns));
+        bytes.push(FORMAT_1_MARKER);
+        self.write_file(&path, &bytes)
+    }
+
+    /// Deletes all manifests but that of `retained_digest`, which remains in both formats.
     pub(crate) fn delete_manifests(&self, retained_digest: Option<&Digest>) -> Result<()> {
         for path in self.list_manifest_paths() {
             if read_manifest_file(&path).is_some_and(|(saved, _)| Some(&saved.revision.digest) == retained_digest) {
@@ -152,6 +203,9 @@ impl ModelOptions {
                 fs::remove_file(&path)
             };
             delete_file().with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        if let Some(Err(error)) = retained_digest.map(|digest| self.save_format_1_manifest(digest)) {
+            tracing::warn!("release 0.7.0 would need the model's files after a rollback: {error:#}");
         }
         Ok(())
     }

@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+use caldera_checkpoint::{Checkpoint, GeneratedShape, Manifest, OpenOptions, generate_model};
 
 use super::group::{Group, wait_until};
 use crate::Discovery;
-use crate::protocol::Offer;
+use crate::protocol::{Offer, encode_message, read_message};
+use crate::revision::{Digest, ModelSettings};
 
 fn get_shape() -> GeneratedShape {
     GeneratedShape::from_name("tiny").unwrap()
@@ -56,7 +57,7 @@ fn replaced_slices_stay_until_the_group_is_complete_with_their_successor() {
     assert!(old_files.iter().all(|path| path.exists()));
     group.network.is_complete.store(true, SeqCst);
     wait_until("the old slices are deleted", || old_files.iter().all(|path| !path.exists()));
-    assert_eq!(group.get_service(1).get_providers()[0].options.list_manifest_paths().len(), 1);
+    assert_eq!(group.get_service(1).get_providers()[0].options.list_saved_revisions().len(), 1);
     assert_opens_model(&group, 1, &new_model);
     assert_eq!(group.get_status(1).received_byte_count, 0);
 }
@@ -211,4 +212,41 @@ fn empty_node_takes_another_name_after_the_first_start_only_from_a_peer_with_its
     assert_model_is_absent(&group, 2);
     group.open_node(1);
     assert_opens_model(&group, 2, &group.model);
+}
+
+/// The digest, a time, the settings, the manifest, and the time that was its last field.
+type Format1Manifest = (Digest, u64, ModelSettings, Manifest, u64);
+
+#[test]
+fn manifest_that_release_0_7_0_wrote_after_a_rollback_replaces_the_earlier_ones() {
+    let group = start_group(2);
+    (0..2).for_each(|rank| group.stop_node(rank));
+    let new_model = create_model(&group, 2);
+    let manifest = new_model.create_manifest(None).unwrap();
+    let message: Format1Manifest = (manifest.compute_digest(), 5, group.settings.clone(), manifest, 5);
+    fs::write(group.get_directory(1).join("slices/model/manifest-1"), encode_message(&message)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(group.open_node(1).get_content_hash(None).unwrap(), new_model.get_content_hash(None).unwrap());
+    }
+}
+
+#[test]
+fn manifest_of_format_1_has_the_model_that_has_served_and_outranks_no_later_one() {
+    let group = start_group(2);
+    let read_digest = || {
+        let mut file = File::open(group.get_directory(1).join("slices/model/manifest-1")).ok()?;
+        read_message::<Format1Manifest>(&mut file).ok().map(|(digest, ..)| digest)
+    };
+    let compute_digest = |model: &Checkpoint| Some(model.create_manifest(None).unwrap().compute_digest());
+    group.network.is_complete.store(true, SeqCst);
+    wait_until("format 1 has the first model", || read_digest() == compute_digest(&group.model));
+    group.network.is_complete.store(false, SeqCst);
+    let new_model = create_model(&group, 2);
+    start_source(&group, 0, &new_model);
+    assert_opens_model(&group, 1, &new_model);
+    group.stop_node(0);
+    assert_opens_model(&group, 1, &new_model);
+    assert_eq!(read_digest(), compute_digest(&group.model));
+    group.network.is_complete.store(true, SeqCst);
+    wait_until("format 1 has the new model", || read_digest() == compute_digest(&new_model));
 }
