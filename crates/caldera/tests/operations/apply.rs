@@ -249,6 +249,20 @@ fn unsafe_changes_are_refused_with_their_reason() {
 }
 
 #[test]
+fn withdrawn_change_refuses_no_call() {
+    let site = start_site(3, 0);
+    fs::create_dir(site.get_path("data/ws1/configuration")).unwrap();
+    edit_site_config(&site, |config| config.settings.peak_sessions = Some(3));
+    std::thread::scope(|scope| {
+        let commands = scope.spawn(|| (0..5).for_each(|_| assert_apply(&site, false, "ws1 did not save the change")));
+        for index in (0..3).cycle().take_while(|_| !commands.is_finished()) {
+            let response = site.send_completion(index, &serde_json::json!({"prompt": [1], "max_tokens": 1}));
+            assert_eq!(response.status(), 200, "{}", response.text().unwrap());
+        }
+    });
+}
+
+#[test]
 fn change_that_one_member_cannot_save_has_no_effect_also_after_a_restart() {
     let mut site = start_site(2, 0);
     fs::create_dir(site.get_path("data/ws1/configuration")).unwrap();

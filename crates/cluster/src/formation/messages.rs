@@ -148,6 +148,8 @@ pub enum EndCause {
     Handover,
     /// The node has adopted a new configuration.
     Reconfigured,
+    /// The first write of a change has failed, and every member has confirmed its withdrawal.
+    ChangeWithdrawn,
     /// The leader ended a reduced epoch, so that the excluded node can join the next.
     Readmitting {
         peer_rank: usize,
@@ -169,6 +171,7 @@ impl EndCause {
             self,
             Self::Readmitting { .. }
                 | Self::Reconfigured
+                | Self::ChangeWithdrawn
                 | Self::Handover
                 | Self::Rerouting { .. }
                 | Self::LeaderSilent { .. }
@@ -188,6 +191,7 @@ impl EndCause {
             | Self::SpaceCheckStalled
             | Self::Shutdown
             | Self::Reconfigured
+            | Self::ChangeWithdrawn
             | Self::Handover
             | Self::Readmitting { .. }
             | Self::Failed(_)

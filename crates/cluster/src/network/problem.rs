@@ -303,6 +303,7 @@ pub fn describe_end(config: &ClusterConfig, reason: &EndReason) -> String {
         EndCause::Paused { duration_ms } => format!("did not run for {duration_ms} ms"),
         EndCause::Handover => "handed over its work".to_owned(),
         EndCause::Reconfigured => "switched to a new configuration".to_owned(),
+        EndCause::ChangeWithdrawn => "withdrew a change of the configuration".to_owned(),
         EndCause::Shutdown => "shut down".to_owned(),
         EndCause::Readmitting { peer_rank } => format!("readmitted {}", describe_node(*peer_rank)),
         EndCause::LinkFailed(message) | EndCause::Failed(message) => format!("failed: {message}"),

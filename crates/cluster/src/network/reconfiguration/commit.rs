@@ -97,10 +97,10 @@ impl Membership {
         let epoch_id = epoch.compute_id();
         if let Err(error) = self.set_pending_on_members(epoch, Some(record)).await {
             // Only this leader could have let a node adopt a change that began in this epoch.
-            if !epoch.has_pending_change {
-                let _ = self.set_pending_on_members(epoch, None).await;
-            }
-            self.end_epoch(epoch_id, EndCause::Failed(format!("{error:#}")));
+            let is_withdrawn = !epoch.has_pending_change && self.set_pending_on_members(epoch, None).await.is_ok();
+            tracing::warn!("cannot commit the change: {error:#}");
+            let cause = if is_withdrawn { EndCause::ChangeWithdrawn } else { EndCause::Failed(format!("{error:#}")) };
+            self.end_epoch(epoch_id, cause);
             return Err(error);
         }
         let record = AdoptedRecord { record: record.clone(), running_text: None };
