@@ -67,7 +67,7 @@ impl LocalNode for StoreObserver {
     }
 
     fn update_report(&self, report: &mut NodeReport) -> LocalProgress {
-        report.request_byte_count = self.0.lock_sources().plan.as_ref().map(|(plan, _)| plan.request_byte_count);
+        report.request_byte_count = self.0.get_request_memory();
         // A store needs no weights of an absent node.
         report.covered_absences = NodeSet::from_count(MAX_RANK_COUNT);
         let mut progress = LocalProgress::default();
@@ -134,6 +134,10 @@ impl LocalNode for Observer {
 
     fn get_model_name(&self) -> Option<String> {
         self.lock_sources().plan.as_ref().map(|(plan, _)| plan.checkpoint.get_name().to_owned())
+    }
+
+    fn get_request_memory(&self) -> Option<usize> {
+        self.lock_sources().plan.as_ref().map(|(plan, _)| plan.request_byte_count)
     }
 
     fn get_context_length(&self) -> Option<usize> {

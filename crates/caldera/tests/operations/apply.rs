@@ -493,8 +493,7 @@ fn applied_service_cores_replace_a_single_core() {
 }
 
 #[test]
-#[should_panic(expected = "uploads exceed the applied memory_limit")]
-fn known_issue_applied_memory_limit_bounds_uploads() {
+fn applied_memory_limit_bounds_uploads() {
     use std::io::Write;
     const BODY_BYTE_COUNT: usize = 15 << 20;
     let mut site = Site::install(1, "mesh", "");

@@ -7,7 +7,7 @@ use super::membership::{Membership, State};
 impl Membership {
     /// Returns the bytes that this node has planned for unfinished requests.
     pub fn get_request_memory(&self) -> Option<usize> {
-        self.get_own_report(&mut self.lock_state()).request_byte_count
+        self.local.get_request_memory()
     }
 
     /// The memory of an excluded node counts too, since it may lead the next epoch.

@@ -60,6 +60,11 @@ pub trait LocalNode: Send + Sync {
         None
     }
 
+    /// `NodeReport::request_byte_count` of the current configuration, which a report has only after the next heartbeat.
+    fn get_request_memory(&self) -> Option<usize> {
+        None
+    }
+
     fn get_context_length(&self) -> Option<usize> {
         None
     }

@@ -1,7 +1,7 @@
 //! The router, the state that its handlers share, and the handlers of the status.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
@@ -50,6 +50,8 @@ pub struct ServerState {
     pub access: AccessPolicy,
     pub max_output_token_count: u32,
     served_model_name: Option<String>,
+    /// See `apply_buffer_limits`. Each configuration has its own plan.
+    memory_update: Once,
 }
 
 impl std::ops::Deref for ServerState {
@@ -64,9 +66,8 @@ impl std::ops::Deref for ServerState {
 pub struct ServerResources {
     pub group: Arc<dyn GroupView>,
     pub metrics: HttpMetrics,
-    /// Applies until the node has planned its memory.
-    initial_memory: CallMemory,
-    planned_memory: OnceLock<CallMemory>,
+    /// Has the largest limits until the node has planned its memory.
+    memory: Mutex<Arc<CallMemory>>,
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     /// For calls that compile a grammar, which can take seconds.
@@ -93,8 +94,7 @@ impl ServerState {
                 LOW_PRIORITY_THREAD_COUNT,
                 Priority::Low,
             )?),
-            initial_memory: CallMemory::new(CallMemoryLimits::new(usize::MAX)),
-            planned_memory: OnceLock::new(),
+            memory: Mutex::new(Arc::new(CallMemory::new(CallMemoryLimits::new(usize::MAX)))),
             start_unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()),
         };
         Ok(Self::with_resources(Arc::new(resources), options, AccessPolicy::new(options, keys)?, services))
@@ -123,24 +123,30 @@ impl ServerState {
             access,
             max_output_token_count: options.max_output_token_count,
             served_model_name: options.model_name.clone(),
+            memory_update: Once::new(),
         }
     }
 
-    /// Lowers the limits on the memory of calls, once the node has planned its memory.
+    /// Sets the limits on the memory of calls to those of the node's current plan.
     pub fn apply_buffer_limits(&self) {
-        if self.planned_memory.get().is_none()
-            && let Some(byte_count) = self.group.get_request_memory()
+        if !self.memory_update.is_completed()
+            && let Some(limits) = self.group.get_request_memory().map(CallMemoryLimits::new)
         {
-            let memory = self.planned_memory.get_or_init(|| CallMemory::new(CallMemoryLimits::new(byte_count)));
-            limit_compiler_memory(memory.limits.compiler_byte_count);
+            self.memory_update.call_once(|| {
+                let mut memory = self.memory.lock().unwrap_or_else(PoisonError::into_inner);
+                if memory.limits != limits {
+                    *memory = Arc::new(memory.create_successor(limits));
+                }
+                limit_compiler_memory(limits.compiler_byte_count);
+            });
         }
         if let Some(Services { text, context_length, .. }) = self.services.get() {
             text.limit_text_size(self.get_memory().compute_text_limit(*context_length));
         }
     }
 
-    pub fn get_memory(&self) -> &CallMemory {
-        self.planned_memory.get().unwrap_or(&self.initial_memory)
+    pub fn get_memory(&self) -> Arc<CallMemory> {
+        Arc::clone(&self.memory.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     pub fn get_services(&self) -> Result<&Services, ApiError> {

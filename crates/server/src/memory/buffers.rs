@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::body::Bytes;
@@ -49,13 +50,22 @@ fn replace_count<K: Clone + Eq + Hash>(counts: &mut HashMap<K, usize>, key: &K, 
 /// An owner gets three quarters of what the other owners leave, and a key seven eighths of what the other keys leave.
 /// One charge at a time may exceed its share, so that every call within the limits of the API can succeed.
 pub struct BufferBudget {
-    max_byte_count: usize,
+    max_byte_count: AtomicUsize,
     totals: Mutex<BufferTotals>,
 }
 
 impl BufferBudget {
     pub fn new(max_byte_count: usize) -> Arc<Self> {
-        Arc::new(Self { max_byte_count, totals: Mutex::default() })
+        Arc::new(Self { max_byte_count: max_byte_count.into(), totals: Mutex::default() })
+    }
+
+    /// The existing charges stay, also above `max_byte_count`.
+    pub fn set_limit(&self, max_byte_count: usize) {
+        self.max_byte_count.store(max_byte_count, Ordering::Relaxed);
+    }
+
+    fn count_remaining_bytes(&self, other_byte_count: usize) -> usize {
+        self.max_byte_count.load(Ordering::Relaxed).saturating_sub(other_byte_count)
     }
 
     fn lock_totals(&self) -> MutexGuard<'_, BufferTotals> {
@@ -63,7 +73,7 @@ impl BufferBudget {
     }
 
     fn compute_owner_share(&self, other_byte_count: usize) -> usize {
-        (self.max_byte_count.saturating_sub(other_byte_count) / 4 * 3).min(MAX_OWNER_BUFFER_BYTE_COUNT)
+        (self.count_remaining_bytes(other_byte_count) / 4 * 3).min(MAX_OWNER_BUFFER_BYTE_COUNT)
     }
 
     pub fn create_empty_charge(self: &Arc<Self>, account: &MemoryAccount) -> BufferCharge {
@@ -108,7 +118,7 @@ impl BufferCharge {
         let owner_count = *totals.owner_byte_counts.get(&self.account).unwrap_or(&0);
         let key_count = *totals.key_byte_counts.get(&self.account.key_name).unwrap_or(&0);
         let owner_share = self.budget.compute_owner_share(totals.node_byte_count - owner_count);
-        let key_share = self.budget.max_byte_count.saturating_sub(totals.node_byte_count - key_count) / 8 * 7;
+        let key_share = self.budget.count_remaining_bytes(totals.node_byte_count - key_count) / 8 * 7;
         let added_count = byte_count - self.byte_count;
         owner_count + added_count <= owner_share / divisor && key_count + added_count <= key_share / divisor
     }

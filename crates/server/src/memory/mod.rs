@@ -64,6 +64,12 @@ impl CallMemory {
         Self { limits, buffers, work, snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT) }
     }
 
+    /// The buffers of open calls count against `limits`. Their work permits do not, since the server soon releases those.
+    pub fn create_successor(&self, limits: CallMemoryLimits) -> Self {
+        self.buffers.set_limit(limits.buffer_byte_count);
+        Self { buffers: Arc::clone(&self.buffers), ..Self::new(limits) }
+    }
+
     /// Returns the size of the largest text that the node tokenizes. Such a call has the whole work budget, and as much again.
     pub fn compute_text_limit(&self, context_length: usize) -> usize {
         (2 * self.limits.work_byte_count / TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE)
@@ -92,7 +98,8 @@ impl ServerState {
         id: RequestId,
         estimate_bytes: impl FnOnce(&RequestSnapshot) -> usize,
     ) -> Result<(RequestSnapshot, WorkPermit), ApiError> {
-        let slot = self.get_memory().snapshot_slots.acquire().await;
+        let memory = self.get_memory();
+        let slot = memory.snapshot_slots.acquire().await;
         let snapshot = self.get_services()?.backend.get_request(owner, id).await?;
         drop(slot);
         self.admit_snapshot(owner, snapshot, estimate_bytes).await
