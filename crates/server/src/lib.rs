@@ -29,7 +29,6 @@ use caldera_grammar::GrammarCompiler;
 use caldera_requests::RequestBackend;
 use caldera_text::TextModel;
 use tokio::sync::{mpsc, watch};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -39,6 +38,7 @@ pub use crate::access::node_origins::NodeOrigin;
 use crate::access::revocation::{enforce_revocations, start_key_file_poller};
 pub use crate::access::scopes::ScopeName;
 pub use crate::error::ApiError;
+use crate::http::tls::ApiAcceptor;
 pub use crate::http::tls::TlsFiles;
 use crate::http::{listener, routes};
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
@@ -116,7 +116,7 @@ pub struct Services {
 /// A new configuration for the calls that start later.
 struct ServerUpdate {
     options: ServerOptions,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ApiAcceptor>,
     services: Services,
 }
 
@@ -124,7 +124,7 @@ struct ServerUpdate {
 pub struct Server {
     options: ServerOptions,
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ApiAcceptor>,
     keys: Arc<KeyRing>,
     open_responses: TaskTracker,
     listener_closed: CancellationToken,

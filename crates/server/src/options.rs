@@ -8,10 +8,9 @@ use std::time::Duration;
 use caldera_cluster::{CertificateUse, ClusterConfig, NodeConfig};
 pub use caldera_node::DEFAULT_MAX_OUTPUT_TOKEN_COUNT;
 use serde::Deserialize;
-use tokio_rustls::TlsAcceptor;
 
 use crate::http::listener::compute_connection_limit;
-use crate::http::tls::TlsFiles;
+use crate::http::tls::{ApiAcceptor, TlsFiles};
 use crate::{NodeOrigin, ServeError};
 
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -74,7 +73,7 @@ impl ServerOptions {
     }
 
     /// Returns `None` for a loopback address without TLS.
-    pub fn create_tls_acceptor(&self) -> Result<Option<TlsAcceptor>, ServeError> {
+    pub fn create_tls_acceptor(&self) -> Result<Option<ApiAcceptor>, ServeError> {
         if self.tls.is_none() && !self.address.ip().is_loopback() {
             return Err(ServeError::TlsRequired(self.address));
         }

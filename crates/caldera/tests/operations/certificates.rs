@@ -1,6 +1,7 @@
 //! What clients see after `caldera init` has rebuilt the bundles.
 
 use std::fs;
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 
 use caldera_cluster::CertificateUse;
 use reqwest::Certificate;
@@ -228,10 +229,9 @@ fn authority_permits_no_subdomain_of_an_api_name() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the client refuses the added machine")]
-fn known_issue_client_of_a_shared_ip_address_trusts_an_added_machine() {
-    let mut site = Site::install(1, "mesh", "");
+/// Returns a site with `--api-name SHARED_IP` and the added ws1, that address, and a client with the first `api-ca.crt`.
+fn add_machine_to_shared_address() -> (Site, IpAddr, Client) {
+    let site = Site::install(1, "mesh", "");
     let first_ip = site.load_config(0).nodes[0].api.ip().to_string();
     let shared_ip = format!("{}.100", &first_ip[..first_ip.len() - 2]);
     fs::remove_dir_all(site.get_path("site/authority")).unwrap();
@@ -239,13 +239,38 @@ fn known_issue_client_of_a_shared_ip_address_trusts_an_added_machine() {
     crate::apply::run_init(&site, &format!("--api-name {shared_ip}"));
     let authority = Certificate::from_pem(&fs::read(site.get_path(AUTHORITY_PATH)).unwrap()).unwrap();
     crate::apply::add_machine(&site, 1);
-    // As a floating address does, this one now leads to the added machine.
-    site.edit_config(1, |config| config.nodes[1].api.set_ip(shared_ip.parse().unwrap()));
+    (site, shared_ip.parse().unwrap(), Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap())
+}
+
+fn start_added_machine(site: &mut Site) -> SocketAddr {
+    crate::apply::install_machine(site, 1);
     let address = site.load_config(1).nodes[1].api;
-    crate::apply::install_machine(&mut site, 1);
-    wait_until(TIMEOUT, "ws1 listens", || std::net::TcpStream::connect(address).is_ok());
-    let client = Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
-    client.get(format!("https://{address}/health")).send().expect("the client refuses the added machine");
+    wait_until(TIMEOUT, "ws1 listens", || TcpStream::connect(address).is_ok());
+    address
+}
+
+#[test]
+fn client_of_a_floating_ip_address_trusts_an_added_machine() {
+    let (mut site, shared_ip, client) = add_machine_to_shared_address();
+    site.edit_config(1, |config| config.nodes[1].api.set_ip(shared_ip));
+    let address = start_added_machine(&mut site);
+    client.get(format!("https://{address}/health")).send().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the client refuses the added machine")]
+fn known_issue_client_of_a_forwarded_ip_address_trusts_an_added_machine() {
+    let (mut site, shared_ip, client) = add_machine_to_shared_address();
+    let (node_address, listener) = (start_added_machine(&mut site), TcpListener::bind((shared_ip, 0)).unwrap());
+    let url = format!("https://{}/health", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (inbound, outbound) = (listener.accept().unwrap().0, TcpStream::connect(node_address).unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &inbound, &mut &outbound));
+            scope.spawn(|| std::io::copy(&mut &outbound, &mut &inbound));
+        });
+    });
+    client.get(url).send().expect("the client refuses the added machine");
 }
 
 #[test]

@@ -18,12 +18,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::http::disconnect::DisconnectDetector;
 use crate::http::idle::{ConnectionActivity, IdleConnections, MIN_IDLE_DURATION, TrackedStream};
+use crate::http::tls::ApiAcceptor;
 use crate::limits::{HEADER_TIMEOUT, MAX_CONNECTION_COUNT, TLS_HANDSHAKE_TIMEOUT};
 
 /// File descriptors that clients cannot take from the cables and the request store.
@@ -37,7 +37,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// What a new connection or a new call gets.
 pub struct Frontend {
     pub address: SocketAddr,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<ApiAcceptor>,
     pub router: Router,
 }
 
