@@ -16,3 +16,7 @@ from before the copy were lost. A model that existed only as slices was erased i
 **Later find.** A model that tested the store rolled back to the real 0.7.0. That release merged the copy's older
 `configuration` with the current file, so a removed short retention returned and erased requests. The steps now keep each
 node's current `configuration`. Only a run with both releases shows this, so it has no test here.
+
+**Removed machines.** The steps did not place the copy of a removed machine. In a run with both releases, the only remaining
+machine had been absent at the upgrade. It served none of 3 requests without the removed machines' copies, and all with them on
+the added machines.
