@@ -494,7 +494,7 @@ fn applied_service_cores_replace_a_single_core() {
 
 #[test]
 fn applied_memory_limit_bounds_uploads() {
-    use std::io::Write;
+    use std::io::{Read, Write};
     const BODY_BYTE_COUNT: usize = 15 << 20;
     let mut site = Site::install(1, "mesh", "");
     site.edit_config(0, |config| config.settings.kv_memory = Some(caldera_cluster::ByteSize::mib(8)));
@@ -513,6 +513,18 @@ fn applied_memory_limit_bounds_uploads() {
         connection.set_write_timeout(Some(TIMEOUT)).unwrap();
         connection.write_all(&[head.as_bytes(), &vec![b' '; BODY_BYTE_COUNT - 1]].concat()).map(|()| connection)
     };
-    let connections = Vec::from_iter((0..16).map(upload_body).map_while(Result::ok));
-    assert!(connections.len() * BODY_BYTE_COUNT <= 192 << 20, "uploads exceed the applied memory_limit");
+    let connections = Vec::from_iter((0..16).map(upload_body).map(Result::unwrap));
+    // The server also reads a body that it has refused, so only the status shows whether it has kept one.
+    let is_buffered = |mut connection: &std::net::TcpStream| {
+        let mut status_line = [0; 12];
+        let _ = connection.write_all(b" ");
+        connection.read_exact(&mut status_line).unwrap();
+        status_line != *b"HTTP/1.1 429"
+    };
+    let buffered_count = connections.iter().filter(|connection| is_buffered(connection)).count();
+    // The weights and the step's buffers take half of the limit, and a body needs as much again when it is parsed.
+    assert!(
+        (1..=(96 << 20) / (2 * BODY_BYTE_COUNT)).contains(&buffered_count),
+        "{buffered_count} bodies were buffered"
+    );
 }
