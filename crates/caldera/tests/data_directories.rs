@@ -432,6 +432,16 @@ fn group_without_failover_answers_beside_a_disk_that_stays_full() {
 }
 
 #[test]
+fn submission_that_exceeds_the_rest_of_a_quota_is_refused_and_ends_no_epoch() {
+    let (site, pid, _, path) = start_site_with_a_full_disk();
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(1 << 20), maximum: None }).unwrap();
+    let body = json!({"prompt": vec![200; 12_000], "max_tokens": 1, "n": 64});
+    assert_eq!(site.send_completion(0, &body).json::<Value>().unwrap()["error"]["code"], "disk_full");
+    assert_eq!(site.http.delete(site.get_url(0, &path)).send().unwrap().status(), 200);
+    assert_eq!(site.get_status(0).ended_epoch_count, 0);
+}
+
+#[test]
 fn generation_pauses_at_a_quota_and_continues_without_a_call_when_it_is_raised() {
     let (site, pid, _, path) = start_site_with_a_full_disk();
     let set_limit = |current| prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();

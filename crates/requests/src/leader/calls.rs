@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::entry::Entry;
+use super::resources::count_record_bytes;
 use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId};
@@ -67,10 +68,17 @@ impl Leader {
     /// The check precedes the write, so a refusal has nothing to undo. A tombstone for a refused request could return on
     /// an old disk after a retry with the same idempotency key was acknowledged.
     fn check_disk_space(&mut self, submission: RankCall) {
+        let byte_count = match &submission.call.operation {
+            Operation::Submit(request, later_choices) => {
+                let requests = [request].into_iter().chain(later_choices.iter().map(|(_, request)| request));
+                requests.map(|request| count_record_bytes(request, 0)).sum()
+            }
+            _ => 0,
+        };
         let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
         self.pending
             .insert(correlation_id, Pending::CheckSpace { submission, awaited_count, space: Default::default() });
-        self.broadcast_command(correlation_id, StoreCommand::CheckSpace);
+        self.broadcast_command(correlation_id, StoreCommand::CheckSpace { byte_count: byte_count as u64 });
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {

@@ -44,8 +44,10 @@ pub(crate) enum StoreCommand {
     FinishMerge,
     /// Saves `Marker::UpgradeComplete`. Every node must have executed `FinishMerge`.
     CompleteUpgrade,
-    /// Returns `Space`.
-    CheckSpace,
+    /// Returns `Space`, for a submission of about `byte_count` bytes.
+    CheckSpace {
+        byte_count: u64,
+    },
     Write(Vec<Update>),
     /// Keeps tokens until a `Write` has them or the next epoch begins. Returns `TokensSynced`, unless a later one does.
     LogTokens(Vec<TokenRun>),

@@ -334,7 +334,7 @@ impl<D: Database> Store<D> {
             StoreCommand::ListUsage(filter) => {
                 return Ok(StoreReply::Usage(self.index.usage_totals.list_totals(filter)));
             }
-            StoreCommand::CheckSpace => {
+            StoreCommand::CheckSpace { .. } => {
                 let is_nearly_full = self.database.is_nearly_full()?;
                 return Ok(StoreReply::Space { is_nearly_full, scarce_byte_count: self.database.find_scarce_space()? });
             }

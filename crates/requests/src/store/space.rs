@@ -11,7 +11,7 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Once;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use rustix::fs::FallocateFlags;
 
@@ -20,7 +20,7 @@ use super::progress::sync_with_progress;
 
 pub(super) const RESERVE_NAME: &str = "requests.reserve";
 
-/// Exists during `StoreFiles::verify_rebuild_space`, or after a crash in it.
+/// Only a crash in `StoreFiles::probe_allocation` leaves this file, which is then empty.
 const PROBE_NAME: &str = "requests.probe";
 
 /// Released when a write fails.
@@ -34,6 +34,8 @@ const MIN_GROWTH_BYTE_COUNT: u64 = 4 * PREALLOCATED_BYTE_COUNT;
 
 const MIN_UNUSED_BYTE_COUNT: u64 = PREALLOCATED_BYTE_COUNT / 2;
 
+const MAX_UNPROBED_BYTE_COUNT: u64 = MIN_UNUSED_BYTE_COUNT / 2;
+
 /// Exceeds what one call saves.
 const MAX_CALL_BYTE_COUNT: u64 = 64 << 20;
 
@@ -42,6 +44,8 @@ const MAX_CALL_BYTE_COUNT: u64 = 64 << 20;
 pub(crate) struct SpaceState {
     is_growth_blocked: AtomicBool,
     is_exhausted: AtomicBool,
+    /// The submissions since the last allocation of `StoreFiles::exceeds_quota` that succeeded.
+    unprobed_byte_count: AtomicU64,
 }
 
 impl SpaceState {
@@ -153,21 +157,43 @@ impl StoreFiles {
         result
     }
 
-    /// Fails unless the disk syncs a new file, and can allocate a copy of the store and a few of the largest writes.
-    pub(super) fn verify_rebuild_space(&self) -> io::Result<()> {
-        let byte_count = self.get_database_path().metadata()?.len() + 4 * MAX_CALL_BYTE_COUNT;
+    /// Returns whether a submission of `byte_count` bytes may not fit, although `is_nearly_full` is false. Only an allocation
+    /// shows a quota, so this tries one after each `MAX_UNPROBED_BYTE_COUNT` of submissions.
+    pub fn exceeds_quota(&self, byte_count: u64, reusable_byte_count: u64) -> bool {
+        let unprobed_byte_count = &self.space_state.unprobed_byte_count;
+        if unprobed_byte_count.fetch_add(byte_count, Ordering::Relaxed) + byte_count < MAX_UNPROBED_BYTE_COUNT
+            || byte_count < MAX_UNPROBED_BYTE_COUNT && reusable_byte_count >= MAX_CALL_BYTE_COUNT
+        {
+            return false;
+        }
+        // The WAL and the database each hold the submission, and then allocate in advance again.
+        let result = self.probe_allocation(2 * (byte_count + PREALLOCATED_BYTE_COUNT));
+        let is_exceeded = result.is_err_and(|error| is_out_of_space(&error));
+        if is_exceeded {
+            self.space_state.is_growth_blocked.store(true, Ordering::Relaxed);
+        } else {
+            unprobed_byte_count.store(0, Ordering::Relaxed);
+        }
+        is_exceeded
+    }
+
+    /// Returns an unlinked file, whose blocks are released when it is dropped.
+    fn probe_allocation(&self, byte_count: u64) -> io::Result<File> {
         let path = self.directory.join(PROBE_NAME);
         let file = open_private_file(&path)?;
-        let result = allocate_blocks(&file, FallocateFlags::empty(), 0, byte_count)
-            .and_then(|()| file.write_all_at(&[0; BLOCK_BYTE_COUNT as usize], 0))
-            .and_then(|()| sync_with_progress(&file));
-        fs::remove_file(path).and(result)
+        fs::remove_file(path)?;
+        allocate_blocks(&file, FallocateFlags::empty(), 0, byte_count).map(|()| file)
+    }
+
+    /// Fails unless the disk syncs a new file, and can allocate a copy of the store and a few of the largest writes.
+    pub(super) fn verify_rebuild_space(&self) -> io::Result<()> {
+        let file = self.probe_allocation(self.get_database_path().metadata()?.len() + 4 * MAX_CALL_BYTE_COUNT)?;
+        file.write_all_at(&[0; BLOCK_BYTE_COUNT as usize], 0)?;
+        sync_with_progress(&file)
     }
 
     pub fn release_reserve(&self) {
-        for name in [RESERVE_NAME, PROBE_NAME] {
-            let _ = fs::remove_file(self.directory.join(name));
-        }
+        let _ = fs::remove_file(self.directory.join(RESERVE_NAME));
     }
 
     /// Returns the space that new requests may still use, unless that exceeds the store and one further call together.

@@ -110,3 +110,16 @@ fn free_pages_end_the_refusal_and_the_pause_at_a_quota() {
         );
     }
 }
+
+#[test]
+fn quota_is_found_before_submissions_exceed_the_preallocated_blocks() {
+    let directory = create_preallocating_directory();
+    let files = get_files(directory.path());
+    assert!(!files.exceeds_quota(10 << 20, 0));
+    IS_QUOTA_EXHAUSTED.set(true);
+    assert_eq!([(); 3].map(|()| files.exceeds_quota(1 << 20, 0)), [false, true, true]);
+    assert!(files.is_nearly_full(0).unwrap());
+    // The free pages help only a submission that fits in the WAL.
+    assert_eq!([1 << 20, 10 << 20].map(|byte_count| files.exceeds_quota(byte_count, 1 << 30)), [false, true]);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
