@@ -8,6 +8,7 @@ use caldera_engine::{Generation, GenerationEvent, GenerationId, GroupLimits, Sch
 use serde::{Deserialize, Serialize};
 
 use crate::api::RequestId;
+use crate::leader::prefix_index::{PrefixIndex, hash_prompt_blocks};
 use crate::options::ServiceSettings;
 use crate::record::{Body, Fingerprint};
 
@@ -41,6 +42,8 @@ pub struct ClusterMembers {
     pub unreached_node_names: Vec<String>,
     /// Of the largest group that has had a session in this epoch.
     pub kv_token_capacity: Option<usize>,
+    /// Some group has had none, so the capacity of an earlier epoch counts if it is larger.
+    pub has_unknown_capacity: bool,
 }
 
 /// From the store's leader.
@@ -75,12 +78,14 @@ pub(crate) enum GroupCommand {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum GroupReport {
     Opened {
-        group: GroupDescription,
+        group: Box<GroupDescription>,
         fingerprint: Fingerprint,
         limits: GroupLimits,
         cached_ids: Vec<RequestId>,
         /// The assignments with which its previous session ended.
         previous_ids: Vec<RequestId>,
+        /// See `PrefixIndex::list_requests`. It covers the group's current epoch.
+        prefixes: Vec<(RequestId, Vec<u64>)>,
     },
     Events(Vec<GenerationEvent>),
     Synced,
@@ -164,6 +169,8 @@ pub(crate) struct GroupWorker {
     generation_ids: BTreeMap<GenerationId, (GenerationId, RequestId)>,
     /// See `GroupReport::Opened`. They are kept until a session becomes ready.
     previous_ids: Vec<RequestId>,
+    /// For the next leader of the store.
+    prefixes: PrefixIndex,
     last_generation_id: GenerationId,
 }
 
@@ -178,6 +185,7 @@ impl GroupWorker {
             assignment_ids,
             generation_ids,
             previous_ids,
+            prefixes: PrefixIndex::default(),
             last_generation_id: 0,
         }
     }
@@ -190,15 +198,20 @@ impl GroupWorker {
     /// `handle_events` must have received `GenerationEvent::CacheRecovered`.
     pub fn handle_command(&mut self, mut command: GroupCommand) -> Option<GroupReport> {
         let has_events = matches!(command, GroupCommand::Start { .. });
+        if let GroupCommand::Start { request_id, body, .. } = &command {
+            let kv_token_capacity = self.scheduler.get_limits().kv_token_capacity;
+            self.prefixes.insert_request(*request_id, hash_prompt_blocks(&body.request), kv_token_capacity);
+        }
         match &mut command {
             GroupCommand::Open { .. } => {
                 self.end_session();
                 return Some(GroupReport::Opened {
-                    group: self.description.clone(),
+                    group: Box::new(self.description.clone()),
                     fingerprint: self.settings.fingerprint,
                     limits: *self.scheduler.get_limits(),
                     cached_ids: self.cached_ids.iter().copied().collect(),
                     previous_ids: self.previous_ids.clone(),
+                    prefixes: self.prefixes.list_requests(),
                 });
             }
             GroupCommand::Sync => return Some(GroupReport::Synced),
@@ -216,7 +229,7 @@ impl GroupWorker {
             }
             GroupCommand::Purge(ids) => {
                 self.previous_ids.clear();
-                ids.iter().for_each(|id| _ = self.cached_ids.remove(id));
+                ids.iter().filter(|id| self.cached_ids.remove(id)).for_each(|&id| self.prefixes.remove_request(id));
             }
         }
         command.apply_to_scheduler(&self.scheduler, &self.settings);

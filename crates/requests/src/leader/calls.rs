@@ -112,6 +112,9 @@ impl Leader {
         let Operation::Submit(first_request, later_choices) = call.call.operation.clone() else {
             return self.send_reply(&call, Err(RequestError::NotFound));
         };
+        if self.awaits_owner_group(&first_request) {
+            return self.groups.absences.held_submissions.push(call);
+        }
         if self.is_subject_to_drain(&call.call) {
             return self.send_reply(&call, Err(RequestError::Draining));
         }

@@ -21,6 +21,9 @@ impl Leader {
 
     /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
     fn start_generation(&mut self, id: RequestId, session_id: GroupSessionId) {
+        for earlier_id in self.recall_owner_requests(id, session_id) {
+            self.start_generation(earlier_id, session_id);
+        }
         let generation_id = self.allocate_sequence();
         let mut stop_detector =
             (self.settings.create_stop_detector)(&self.settings.get_output_options_json(&self.entries[&id].body));
@@ -86,12 +89,14 @@ impl Leader {
             }
         }
         changes.sort();
+        let unassigned_ids = Vec::from_iter(changes.iter().filter_map(|&(may_run, _, id)| may_run.then_some(id)));
+        let waiting_ids = self.select_waiting_requests(&unassigned_ids);
         for (may_run, _, id) in changes {
             if !may_run {
                 self.stop_generation(id);
-            } else if self.awaits_previous_group(id) {
-                self.groups.absences.has_waiting_request = true;
-            } else if let Ok(session_id) = self.choose_group(&[id], false) {
+            } else if !waiting_ids.contains(&id)
+                && let Ok(session_id) = self.choose_group(&[id], false)
+            {
                 self.start_generation(id, session_id);
             }
         }

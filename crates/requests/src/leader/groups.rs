@@ -2,7 +2,7 @@
 
 mod absence;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,10 @@ pub(super) const LOCAL_SESSION_ID: GroupSessionId = 0;
 /// One more running request is predicted to delay a reply as much as the prefill of this many tokens does.
 const RUNNING_REQUEST_COST: usize = 512;
 
+fn has_owner_limits(request: &NewRequest) -> bool {
+    request.policy.max_running_count.is_some() || request.policy.max_waiting_count.is_some()
+}
+
 pub(super) struct Assignment {
     pub request_id: RequestId,
     pub session_id: GroupSessionId,
@@ -35,6 +39,8 @@ struct GroupSession {
     remote: Option<(GroupDescription, SchedulerPort)>,
     /// The requests that have KV from before the session, until the store is asked about them.
     cached_ids: Option<Vec<RequestId>>,
+    /// The same requests, for `choose_group`. Unlike `Absences::previous_groups`, they outlast both kinds of epoch.
+    recovered_ids: BTreeSet<RequestId>,
     /// The purge of the deleted ones among them precedes any generation.
     is_ready: bool,
     /// It has an admission or a purge for which the next write must wait.
@@ -56,6 +62,7 @@ impl GroupSession {
             scheduler,
             remote,
             cached_ids,
+            recovered_ids: BTreeSet::new(),
             needs_sync,
             waiting_writes,
             prefixes,
@@ -151,7 +158,7 @@ impl Leader {
         report: GroupReport,
     ) -> Result<(), ProtocolError> {
         match (report, self.groups.sessions.get_mut(&session_id)) {
-            (GroupReport::Opened { group, fingerprint, limits, cached_ids, previous_ids }, None)
+            (GroupReport::Opened { group, fingerprint, limits, cached_ids, previous_ids, prefixes }, None)
                 if fingerprint == self.settings.fingerprint =>
             {
                 let has_same_name = |session: &GroupSession| session.get_name() == Some(&group.name);
@@ -169,8 +176,16 @@ impl Leader {
                 {
                     absences.previous_groups.entry(id).or_insert_with(|| group.name.clone());
                 }
+                let earlier_prefixes = absences.prefixes.remove(&group.name).unwrap_or_default().list_requests();
                 let (scheduler, port) = create_scheduler(limits, drop);
-                self.groups.sessions.insert(session_id, GroupSession::new(scheduler, Some((group, port))));
+                let mut session = GroupSession::new(scheduler, Some((*group, port)));
+                session.recovered_ids.extend(&cached_ids);
+                for (id, block_hashes) in earlier_prefixes.into_iter().chain(prefixes) {
+                    if session.recovered_ids.contains(&id) {
+                        session.prefixes.insert_request(id, block_hashes, limits.kv_token_capacity);
+                    }
+                }
+                self.groups.sessions.insert(session_id, session);
                 self.set_recovered_cache(session_id, cached_ids);
             }
             (GroupReport::Events(events), Some(_)) => self.handle_generation_events(events),
@@ -193,7 +208,11 @@ impl Leader {
 
     /// Reassigns the session's requests. An unknown `session_id` is ignored.
     pub fn close_group_session(&mut self, session_id: GroupSessionId) {
-        let Some(session) = self.groups.sessions.remove(&session_id) else { return };
+        let Some(mut session) = self.groups.sessions.remove(&session_id) else { return };
+        if let Some(name) = session.get_name().cloned() {
+            self.groups.absences.ended_at.extend(session.is_ready.then(|| (name.clone(), self.now)));
+            self.groups.absences.prefixes.insert(name, std::mem::take(&mut session.prefixes));
+        }
         if session.is_ready {
             (self.groups.changed_at, self.groups.absences.started_at) = (self.now, self.now);
             let assignments = self.generations.values().filter(|assignment| assignment.session_id == session_id);
@@ -230,7 +249,7 @@ impl Leader {
             self.groups.require_sync(self.generations[&generation_id].session_id);
             return self.groups.send_syncs(correlation_id) > 0;
         }
-        if !ids.is_empty() && self.awaits_any_group() {
+        if ids.iter().any(|id| self.awaits_any_group() || self.awaits_owner_group(&self.entries[id].body.request)) {
             self.groups.absences.held_write_ids.push(correlation_id);
             return true;
         }
@@ -252,12 +271,14 @@ impl Leader {
 
     pub(super) fn announce_groups(&mut self) {
         if let Some(groups) = self.list_remote_groups() {
+            let absences = &self.groups.absences;
             self.broadcast_message(&Message::Groups(ClusterMembers {
                 epoch_counter: self.epoch.counter,
                 store_node_names: self.node_names.clone(),
                 groups,
                 unreached_node_names: self.list_unreached_nodes(),
-                kv_token_capacity: self.groups.absences.kv_token_capacities.values().copied().max(),
+                kv_token_capacity: absences.kv_token_capacities.values().copied().max(),
+                has_unknown_capacity: absences.kv_token_capacities.is_empty() || absences.has_unknown_group(),
             }));
         }
     }
@@ -287,7 +308,8 @@ impl Leader {
 
     /// The next write waits until each session has answered or ended.
     pub(super) fn purge_request(&mut self, id: RequestId) {
-        self.groups.sessions.values_mut().for_each(|session| session.prefixes.remove_request(id));
+        let indexes = self.groups.sessions.values_mut().map(|session| &mut session.prefixes);
+        indexes.chain(self.groups.absences.prefixes.values_mut()).for_each(|index| index.remove_request(id));
         for session_id in Vec::from_iter(self.groups.sessions.keys().copied()) {
             self.send_group_command(session_id, GroupCommand::Purge(vec![id]));
             // No client waits for an erasure of the formation.
@@ -320,6 +342,9 @@ impl Leader {
     }
 
     pub(super) fn purge_recovered_cache(&mut self, session_id: GroupSessionId, erased_ids: Vec<RequestId>) {
+        if let Some(session) = self.groups.sessions.get_mut(&session_id) {
+            erased_ids.iter().for_each(|&id| session.prefixes.remove_request(id));
+        }
         self.send_group_command(session_id, GroupCommand::Purge(erased_ids));
         if let Some(session) = self.groups.sessions.get_mut(&session_id).filter(|session| !session.is_ready) {
             (session.is_ready, self.groups.changed_at) = (true, self.now);
@@ -356,7 +381,8 @@ impl Leader {
             candidates.sort_by_cached_key(|(_, session)| {
                 let cost = session.load + length - session.prefixes.count_cached_tokens(&block_hashes);
                 let lacks_room = session.scheduler.get_limits().check_kv_capacity(length).is_err();
-                (lacks_room, session.is_draining(), session.get_name() != previous_group, cost)
+                let lacks_kv = !session.recovered_ids.contains(&entry.id);
+                (lacks_room, session.is_draining(), session.get_name() != previous_group, lacks_kv, cost)
             });
             let allows_draining = candidates[0].1.is_draining();
             candidates.retain(|(_, session)| allows_draining || !session.is_draining());
@@ -385,8 +411,8 @@ impl Leader {
     /// Each scheduler enforces a key's limits on its own requests, so an owner with limits uses one group at a time.
     /// Returns the groups that have other requests of the owner of `ids`, if its key has limits.
     fn list_limiting_groups(&self, ids: &[RequestId]) -> Vec<GroupSessionId> {
-        let NewRequest { owner, policy, .. } = &*self.entries[&ids[0]].body.request;
-        if policy.max_running_count.is_none() && policy.max_waiting_count.is_none() {
+        let request @ NewRequest { owner, .. } = &*self.entries[&ids[0]].body.request;
+        if !has_owner_limits(request) {
             return Vec::new();
         }
         let own_assignments = ids.iter().filter_map(|id| self.generations.get(&self.entries[id].generation_id?));
@@ -395,6 +421,25 @@ impl Leader {
             session.owner_counts.get(&owner.0).is_some_and(|&count| count > own_count)
         };
         self.groups.sessions.iter().filter(has_other_requests).map(|(&session_id, _)| session_id).collect()
+    }
+
+    /// If the owner of `id` has limits, stops its requests in the groups that are too small for `id`, and returns them in
+    /// their order of admission. They must follow `id` to `session_id`, whose scheduler then counts them all.
+    pub(super) fn recall_owner_requests(&mut self, id: RequestId, session_id: GroupSessionId) -> Vec<RequestId> {
+        let (entry, sessions) = (&self.entries[&id], &self.groups.sessions);
+        let length = entry.body.request.prompt.len() + entry.tokens.len();
+        let has_room = |id: &GroupSessionId| sessions[id].scheduler.get_limits().check_kv_capacity(length).is_ok();
+        let mut small_ids = self.list_limiting_groups(&[id]);
+        small_ids.retain(|id| !has_room(id));
+        if small_ids.is_empty() || !has_room(&session_id) {
+            return Vec::new();
+        }
+        let assignments = self.generations.values().filter(|assignment| small_ids.contains(&assignment.session_id));
+        let mut ids = Vec::from_iter(assignments.map(|assignment| assignment.request_id));
+        ids.retain(|id| self.entries[id].body.request.owner == entry.body.request.owner);
+        ids.sort_by_key(|id| self.entries[id].body.order);
+        ids.iter().for_each(|&id| self.stop_generation(id));
+        ids
     }
 
     /// Returns the group that has cached most of the prompt of `id`.

@@ -13,7 +13,7 @@ mod groups;
 mod interruption;
 mod isolation;
 mod loading;
-mod prefix_index;
+pub(crate) mod prefix_index;
 mod read_barrier;
 mod release;
 mod resources;

@@ -1,4 +1,4 @@
-//! The leader's estimate of the prompts that one group has cached. An error costs time, and changes no token.
+//! An estimate of the prompts that one group has cached. An error costs time, and changes no token.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -10,7 +10,7 @@ const BLOCK_TOKEN_COUNT: usize = 64;
 const MAX_REQUEST_COUNT: usize = 1024;
 
 /// Returns one hash for each whole block of the prompt. It covers the cache scope and all earlier blocks.
-pub(super) fn hash_prompt_blocks(request: &NewRequest) -> Vec<u64> {
+pub(crate) fn hash_prompt_blocks(request: &NewRequest) -> Vec<u64> {
     let mut hasher = DefaultHasher::new();
     request.get_cache_scope().hash(&mut hasher);
     let hash_block = |block: &[u32; BLOCK_TOKEN_COUNT]| {
@@ -21,7 +21,7 @@ pub(super) fn hash_prompt_blocks(request: &NewRequest) -> Vec<u64> {
 }
 
 #[derive(Default)]
-pub(super) struct PrefixIndex {
+pub(crate) struct PrefixIndex {
     /// In the order of assignment.
     requests: VecDeque<(RequestId, Vec<u64>)>,
     reference_counts: HashMap<u64, usize>,
@@ -30,6 +30,11 @@ pub(super) struct PrefixIndex {
 impl PrefixIndex {
     pub fn count_cached_tokens(&self, block_hashes: &[u64]) -> usize {
         BLOCK_TOKEN_COUNT * block_hashes.partition_point(|hash| self.reference_counts.contains_key(hash))
+    }
+
+    /// Returns the arguments of `insert_request` that rebuild this index.
+    pub fn list_requests(&self) -> Vec<(RequestId, Vec<u64>)> {
+        self.requests.clone().into()
     }
 
     pub fn insert_request(&mut self, id: RequestId, block_hashes: Vec<u64>, kv_token_capacity: usize) {

@@ -134,7 +134,8 @@ impl CallRouter {
             state.open_route.is_none().then(|| {
                 let (id, session_senders) = (state.last_route_id + 1, BTreeMap::new());
                 (state.last_route_id, state.may_lack_writes) = (id, route.may_lack_writes);
-                state.groups = ClusterMembers::default();
+                state.groups =
+                    ClusterMembers { kv_token_capacity: state.groups.kv_token_capacity, ..ClusterMembers::default() };
                 state.epoch_change_count += u64::from(!route.is_relayed);
                 state.open_route = Some(OpenRoute {
                     id,
@@ -231,7 +232,10 @@ impl CallRouter {
                 return merged.cancel();
             }
             match route.and_then(|route| route.forward_to_sessions(message)) {
-                Some(Message::Groups(members)) => {
+                Some(Message::Groups(mut members)) => {
+                    if members.has_unknown_capacity {
+                        members.kv_token_capacity = members.kv_token_capacity.max(state.groups.kv_token_capacity);
+                    }
                     state.clients.set_groups_absent(members.groups.is_empty(), now);
                     state.groups = members;
                 }

@@ -38,7 +38,7 @@ impl StoreClient {
                 unreached_nodes,
                 is_draining,
                 full_node,
-                kv_token_capacity: members.kv_token_capacity,
+                kv_token_capacity: self.get_members().kv_token_capacity,
                 problem: self.get_recent_refusal().filter(|_| !self.is_connected()),
             }),
             ..self.group.get_status()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use caldera_engine::Refusal;
+use caldera_engine::{Refusal, SchedulingPolicy};
 
 use super::{Cluster, GROUP_COUNT, start_group_with_capacity};
 use crate::api::{NewRequest, RequestError, RequestStatus};
@@ -15,6 +15,11 @@ const SMALL_CAPACITY: usize = 40;
 /// It fits only in the last group.
 const LONG_PROMPT_LENGTH: usize = 50;
 const LARGE_INDEX: usize = GROUP_COUNT - 1;
+
+fn create_limited_request(tag: u32, prompt_length: usize) -> NewRequest {
+    let policy = SchedulingPolicy { max_running_count: 8.try_into().ok(), ..SchedulingPolicy::default() };
+    NewRequest { prompt: vec![tag; prompt_length], is_background: true, policy, ..create_request(tag, 5000) }
+}
 
 impl Cluster {
     fn start_with_unequal_groups() -> Self {
@@ -95,6 +100,87 @@ fn requests_stay_in_a_group_that_returns_and_spread_over_the_others_if_it_does_n
     cluster.start_store_epoch();
     cluster.connect_groups(&[1, 0, 2]);
     assert_eq!(cluster.list_tags_by_group(), spread_tags);
+}
+
+#[test]
+fn requests_stay_with_their_kv_when_the_epochs_of_the_groups_and_the_store_end_together() {
+    let mut cluster = Cluster::start_serving();
+    (0..6).for_each(|tag| cluster.submit_background_request(tag, 1).unwrap());
+    let original_tags = cluster.list_tags_by_group();
+    (0..GROUP_COUNT).for_each(|index| cluster.restart_group(index));
+    cluster.start_store_epoch();
+    cluster.connect_groups(&[2, 0, 1]);
+    assert_eq!(cluster.list_tags_by_group(), original_tags);
+}
+
+#[test]
+fn call_of_an_owner_with_limits_waits_for_the_group_of_its_other_requests() {
+    for does_group_return in [true, false] {
+        let mut cluster = Cluster::start_serving();
+        cluster.store.start_submission(1, create_limited_request(0, 1)).unwrap();
+        cluster.run_steps(4);
+        let index = cluster.list_tags_by_group().iter().position(|tags| !tags.is_empty()).unwrap();
+        let admitted_call = cluster.store.start_submission(1, create_limited_request(1, 1)).unwrap();
+        cluster.store.deliver_all();
+        cluster.lose_group(index);
+        let later_call = cluster.store.start_submission(1, create_limited_request(2, 1)).unwrap();
+        cluster.run_steps(4);
+        if does_group_return {
+            cluster.connect_group(index);
+        }
+        cluster.run_steps(40);
+        [admitted_call, later_call]
+            .into_iter()
+            .for_each(|call| assert!(cluster.store.poll_reply(call).unwrap().is_ok()));
+        let new_index = cluster.list_tags_by_group().iter().position(|tags| tags.len() == 3).unwrap();
+        assert_eq!(new_index == index, does_group_return);
+    }
+}
+
+#[test]
+fn requests_of_an_owner_with_limits_follow_one_that_needs_a_larger_group() {
+    let mut cluster = Cluster::start_with_unequal_groups();
+    for (tag, prompt_length, expected_counts) in [(0, 1, [1, 0, 0]), (1, LONG_PROMPT_LENGTH, [0, 0, 2])] {
+        cluster.store.start_submission(1, create_limited_request(tag, prompt_length)).unwrap();
+        cluster.run_steps(4);
+        assert_eq!(Vec::from_iter(cluster.list_tags_by_group().iter().map(BTreeSet::len)), expected_counts);
+    }
+}
+
+#[test]
+fn group_that_keeps_failing_does_not_prolong_the_wait_for_another() {
+    let mut cluster = Cluster::start_serving();
+    (0..3).for_each(|tag| cluster.submit_background_request(tag, 1).unwrap());
+    let lost_tags = cluster.list_tags_by_group().swap_remove(1);
+    cluster.lose_group(1);
+    // Each round takes 200 ms.
+    for _ in 0..8 {
+        cluster.lose_group(0);
+        cluster.connect_groups(&[0]);
+        cluster.run_steps(4);
+    }
+    assert!(cluster.list_tags_by_group().iter().any(|tags| tags.is_superset(&lost_tags)) && lost_tags.len() == 1);
+}
+
+#[test]
+fn repeated_prompt_finds_its_group_after_an_epoch_of_the_store_or_of_the_groups() {
+    for is_store_epoch in [true, false] {
+        let mut cluster = Cluster::start_serving();
+        (0..3).for_each(|tag| cluster.submit_background_request(tag, 128).unwrap());
+        let original_tags = cluster.list_tags_by_group();
+        match is_store_epoch {
+            true => cluster.start_store_epoch(),
+            false => (0..GROUP_COUNT).for_each(|index| cluster.lose_group(index)),
+        }
+        cluster.connect_groups(&[0, 1, 2]);
+        for tag in [2, 0, 1] {
+            let request = NewRequest { prompt: vec![tag; 128], ..create_request(3 + tag, 5000) };
+            cluster.store.start_submission(1, request).unwrap();
+            cluster.run_steps(4);
+        }
+        assert!(cluster.groups.iter().all(|group| group.engine.generations.len() == 2));
+        assert_eq!(cluster.list_tags_by_group(), original_tags);
+    }
 }
 
 #[test]
