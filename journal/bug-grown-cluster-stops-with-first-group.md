@@ -13,3 +13,7 @@ so the [check of the store's nodes](bug-changed-store-nodes-lose-writes.md) pass
 
 **Tests.** `no_group_has_a_majority_of_the_store_after_growth_to_three_groups` in `crates/caldera/tests/operations/store_nodes.rs`, and
 `cluster_that_grew_to_three_groups_serves_its_requests_without_the_first` in `crates/caldera/tests/procedures/growth.rs`.
+
+**A related find** of a model that tested the operator's tools: after the removal of a group, the next growth failed with "4 nodes have
+a store", because the file kept its earlier addresses. A growth from one group now replaces them. The test is
+`cluster_grows_again_after_the_removal_of_a_group`.

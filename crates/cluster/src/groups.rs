@@ -106,6 +106,8 @@ impl ClusterConfig {
     /// In the first group, it prefers the oldest machines, since one from `--add` or `--replace`, which has an `id`, may
     /// never have run.
     pub fn assign_store_addresses(&mut self) {
+        // A single group ignores the addresses that remain after the removal of the others.
+        self.nodes.iter_mut().for_each(|node| (node.store, node.store_dial) = (None, None));
         let is_in_first_group = |rank: &usize| self.nodes[*rank].get_group_name() == self.nodes[0].get_group_name();
         let (mut ranks, other_ranks): (Vec<_>, Vec<_>) = (0..self.nodes.len()).partition(is_in_first_group);
         ranks.sort_by_key(|&rank| Reverse(self.nodes[rank].id.map(|_| rank)));

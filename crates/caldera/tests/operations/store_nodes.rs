@@ -178,3 +178,11 @@ fn no_group_has_a_majority_of_the_store_after_growth_to_three_groups() {
         }
     }
 }
+
+#[test]
+fn cluster_grows_again_after_the_removal_of_a_group() {
+    let site = GroupSite::install(2, 3, &[0, 1, 2]).site;
+    get_text(site.run_command("init --output site --remove ws3 --remove ws4 --remove ws5"), true);
+    let text = get_text(site.run_command("init --output site --group other --add ws6=127.0.0.6"), true);
+    assert!(text.contains("The store is on ws1, ws2, ws6."), "{text}");
+}
