@@ -208,6 +208,37 @@ fn killed_group_returns_and_saved_requests_survive_changes_of_the_group_count() 
     check_saved_request(&cluster);
 }
 
+/// The order of events replaces a time limit: without a handover, the epoch ends only when the heartbeats time out.
+#[test]
+fn paused_leader_of_the_store_is_replaced_before_its_heartbeats_time_out() {
+    let options = ["--groups", "2", "--max-missing-nodes", "1", "--link-latency-us", "2000"];
+    let cluster = TestGroup::start(3, &options);
+    let has_all_nodes = || {
+        (0..6).all(|rank| cluster.is_healthy(rank)) && {
+            let status = cluster.get_cluster_status(4);
+            status["store"]["unreached_nodes"] == json!([]) && status["covered_ranks"] == json!([0, 1, 2, 3, 4, 5])
+        }
+    };
+    wait_until("every node is a covered member", has_all_nodes);
+    let mut records = Vec::from_iter((0..4).map(|seed| (create_body(seed, 20, 300), Vec::new())));
+    // These nodes have no store.
+    let mut streams =
+        Vec::from_iter(records.iter().zip([0, 3, 4, 0]).map(|((body, _), rank)| cluster.open_stream(rank, body)));
+    streams.iter_mut().zip(&mut records).for_each(|(stream, (_, ids))| stream.read_tokens(ids, 10));
+    let name = cluster.get_cluster_status(4)["store"]["leader"].as_str().unwrap().to_owned();
+    let process_id = cluster.get_process_id(name["node-".len()..].parse().unwrap());
+    let log_length = cluster.read_log().len();
+    send_signal(process_id, Signal::STOP);
+    streams.iter_mut().zip(&mut records).for_each(|(stream, (_, ids))| stream.read_tokens(ids, usize::MAX));
+    let log = cluster.read_log().split_off(log_length);
+    send_signal(process_id, Signal::CONT);
+    let is_handover =
+        |line: &str| line.contains("the store's epoch ended") && line.contains(&format!("from the leader {name}"));
+    assert!(log.lines().any(is_handover), "{log}");
+    cluster.assert_equals_reference(&records);
+    wait_until("the node has returned", has_all_nodes);
+}
+
 #[test]
 fn reduced_group_computes_and_readmits_its_node() {
     let cluster = TestGroup::start(3, &["--groups", "2", "--max-missing-nodes", "1"]);

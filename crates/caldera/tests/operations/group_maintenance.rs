@@ -3,7 +3,7 @@
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc;
 
-use caldera_cluster::PortReservation;
+use caldera_cluster::{GroupState, PortReservation};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -77,8 +77,14 @@ fn doctor_names_a_node_that_cannot_reach_the_store() {
     });
     cluster.start_nodes(&[0, 1, 2, 3]);
     wait_until(TIMEOUT, "all but ws3 serve", || (0..3).all(|index| cluster.site.is_healthy(index)));
-    let text = get_text(cluster.site.run_on_machine(0, "doctor"), false);
-    assert!(text.lines().any(|line| line.contains("ws3") && line.contains("it cannot reach the store")), "{text}");
+    wait_until(TIMEOUT, "the others have reported their connections", || {
+        cluster.site.get_status(0).nodes[..3].iter().all(|node| node.is_connected_to_store == Some(true))
+    });
+    for index in [0, 3] {
+        let text = get_text(cluster.site.run_on_machine(index, "doctor"), false);
+        assert!(text.lines().any(|line| line.contains("ws3") && line.contains("it cannot reach the store")), "{text}");
+        assert!(text.contains("store: it serves with all its nodes") && !text.contains("no session"), "{text}");
+    }
 }
 
 #[test]
@@ -129,6 +135,27 @@ fn stream_ends_on_a_node_whose_whole_group_is_cut_off_from_the_store() {
     assert_stream_ends_after_cut_from_store(&[2, 3]);
 }
 
+#[test]
+fn node_stays_healthy_while_only_the_leader_of_its_group_is_cut_off_from_the_store() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    let (proxy_address, connections) = start_proxy(cluster.site.load_config(0).nodes[0].store.unwrap());
+    cluster.site.edit_config(2, |config| config.nodes[0].store_dial = Some(proxy_address));
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    cluster.site.wait_until_serving();
+    cut_proxy(connections);
+    wait_until(TIMEOUT, "ws3 is healthy, and group-1 has an epoch and no session", || {
+        let status = cluster.site.get_status(3);
+        !status.groups[1].is_computing && status.state == GroupState::Serving && cluster.site.is_healthy(3)
+    });
+}
+
+/// Takes the receiver of `start_proxy`.
+fn cut_proxy(connections: mpsc::Receiver<TcpStream>) {
+    let dialers = Vec::from_iter(connections.try_iter());
+    drop(connections);
+    dialers.iter().for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
+}
+
 /// The stream is on ws3, which must be among `cut_indexes`.
 fn assert_stream_ends_after_cut_from_store(cut_indexes: &[usize]) {
     let mut cluster = GroupSite::install(2, 2, &[0]);
@@ -142,9 +169,7 @@ fn assert_stream_ends_after_cut_from_store(cut_indexes: &[usize]) {
     cluster.site.wait_until_serving();
     let mut stream = cluster.site.open_stream(3, 5, 2000);
     stream.read_tokens(2).unwrap();
-    let dialers = Vec::from_iter(connections.try_iter());
-    drop(connections);
-    dialers.iter().for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
+    cut_proxy(connections);
     let cut_at = std::time::Instant::now();
     assert_eq!(stream.read_tokens(2000).unwrap_err()["code"], "group_unavailable");
     // The default `outage_grace_s` of 300 ends the stream with the same error.
@@ -280,4 +305,25 @@ fn status_names_the_straggler_of_another_group() {
     wait_until(TIMEOUT, "ws3 is the straggler", || cluster.site.get_status(0).groups[1].straggler_rank == Some(3));
     let text = get_text(cluster.site.run_on_machine(0, "status"), true);
     assert!(text.lines().any(|line| line.contains("ws3") && line.contains("straggler")), "{text}");
+}
+
+#[test]
+fn context_limit_keeps_the_capacity_of_a_group_that_has_stopped_with_its_store_node() {
+    let mut cluster = GroupSite::install(3, 1, &[0, 1, 2]);
+    for index in [0, 1] {
+        let kv_memory = serde_json::from_value(json!("1MiB")).unwrap();
+        cluster.site.edit_config(index, |config| config.nodes[index].settings.kv_memory = Some(kv_memory));
+    }
+    cluster.start_nodes(&[0, 1, 2]);
+    cluster.wait_for_whole_store(1);
+    let get_capacity = |cluster: &GroupSite| cluster.site.get_status(1).find_kv_token_capacity();
+    wait_until(TIMEOUT, "every group computes", || {
+        cluster.site.get_status(1).groups.iter().all(|group| group.is_computing)
+    });
+    let capacity = get_capacity(&cluster);
+    cluster.site.stop_node(2, Signal::KILL);
+    wait_until(TIMEOUT, "the store serves without ws2", || {
+        cluster.site.get_status(1).store.unwrap().unreached_nodes == ["ws2"]
+    });
+    assert_eq!(get_capacity(&cluster), capacity);
 }

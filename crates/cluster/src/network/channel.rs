@@ -231,6 +231,7 @@ async fn read_frames(
             ChannelMessage::Fragment { epoch_id, bytes, is_last } => {
                 partial_message.extend_from_slice(&bytes);
                 if is_last {
+                    state.leader_history.last_message_ns = get_monotonic_ns();
                     state.deliver_message(epoch_id, id.peer_rank, std::mem::take(&mut partial_message));
                 }
             }

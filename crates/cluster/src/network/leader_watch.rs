@@ -1,7 +1,8 @@
-//! Finds a paused leader, long before its heartbeats time out. It runs on the first follower.
+//! Finds a paused leader of a group or of a separate store, long before its heartbeats time out. It runs on the first follower.
 //! See journal/leader-handover.md.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,21 +27,32 @@ const ANSWER_HALF_LIFE: Duration = Duration::from_secs(10);
 /// A leader that stays a member loses its role with this many pauses within `PAUSE_WINDOW`.
 const MAX_PAUSE_COUNT: usize = 3;
 const PAUSE_WINDOW: Duration = Duration::from_secs(30);
+/// Replaces `POLL_INTERVAL` for a store, whose leader sends only one message for each step.
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// The handover of a store restarts the requests of every group, so it is worth only a longer pause.
+const MIN_STORE_HANDOVER_DELAY: Duration = Duration::from_millis(80);
+/// A store's first follower logs every step, so this long without a message means that no stream gets tokens.
+const STORE_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The slowest recent answer to a ping, and its arrival. It outlives epochs.
+/// It outlives epochs.
 #[derive(Default)]
-pub struct LeaderHistory(Option<(Duration, Instant)>);
+pub struct LeaderHistory {
+    /// The slowest recent answer to a ping, and its arrival.
+    slowest_answer: Option<(Duration, Instant)>,
+    /// When the latest message of the request service arrived.
+    pub last_message_ns: u64,
+}
 
 impl LeaderHistory {
     fn get_slowest_answer(&self) -> Duration {
-        self.0.map_or(Duration::ZERO, |(duration, arrival)| {
+        self.slowest_answer.map_or(Duration::ZERO, |(duration, arrival)| {
             duration / 2_u32.saturating_pow(arrival.elapsed().div_duration_f64(ANSWER_HALF_LIFE) as u32)
         })
     }
 
     fn record_answer(&mut self, duration: Duration) {
         if (self.get_slowest_answer()..MAX_ANSWER_DURATION).contains(&duration) {
-            self.0 = Some((duration, Instant::now()));
+            self.slowest_answer = Some((duration, Instant::now()));
         }
     }
 }
@@ -53,6 +65,12 @@ impl State {
         let scheduler = report.and_then(|report| report.statistics.as_ref()?.scheduler.as_ref());
         self.formation.is_serving(get_monotonic_ns())
             && scheduler.is_some_and(|scheduler| !scheduler.sessions.is_empty())
+    }
+
+    fn has_recent_store_message(&self) -> bool {
+        let now_ns = get_monotonic_ns();
+        let age = Duration::from_nanos(now_ns - self.leader_history.last_message_ns);
+        self.formation.is_serving(now_ns) && age < STORE_ACTIVITY_TIMEOUT
     }
 
     /// Returns whether `node` may have the only copy of a KV page, which an epoch without it would discard.
@@ -78,19 +96,46 @@ impl State {
 }
 
 impl Membership {
-    /// Returns when it has ended the epoch. `witnesses` are the other followers.
+    /// Runs `watch_leader` in each epoch of a separate store in which this node is the first follower.
+    pub(super) async fn watch_store_leaders(self: &Arc<Self>) -> Infallible {
+        loop {
+            sleep(IDLE_POLL_INTERVAL).await;
+            let epoch = self.lock_state().formation.get_own_announcement().epoch.clone();
+            let Some(epoch) = epoch else { continue };
+            let followers = epoch.members.without(epoch.leader);
+            if followers.first() == Some(self.rank) {
+                Arc::clone(self)
+                    .watch_leader(epoch.compute_id(), epoch.leader, followers.without(self.rank), None)
+                    .await;
+            }
+        }
+    }
+
+    /// Returns when the epoch has ended. `witnesses` are the other followers. A separate store has no `links`.
     pub(super) async fn watch_leader(
         self: Arc<Self>,
         epoch_id: u64,
         leader: NodeId,
         witnesses: NodeSet,
-        links: Arc<LinkMonitor>,
+        links: Option<Arc<LinkMonitor>>,
     ) {
-        let (mut frame_count, mut pause_times) = (0, VecDeque::<Instant>::new());
-        while !witnesses.is_empty() {
-            let is_active = self.lock_state().has_running_requests(leader);
-            sleep(if is_active { POLL_INTERVAL } else { IDLE_POLL_INTERVAL }).await;
-            if std::mem::replace(&mut frame_count, links.count_received_frames()) != frame_count || !is_active {
+        let (mut progress_mark, mut pause_times) = (0, VecDeque::<Instant>::new());
+        let (poll_interval, min_handover_delay) = match links {
+            Some(_) => (POLL_INTERVAL, Duration::ZERO),
+            None => (STORE_POLL_INTERVAL, MIN_STORE_HANDOVER_DELAY),
+        };
+        let get_handover_delay = |state: &State| state.get_handover_delay().max(min_handover_delay);
+        while !witnesses.is_empty() && self.lock_state().is_in_epoch(epoch_id) {
+            let is_active = match links {
+                Some(_) => self.lock_state().has_running_requests(leader),
+                None => self.lock_state().has_recent_store_message(),
+            };
+            sleep(if is_active { poll_interval } else { IDLE_POLL_INTERVAL }).await;
+            let current_mark = match &links {
+                Some(links) => links.count_received_frames(),
+                None => self.lock_state().leader_history.last_message_ns,
+            };
+            if std::mem::replace(&mut progress_mark, current_mark) != current_mark || !is_active {
                 continue;
             }
             let mut answer = std::pin::pin!(self.ping_node(leader));
@@ -101,8 +146,8 @@ impl Membership {
             }
             let check_group = || self.lock_state().formation.check_members_without(leader);
             let wait_for_handover = async {
-                if !self.lock_state().get_handover_delay().is_zero() {
-                    self.wait_for_silence(witnesses, State::get_handover_delay).await;
+                if !get_handover_delay(&self.lock_state()).is_zero() {
+                    self.wait_for_silence(witnesses, get_handover_delay).await;
                 }
                 check_group().ok().filter(|()| !self.lock_state().may_have_only_kv_copy(leader))
             };
@@ -126,7 +171,7 @@ impl Membership {
 
     /// Both halves of the timeout end with an answer of every witness. So it does not expire while this node, the
     /// network or a machine that all nodes share is the cause of the silence.
-    async fn wait_for_silence(&self, witnesses: NodeSet, get_timeout: fn(&State) -> Duration) {
+    async fn wait_for_silence(&self, witnesses: NodeSet, get_timeout: impl Fn(&State) -> Duration) {
         for _ in 0..2 {
             let deadline = Instant::now() + get_timeout(&self.lock_state()) / 2;
             sleep_until(deadline).await;

@@ -56,7 +56,7 @@ impl Membership {
         };
         let (topology, links) = (communicator.get_topology(), communicator.get_monitor());
         let (leader, followers) = (topology.get_leader(), topology.get_members().without(topology.get_leader()));
-        let watch_leader = Arc::clone(self).watch_leader(epoch_id, leader, followers.without(self.rank), links);
+        let watch_leader = Arc::clone(self).watch_leader(epoch_id, leader, followers.without(self.rank), Some(links));
         let task = match self.rank {
             rank if rank == leader => Some(tokio::spawn(exit_on_panic(watch_steps))),
             rank if followers.first() == Some(rank) => Some(tokio::spawn(exit_on_panic(watch_leader))),

@@ -88,7 +88,15 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
         if config.has_several_groups()
             && let Ok(status) = client.get_any_status().await
         {
-            check_store(&add_other_groups(&client, status).await, &mut findings);
+            let mut status = add_other_groups(&client, status).await;
+            // A node that is cut off from the store knows nothing about it.
+            if status.store.as_ref().is_some_and(|store| store.leader.is_none())
+                && let Some(node) = status.nodes.iter().find(|node| node.is_connected_to_store == Some(true))
+                && let Ok(connected_status) = client.get_status(node.rank).await
+            {
+                status = add_other_groups(&client, connected_status).await;
+            }
+            check_store(&status, &mut findings);
         }
     }
     println!("\nFailures: {}. Warnings: {}.", findings.failure_count, findings.warning_count);

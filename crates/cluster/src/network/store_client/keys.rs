@@ -68,7 +68,8 @@ impl StoreClient {
     }
 
     async fn query_api_keys(&self, merge_keys: &KeyMerger) -> Result<Infallible> {
-        let (mut stream, mut known_digest) = (self.connect_to_any_store(Purpose::QueryApiKeys).await?, None);
+        let (_, mut stream) = self.wait_for_store_connection(Purpose::QueryApiKeys, None, RECONNECT_INTERVAL).await;
+        let mut known_digest = None;
         loop {
             let queried_at = Instant::now();
             write_message(&mut stream, &known_digest).await?;

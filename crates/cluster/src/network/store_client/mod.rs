@@ -6,16 +6,18 @@ mod readiness;
 mod status;
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use caldera_requests::{ClusterMembers, GroupDescription, LeaderScheduler, RelayEnd, RelayLink, RequestService};
 use caldera_system::NodeSet;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::error::Elapsed;
 use tokio::time::sleep;
 
 pub(super) use self::erasures::answer_erasure_query;
@@ -31,6 +33,8 @@ use crate::formation::ChannelId;
 use crate::store_nodes::StoreNodes;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// Between the attempts of `wait_for_epoch_end`, for which no call waits.
+const WITNESS_INTERVAL: Duration = Duration::from_millis(500);
 /// A refused node retries several times within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 const RELAY_HOLD_DURATION: Duration = Duration::from_secs(1);
@@ -61,13 +65,25 @@ pub struct StoreClient {
     relay_closed_at: Mutex<Option<Instant>>,
     /// Why a store node last refused this node, and when.
     refusal: Mutex<Option<(String, Instant)>>,
+    /// This process has been a member of a group with a session.
+    has_had_session: AtomicBool,
 }
 
 impl StoreClient {
     pub fn new(cluster: Arc<ClusterConfig>, group: Arc<Membership>, store_membership: Option<Arc<Membership>>) -> Self {
-        let (store_config, (requests, key_rounds, relay_closed_at, refusal)) =
+        let (store_config, (requests, key_rounds, relay_closed_at, refusal, has_had_session)) =
             (cluster.select_store(), Default::default());
-        Self { cluster, store_config, group, store_membership, requests, key_rounds, relay_closed_at, refusal }
+        Self {
+            cluster,
+            store_config,
+            group,
+            store_membership,
+            requests,
+            key_rounds,
+            relay_closed_at,
+            refusal,
+            has_had_session,
+        }
     }
 
     /// Returns whether this node's calls reach the store's leader.
@@ -120,23 +136,65 @@ impl StoreClient {
         Ok(futures_util::future::select_ok(attempts).await?.0)
     }
 
+    /// Dials each store node but `skipped_index` until one accepts, and returns its index. Each has its own retries, since
+    /// a paused one neither accepts nor refuses.
+    async fn wait_for_store_connection(
+        &self,
+        purpose: Purpose,
+        skipped_index: Option<usize>,
+        retry_interval: Duration,
+    ) -> (usize, ClientStream) {
+        let dial_store = async |index| loop {
+            match self.connect_to_store(index, purpose).await {
+                Ok(stream) => return (index, stream),
+                Err(error) => tracing::debug!("cannot connect to the store: {error:#}"),
+            }
+            sleep(retry_interval).await;
+        };
+        let indexes = (0..self.store_config.nodes.len()).filter(|&index| Some(index) != skipped_index);
+        select_all(indexes.map(|index| Box::pin(dial_store(index)))).await.0
+    }
+
+    /// Like a group, the store does without a paused leader only with `max_missing_nodes`.
+    fn replaces_paused_leader(&self) -> bool {
+        self.group.config.get_max_missing_count() > 0 && self.store_config.nodes.len() > 1
+    }
+
+    /// Returns when a member other than `relay_index` has left its epoch. A paused leader cannot close its own sessions.
+    async fn wait_for_epoch_end(&self, relay_index: usize) {
+        loop {
+            let connection = self.wait_for_store_connection(Purpose::StoreRelay, Some(relay_index), WITNESS_INTERVAL);
+            let has_started = AtomicBool::new(false);
+            let discard_messages = async |mut link: RelayLink| {
+                while link.receiver.recv().await.is_some() {
+                    has_started.store(true, Ordering::Relaxed);
+                }
+                RelayEnd::Closed
+            };
+            let Err(error) = run_session(connection.await.1, discard_messages).await;
+            if has_started.load(Ordering::Relaxed) && !error.is::<Elapsed>() {
+                return;
+            }
+            sleep(WITNESS_INTERVAL).await;
+        }
+    }
+
     /// Carries the calls of a node without a store through a member of the store's epoch.
     pub async fn relay_calls(&self, requests: &RequestService) -> Infallible {
         let mut unsaved_nodes = Some(StoreNodes::from_config(&self.store_config));
         loop {
-            let run_relay = async {
-                let stream = self.connect_to_any_store(Purpose::StoreRelay).await?;
-                // If a later cluster file gives this node a store, that store must not pass for a first one.
-                if let Some(nodes) = unsaved_nodes.take() {
-                    let directory = self.group.config.get_data_directory(self.group.rank);
-                    spawn_blocking(move || nodes.save_file(&directory));
-                }
-                run_session(stream, |link| requests.relay_calls(link)).await.inspect_err(|error| {
-                    let closed_at = (!error.is::<tokio::time::error::Elapsed>()).then(Instant::now);
-                    *self.relay_closed_at.lock().unwrap_or_else(PoisonError::into_inner) = closed_at;
-                })
+            let (index, stream) = self.wait_for_store_connection(Purpose::StoreRelay, None, RECONNECT_INTERVAL).await;
+            // If a later cluster file gives this node a store, that store must not pass for a first one.
+            if let Some(nodes) = unsaved_nodes.take() {
+                let directory = self.group.config.get_data_directory(self.group.rank);
+                spawn_blocking(move || nodes.save_file(&directory));
+            }
+            let error = tokio::select! {
+                Err(error) = run_session(stream, |link| requests.relay_calls(link)) => error,
+                () = self.wait_for_epoch_end(index), if self.replaces_paused_leader() => RelayEnd::EpochChanged.into(),
             };
-            let Err(error) = run_relay.await;
+            let closed_at = (!error.is::<Elapsed>()).then(Instant::now);
+            *self.relay_closed_at.lock().unwrap_or_else(PoisonError::into_inner) = closed_at;
             tracing::debug!("a relay session ended: {error:#}");
             sleep(RECONNECT_INTERVAL).await;
         }
