@@ -78,6 +78,17 @@ impl ConfigurationRecord {
         self.version == version + self.skipped_version_count + 1
     }
 
+    /// Makes `text` the last cluster file, until `remove_last_text`. Returns false if it already is, or nothing is applied.
+    pub(super) fn append_text(&mut self, text: &String) -> bool {
+        let is_new = self.texts.last().is_some_and(|last_text| last_text != text);
+        self.texts.extend(is_new.then(|| text.clone()));
+        is_new
+    }
+
+    pub(super) fn remove_last_text(&mut self) {
+        self.texts.pop();
+    }
+
     /// Returns the cluster files that the record has superseded, and the applied one.
     pub(super) fn list_configs(&self) -> impl Iterator<Item = ClusterConfig> {
         self.texts.iter().filter_map(|text| ClusterConfig::parse(text).ok())

@@ -59,6 +59,10 @@ pub struct SavedConfiguration {
     pub(crate) certificates: Option<AppliedCertificates>,
     pub(crate) staged_certificates: Option<StagedCertificates>,
     pub(crate) pending_change: Option<PendingChange>,
+    /// Only in the file: `record` ends with `applied_text`. Release 0.7.0 runs that last text after a rollback, and would
+    /// otherwise undo edits of the cluster file since the last `caldera apply`.
+    #[serde(default)]
+    pub(crate) has_appended_text: bool,
 }
 
 fn get_bundle_path(certificate_directory: &Path, node_name: &str) -> PathBuf {
@@ -66,12 +70,26 @@ fn get_bundle_path(certificate_directory: &Path, node_name: &str) -> PathBuf {
 }
 
 impl SavedConfiguration {
+    pub(super) fn format_text(&self) -> Result<String> {
+        let mut record = self.record.clone();
+        let has_appended_text = self.applied_text.as_ref().is_some_and(|text| record.append_text(text));
+        Ok(toml::to_string(&Self { record, has_appended_text, ..self.clone() })?)
+    }
+
+    pub(super) fn parse_text(text: &str) -> Result<Self> {
+        let mut saved: Self = toml::from_str(text)?;
+        if std::mem::take(&mut saved.has_appended_text) {
+            saved.record.remove_last_text();
+        }
+        Ok(saved)
+    }
+
     /// Returns the later copy of the node `rank`. A damaged copy counts as missing, as does another installation's.
     pub fn load_copies(file: &ClusterConfig, rank: usize) -> Result<Self> {
         let certificate_directory = file.get_installed_certificate_directory(rank);
         let bundle_ids = list_authority_ids(&certificate_directory).unwrap_or_default();
         let load_copy = |path: PathBuf| {
-            let saved = read_checked_file(&path)?.map(|text| toml::from_str::<Self>(&text)).transpose();
+            let saved = read_checked_file(&path)?.map(|text| Self::parse_text(&text)).transpose();
             let is_own = |saved: &Self| saved.authority_ids.is_empty() || !saved.authority_ids.is_disjoint(&bundle_ids);
             anyhow::Ok(saved.with_context(|| path.display().to_string())?.filter(is_own))
         };
@@ -105,7 +123,7 @@ impl SavedConfiguration {
         let (data_directory, certificate_directory) =
             (file.get_data_directory(rank), file.get_installed_certificate_directory(rank));
         self.authority_ids.extend(list_authority_ids(&certificate_directory).unwrap_or_default());
-        let text = toml::to_string(self)?;
+        let text = self.format_text()?;
         create_private_directory(&data_directory)?;
         write_checked_file(&data_directory.join(FILE_NAME), &text)?;
         if let Err(error) = write_checked_file(&get_bundle_path(&certificate_directory, &file.nodes[rank].name), &text)

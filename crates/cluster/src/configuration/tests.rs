@@ -79,3 +79,15 @@ fn damaged_record_counts_as_missing() {
         assert_eq!(read_checked_file(&path).unwrap(), None);
     }
 }
+
+#[test]
+fn saved_record_ends_with_the_running_configuration_for_release_0_7_0() {
+    let configs = [create_config("", &[1, 2]), create_config("request_retention_s = 5", &[1, 2])];
+    for running in &configs {
+        let saved = SavedConfiguration::default().create_successor(apply_configs(&configs), running, running).unwrap();
+        let text = saved.format_text().unwrap();
+        let record: ConfigurationRecord = text.parse::<toml::Table>().unwrap()["record"].clone().try_into().unwrap();
+        assert_eq!((record.version, &record.parse_config().unwrap()), (1, running));
+        assert_eq!(SavedConfiguration::parse_text(&text).unwrap(), saved);
+    }
+}
