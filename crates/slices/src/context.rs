@@ -35,9 +35,11 @@ pub trait Peers: Send + Sync {
     /// Returns whether the status of `name` has a problem with its slices, or lacks some.
     fn is_waiting(&self, name: &str) -> bool;
     fn is_serving(&self) -> bool;
+    /// Like `is_serving`, but of several groups all must serve together. Only then is this node's model the cluster's.
+    fn is_cluster_serving(&self) -> bool;
     /// Returns whether this node has been in a group with its current data directory.
     fn has_joined_group(&self) -> bool;
-    /// Returns whether all nodes serve together, and each has all its slices.
+    /// Returns whether all nodes of the group serve together, and each has all its slices.
     fn is_group_complete(&self) -> bool;
     fn is_stopped(&self) -> bool;
 }

@@ -79,7 +79,7 @@ impl Maintenance {
         }
         if self.slices.is_source() && self.all_nodes_have_files() {
             // Until then, the slices of another revision may be the only copy of a model that works.
-            if !self.provider.context.peers.is_serving() {
+            if !self.provider.context.peers.is_cluster_serving() {
                 return Ok(true);
             }
             tracing::info!("every node has the model's files, so this node deletes its slices");
@@ -93,7 +93,7 @@ impl Maintenance {
         // Until then, another node may need the slices of an earlier share, and the operator those of another revision.
         if slices.context.peers.is_group_complete() {
             slices.delete_unused_slices()?;
-            if !self.has_deleted_other_revisions {
+            if !self.has_deleted_other_revisions && slices.context.peers.is_cluster_serving() {
                 self.provider.options.delete_manifests(Some(&slices.revision.digest))?;
                 slices.stores.iter().for_each(SliceStore::delete_unused_files);
                 self.has_deleted_other_revisions = true;

@@ -12,6 +12,7 @@ use rustls::StreamOwned;
 use super::membership::Membership;
 use super::tls::ServerStream;
 use super::wire::{Purpose, encode_frame};
+use crate::config::ClusterConfig;
 use crate::formation::{ChannelId, ChannelKind, hash_bytes};
 
 /// A paused receiver delays the others that share the source's scan for this long.
@@ -99,6 +100,16 @@ impl Peers for SlicePeers {
 
     fn is_serving(&self) -> bool {
         self.read_membership(Membership::is_serving)
+    }
+
+    fn is_cluster_serving(&self) -> bool {
+        self.read_membership(|membership| {
+            let has_all_groups = |cluster: &Arc<ClusterConfig>| {
+                let client = membership.get_store_client().filter(|client| client.is_connected());
+                client.is_some_and(|client| client.get_members().groups.len() == cluster.list_group_names().len())
+            };
+            membership.is_serving() && membership.config.whole_cluster.as_ref().is_none_or(has_all_groups)
+        })
     }
 
     fn has_joined_group(&self) -> bool {

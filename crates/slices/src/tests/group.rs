@@ -98,6 +98,10 @@ impl Peers for TestPeers {
         false
     }
 
+    fn is_cluster_serving(&self) -> bool {
+        self.is_group_complete()
+    }
+
     fn has_joined_group(&self) -> bool {
         self.network.has_formed_group.load(SeqCst)
     }

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::{list_slice_files, restart_nodes, wait_for_slices};
 use crate::site::*;
+use crate::store_nodes::GroupSite;
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
@@ -316,4 +317,43 @@ fn weight_cache_leaves_room_for_requests_on_a_small_disk() {
         Some(command.current_dir(site.directory.path()).stdin(std::process::Stdio::piped()).spawn().unwrap());
     site.wait_until_serving();
     wait_until(TIMEOUT, "the node skips the cache", || read_log(&site, 0).contains("bytes must be free"));
+}
+
+#[test]
+fn group_keeps_the_previous_slices_until_all_groups_serve_the_new_model() {
+    let mut cluster = GroupSite::install(2, 2, &[0, 1, 2]);
+    let site = &mut cluster.site;
+    copy_path(&site.get_path("site/bundles"), &site.get_path("machines"));
+    let set_model = |site: &mut Site, name: &str| {
+        for index in 0..4 {
+            site.processes[index].is_some().then(|| site.stop_node(index, Signal::KILL));
+            site.edit_config(index, |config| config.settings.model = Some(name.into()));
+        }
+        (0..4).for_each(|index| site.start_node(index));
+    };
+    let has_slices = |site: &Site, index: usize| {
+        let get_slices = || site.get_status(index).nodes[index].slices.clone();
+        site.send_get(index, "/health").is_ok() && get_slices().is_some_and(|slices| slices.is_complete())
+    };
+    [0, 2].into_iter().for_each(|index| copy_path(&get_fixture_path("llama"), &get_model_path(site, index)));
+    set_model(site, "model");
+    site.wait_until_serving();
+    wait_until(TIMEOUT, "every node has its slices", || (0..4).all(|index| has_slices(site, index)));
+    let previous_paths = Vec::from_iter((0..2).flat_map(|index| list_slice_files(site, index)));
+
+    let add_new_model = |site: &Site, index| {
+        copy_path(&site.get_path("model.gguf"), &get_model_path(site, index).with_file_name("new"))
+    };
+    add_new_model(site, 0);
+    set_model(site, "new");
+    wait_until(TIMEOUT, "the first group has the new slices", || {
+        (0..2).all(|index| has_slices(site, index)) && site.get_status(0).groups[0].epoch.is_some()
+    });
+    // A node deletes slices once a second, and nothing shows that it has decided against that.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert!(previous_paths.iter().all(|path| path.exists()));
+
+    add_new_model(site, 2);
+    set_model(site, "new");
+    wait_until(TIMEOUT, "the previous slices are deleted", || previous_paths.iter().all(|path| !path.exists()));
 }
