@@ -195,6 +195,22 @@ impl GroupWorker {
         std::mem::take(&mut self.assignment_ids).into_keys().for_each(|id| self.scheduler.cancel(id));
     }
 
+    pub fn list_cached_ids(&self) -> Vec<RequestId> {
+        self.cached_ids.iter().copied().collect()
+    }
+
+    fn remove_cached_ids(&mut self, ids: &[RequestId]) {
+        ids.iter().filter(|id| self.cached_ids.remove(id)).for_each(|&id| self.prefixes.remove_request(id));
+    }
+
+    /// For the time between sessions. Unlike `GroupCommand::Purge`, it keeps `previous_ids`.
+    pub fn purge_requests(&mut self, ids: Vec<RequestId>) {
+        if !ids.is_empty() {
+            self.remove_cached_ids(&ids);
+            GroupCommand::Purge(ids).apply_to_scheduler(&self.scheduler, &self.settings);
+        }
+    }
+
     /// `handle_events` must have received `GenerationEvent::CacheRecovered`.
     pub fn handle_command(&mut self, mut command: GroupCommand) -> Option<GroupReport> {
         let has_events = matches!(command, GroupCommand::Start { .. });
@@ -209,7 +225,7 @@ impl GroupWorker {
                     group: Box::new(self.description.clone()),
                     fingerprint: self.settings.fingerprint,
                     limits: *self.scheduler.get_limits(),
-                    cached_ids: self.cached_ids.iter().copied().collect(),
+                    cached_ids: self.list_cached_ids(),
                     previous_ids: self.previous_ids.clone(),
                     prefixes: self.prefixes.list_requests(),
                 });
@@ -229,7 +245,7 @@ impl GroupWorker {
             }
             GroupCommand::Purge(ids) => {
                 self.previous_ids.clear();
-                ids.iter().filter(|id| self.cached_ids.remove(id)).for_each(|&id| self.prefixes.remove_request(id));
+                self.remove_cached_ids(ids);
             }
         }
         command.apply_to_scheduler(&self.scheduler, &self.settings);

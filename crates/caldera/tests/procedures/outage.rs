@@ -39,6 +39,20 @@ fn node_erases_the_pages_of_an_expired_request_while_the_store_of_another_fails_
 }
 
 #[test]
+fn group_erases_the_pages_of_an_expired_request_while_the_store_has_no_majority() {
+    let mut site = Site::install(2, "mesh", "request_retention_s = 8");
+    let (store_indexes, _store_port) = add_group(&site, 2..5);
+    assert_eq!(store_indexes, [0, 1, 4]);
+    start_nodes(&mut site, 0..5);
+    site.wait_until_serving();
+    site.stop_node(0, Signal::INT);
+    complete_request(&site, 2, "first", 4);
+    save_document(&site, 2, 5);
+    site.stop_node(1, Signal::KILL);
+    wait_until(TIMEOUT, "the pages are erased", || (2..5).all(|index| count_page_files(&site, index) == 0));
+}
+
+#[test]
 fn node_without_a_store_or_a_group_erases_only_the_pages_of_a_deleted_request() {
     let mut site = Site::install(2, "mesh", "");
     let (store_indexes, _store_port) = add_group(&site, 2..5);

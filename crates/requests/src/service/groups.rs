@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{RelayEnd, RelayLink, RequestService, Shared};
 use crate::api::RequestId;
@@ -28,6 +28,10 @@ use crate::store::{StoreCommand, StoreError, StoreReply};
 
 /// How often a link checks that another session of its group has not replaced its own.
 const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How often a group without a session asks a store which requests in its KV are erased. A handover takes less.
+const CACHE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CACHE_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The receiver of the link reports that it is closed.
 pub(super) fn send_session_message(sender: &UnboundedSender<Vec<u8>>, message: &impl Serialize) {
@@ -149,13 +153,15 @@ impl RequestService {
 
     /// Runs the group's end of each of `links`, until the scheduler's epoch ends. `drain_states` has the values of
     /// `GroupDescription::is_draining`. `confirm_members` completes once every member has answered a new message.
-    pub async fn compute_for_store<F: Future<Output = ()>>(
+    /// `list_erased_ids` calls the function of that name on any store node, and returns `None` if none answers.
+    pub async fn compute_for_store<F: Future<Output = ()>, G: Future<Output = Option<Vec<RequestId>>>>(
         &self,
         LeaderScheduler { handle, mut events }: LeaderScheduler,
         description: GroupDescription,
         mut drain_states: watch::Receiver<bool>,
         mut links: UnboundedReceiver<RelayLink>,
         confirm_members: impl Fn() -> F,
+        list_erased_ids: impl Fn(Vec<RequestId>) -> G,
     ) {
         let mut worker = GroupWorker::new(self.shared.lock_node().node.get_settings(), handle, description);
         let Some(recovered_cache) = events.recv().await else { return };
@@ -165,8 +171,26 @@ impl RequestService {
         let mut session = None::<(RelayLink, u64)>;
         // A deletion counts every member as reached, so the answer to a `Sync` after a purge waits for them all.
         let (mut pending_syncs, mut has_purged) = (FuturesOrdered::new(), false);
+        // Stores without a majority expire requests, and no leader then purges their KV.
+        let (mut cache_checks, mut answered_at) = (FuturesUnordered::new(), Instant::now());
+        let mut checked_at = answered_at;
         loop {
             let report = tokio::select! {
+                () = sleep_until(checked_at + CACHE_CHECK_INTERVAL), if session.is_none() && cache_checks.is_empty() => {
+                    cache_checks.push(timeout(CACHE_CHECK_TIMEOUT, list_erased_ids(worker.list_cached_ids())));
+                    None
+                }
+                Some(answer) = cache_checks.next() => {
+                    checked_at = Instant::now();
+                    if let Ok(Some(ids)) = answer {
+                        answered_at = checked_at;
+                        worker.purge_requests(ids);
+                    } else if answered_at.elapsed() >= self.shared.lock_node().node.get_settings().options.retention {
+                        // Any request may have expired by now, and KV can be recomputed.
+                        worker.purge_requests(worker.list_cached_ids());
+                    }
+                    None
+                }
                 step_events = events.recv() => match step_events {
                     Some(step_events) => worker.handle_events(step_events),
                     None => return,
@@ -185,6 +209,7 @@ impl RequestService {
                         if session.as_ref().is_none_or(|&(_, counter)| counter <= epoch_counter) =>
                     {
                         (session, pending_syncs) = (Some((link, epoch_counter)), FuturesOrdered::new());
+                        cache_checks.clear();
                         worker.handle_command(command)
                     }
                     _ => None,
@@ -200,7 +225,7 @@ impl RequestService {
                     }
                     Err(end) => {
                         tracing::warn!("the session with the store's leader ended: {end}");
-                        session = None;
+                        (session, answered_at, checked_at) = (None, Instant::now(), Instant::now());
                         worker.end_session();
                         None
                     }

@@ -243,8 +243,9 @@ impl StoreClient {
                 std::future::pending::<()>().await;
             }
         };
+        let list_erased_ids = |ids: Vec<_>| async move { self.list_erased_ids(&ids).await.ok() };
         tokio::select! {
-            () = requests.compute_for_store(scheduler, description, drain_states, links, confirm_members) => {}
+            () = requests.compute_for_store(scheduler, description, drain_states, links, confirm_members, list_erased_ids) => {}
             _ = join_all((0..self.store_config.nodes.len()).map(maintain_link)) => {}
             never = follow_drain => never,
         }
