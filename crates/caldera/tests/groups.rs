@@ -234,7 +234,7 @@ fn paused_leader_of_the_store_is_replaced_before_its_heartbeats_time_out() {
     send_signal(process_id, Signal::CONT);
     let is_handover =
         |line: &str| line.contains("the store's epoch ended") && line.contains(&format!("from the leader {name}"));
-    assert!(log.lines().any(is_handover), "{log}");
+    assert!(log.lines().any(is_handover) && !log.contains(&format!("the relay through {name} timed out")), "{log}");
     cluster.assert_equals_reference(&records);
     wait_until("the node has returned", has_all_nodes);
 }

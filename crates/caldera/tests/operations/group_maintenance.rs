@@ -108,10 +108,16 @@ fn second_process_of_a_node_is_refused() {
 
 /// Forwards connections to `target` until the receiver is dropped. It gets the dialer's end of each.
 fn start_proxy(target: SocketAddr) -> (SocketAddr, mpsc::Receiver<TcpStream>) {
+    start_delayed_proxy(target, std::time::Duration::ZERO)
+}
+
+/// Like `start_proxy`, with `delay` before each connection.
+fn start_delayed_proxy(target: SocketAddr, delay: std::time::Duration) -> (SocketAddr, mpsc::Receiver<TcpStream>) {
     let (listener, (sender, receiver)) = (TcpListener::bind((target.ip(), 0)).unwrap(), mpsc::channel());
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for dialer in listener.incoming().flatten() {
+            std::thread::sleep(delay);
             let Ok(acceptor) = TcpStream::connect(target) else { continue };
             let Ok(()) = sender.send(dialer.try_clone().unwrap()) else { return };
             for pair in [[&dialer, &acceptor], [&acceptor, &dialer]] {
@@ -326,4 +332,21 @@ fn context_limit_keeps_the_capacity_of_a_group_that_has_stopped_with_its_store_n
         cluster.site.get_status(1).store.unwrap().unreached_nodes == ["ws2"]
     });
     assert_eq!(get_capacity(&cluster), capacity);
+}
+
+#[test]
+fn node_without_a_store_relays_through_the_leader_even_if_a_follower_answers_first() {
+    let mut cluster = GroupSite::install(4, 1, &[0, 1, 2]);
+    let leader_address = cluster.site.load_config(0).nodes[0].store.unwrap();
+    let (proxy_address, _connections) = start_delayed_proxy(leader_address, std::time::Duration::from_millis(20));
+    cluster.site.edit_config(3, |config| config.nodes[0].store_dial = Some(proxy_address));
+    cluster.start_nodes(&[0, 1, 2]);
+    cluster.wait_for_whole_store(0);
+    // On a busy machine, the leader can miss an attempt.
+    wait_until(TIMEOUT, "ws3 relays through ws0", || {
+        cluster.start_nodes(&[3]);
+        cluster.site.wait_until_serving();
+        cluster.stop_nodes(&[3]);
+        read_log(&cluster, 3).contains("relays its calls through ws0")
+    });
 }

@@ -27,6 +27,9 @@ use crate::config::NodeConfig;
 use crate::formation::{ChannelId, ChannelKind};
 use crate::own_thread::run_on_own_thread;
 
+/// It exceeds the dialer's retry interval, so a node relays through the store's leader if it can. Only a paused leader is
+/// replaced at once, whereas a paused follower would hold its relays until its heartbeats time out.
+const FOLLOWER_RELAY_DELAY: Duration = Duration::from_millis(150);
 /// Bounds the descriptors that unauthenticated connections can hold. Further ones wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 128;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -140,7 +143,12 @@ async fn handle_connection(
             return Ok(());
         }
     };
-    ensure!(hello.purpose != Purpose::StoreRelay || membership.is_serving(), "this node does not serve");
+    if hello.purpose == Purpose::StoreRelay {
+        ensure!(membership.is_serving(), "this node does not serve");
+        if membership.lock_state().formation.get_leader() != Some(membership.rank) {
+            tokio::time::sleep(FOLLOWER_RELAY_DELAY).await;
+        }
+    }
     let may_miss_api_keys = || !membership.received_api_keys.borrow().has_agreed || membership.may_miss_api_keys();
     ensure!(hello.purpose != Purpose::QueryApiKeys || !may_miss_api_keys(), "this node may miss API keys");
     if let Some(mismatch) = find_client_mismatch(&membership, &hello)? {

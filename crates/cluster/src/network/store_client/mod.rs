@@ -184,6 +184,7 @@ impl StoreClient {
         let mut unsaved_nodes = Some(StoreNodes::from_config(&self.store_config));
         loop {
             let (index, stream) = self.wait_for_store_connection(Purpose::StoreRelay, None, RECONNECT_INTERVAL).await;
+            tracing::info!("this node relays its calls through {}", self.store_config.nodes[index].name);
             // If a later cluster file gives this node a store, that store must not pass for a first one.
             if let Some(nodes) = unsaved_nodes.take() {
                 let directory = self.group.config.get_data_directory(self.group.rank);
@@ -194,6 +195,9 @@ impl StoreClient {
                 () = self.wait_for_epoch_end(index), if self.replaces_paused_leader() => RelayEnd::EpochChanged.into(),
             };
             let closed_at = (!error.is::<Elapsed>()).then(Instant::now);
+            if closed_at.is_none() {
+                tracing::warn!("the relay through {} timed out", self.store_config.nodes[index].name);
+            }
             *self.relay_closed_at.lock().unwrap_or_else(PoisonError::into_inner) = closed_at;
             tracing::debug!("a relay session ended: {error:#}");
             sleep(RECONNECT_INTERVAL).await;
