@@ -377,16 +377,25 @@ impl Leader {
             let entry = &self.entries[&ids[0]];
             let (length, block_hashes) =
                 (entry.body.request.prompt.len() + entry.tokens.len(), hash_prompt_blocks(&entry.body.request));
+            let has_room = |session: &GroupSession| session.scheduler.get_limits().check_kv_capacity(length).is_ok();
+            // The groups take turns, so a request is failed only if it crashes more than a faulty one.
+            if let Some(trial_index) = entry.get_trial_index() {
+                let mut large_groups = Vec::from_iter(candidates.iter().filter(|(_, session)| has_room(session)));
+                large_groups.sort_by_key(|(_, session)| session.get_name());
+                if let Some(&&(&session_id, _)) = large_groups.iter().cycle().nth(trial_index) {
+                    return Ok(session_id);
+                }
+            }
             let previous_group = self.groups.absences.previous_groups.get(&entry.id);
             candidates.sort_by_cached_key(|(_, session)| {
                 let cost = session.load + length - session.prefixes.count_cached_tokens(&block_hashes);
-                let lacks_room = session.scheduler.get_limits().check_kv_capacity(length).is_err();
-                let lacks_kv = !session.recovered_ids.contains(&entry.id);
-                (lacks_room, session.is_draining(), session.get_name() != previous_group, lacks_kv, cost)
+                let is_elsewhere = [session.get_name() != previous_group, !session.recovered_ids.contains(&entry.id)];
+                // A request returns to its KV, unless that group may be what keeps it from advancing.
+                let is_avoided = is_elsewhere.map(|is_other| is_other != entry.has_stalled_repeatedly());
+                (!has_room(session), session.is_draining(), is_avoided, cost)
             });
             let allows_draining = candidates[0].1.is_draining();
             candidates.retain(|(_, session)| allows_draining || !session.is_draining());
-            let has_room = |session: &GroupSession| session.scheduler.get_limits().check_kv_capacity(length).is_ok();
             let limiting_ids = self.list_limiting_groups(ids);
             if let Some(&candidate) =
                 candidates.iter().find(|(id, session)| limiting_ids.contains(id) && has_room(session))

@@ -60,6 +60,17 @@ impl Entry {
         (count > 0).then_some(Phase::Running(*history))
     }
 
+    /// Returns whether it has started again after a fault, and has met another without any progress.
+    pub(super) fn has_stalled_repeatedly(&self) -> bool {
+        self.get_crash_history().is_some_and(|history| history.stalled_epoch_count > 1)
+    }
+
+    /// During a trial, returns a number that each failed or elapsed trial increments. It is saved, so it outlasts the leader.
+    pub(super) fn get_trial_index(&self) -> Option<usize> {
+        let history = self.get_crash_history().filter(|history| history.is_on_trial)?;
+        Some(usize::from(history.failed_trial_count) + usize::from(history.window_exponent))
+    }
+
     pub(super) fn is_quarantined(&self) -> bool {
         !matches!(self.isolation, Isolation::None | Isolation::AwaitingStart | Isolation::Starting)
     }

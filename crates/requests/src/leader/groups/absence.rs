@@ -117,6 +117,10 @@ impl Leader {
         let previous_group = groups.absences.previous_groups.get(&id);
         let ended_at = previous_group.and_then(|name| groups.absences.ended_at.get(name)).copied().unwrap_or_default();
         let is_group_absent = match previous_group {
+            // It avoids its previous group, which must not be the only choice because it has connected first.
+            _ if entry.has_stalled_repeatedly() => {
+                groups.absences.has_unknown_group() || groups.sessions.values().any(|session| !session.is_ready)
+            }
             Some(name) => !groups.is_group_ready(name),
             None => {
                 groups.absences.has_unknown_group()

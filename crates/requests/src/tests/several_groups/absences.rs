@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use caldera_engine::{Refusal, SchedulingPolicy};
 
-use super::{Cluster, GROUP_COUNT, start_group_with_capacity};
+use super::{Cluster, ComputeGroup, GROUP_COUNT, start_group_with_capacity};
 use crate::api::{NewRequest, RequestError, RequestStatus};
 use crate::message::Operation;
 use crate::options::RequestOptions;
@@ -180,6 +180,42 @@ fn repeated_prompt_finds_its_group_after_an_epoch_of_the_store_or_of_the_groups(
         }
         assert!(cluster.groups.iter().all(|group| group.engine.generations.len() == 2));
         assert_eq!(cluster.list_tags_by_group(), original_tags);
+    }
+}
+
+#[test]
+fn request_completes_in_the_only_group_that_does_not_fail_under_it() {
+    for (faulty_count, ends_store_epoch) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut cluster = Cluster::start_serving();
+        cluster
+            .store
+            .start_submission(1, NewRequest { is_background: true, prompt: vec![1; 3000], ..create_request(1, 5) })
+            .unwrap();
+        let (mut faulty_indexes, mut crash_count) = (BTreeSet::new(), 0);
+        while cluster.update_leader(|leader| leader.get_running_count()) != Some(0) || crash_count == 0 {
+            cluster.run_step();
+            let has_started =
+                |group: &ComputeGroup| group.engine.generations.iter().any(|(_, step_count)| *step_count > 0);
+            let Some(index) = cluster.groups.iter().position(has_started) else { continue };
+            faulty_indexes.extend((faulty_indexes.len() < faulty_count).then_some(index));
+            if faulty_indexes.contains(&index) {
+                crash_count += 1;
+                assert!(crash_count < 100);
+                cluster.store.deliver_all();
+                cluster.lose_group(index);
+                cluster.store.deliver_all();
+                if ends_store_epoch {
+                    cluster.start_store_epoch();
+                    cluster.store.deliver_all();
+                }
+                (0..GROUP_COUNT)
+                    .filter(|&other| ends_store_epoch || other == index)
+                    .for_each(|index| cluster.connect_group(index));
+            }
+        }
+        let status = cluster.get_first_status();
+        assert!(matches!(status, RequestStatus::Completed(_)), "{status:?} with {faulty_count}, {ends_store_epoch}");
+        assert!(faulty_count > 1 || crash_count <= 2, "{crash_count} crashes");
     }
 }
 
