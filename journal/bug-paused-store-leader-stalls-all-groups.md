@@ -14,14 +14,16 @@ That alone would not help a node that relays through the paused leader, which ca
 keeps an idle session with a second member, and leaves its relay when that one ends. It also dials each store node with retries of
 its own, because an attempt on a paused node delayed the next one on the others by 2 s.
 
+A paused follower is not replaced, so it must carry no relay. Followers therefore accept one 150 ms later than the leader does.
+
 **Measured.** On shared cores, pauses of 0.6, 1 and 3 s gave gaps of 0.33, 0.47 and 0.47 s, against 0.62, 1.24 and 1.51 s before. No call
 failed, and 20 s of load without a pause caused no handover.
 
-**Limits.** As in one group, the handover needs `max_missing_nodes`. A node that relays through a paused follower still waits for it,
-for up to 1.4 s.
+**Limits.** As in one group, the handover needs `max_missing_nodes`. A paused follower still delays writes, as one in a
+single group does, and the streams of a node that could not reach the leader.
 
 **Cost.** Up to 25 pings a second while tokens flow, and one more connection for each node without a store. After a handover, the
 store has one node less until it readmits the old leader.
 
-**Test.** `paused_leader_of_the_store_is_replaced_before_its_heartbeats_time_out` in `crates/caldera/tests/groups.rs`. No test in CI
-fails without the second session, since only a time limit would show that.
+**Tests.** `paused_leader_of_the_store_is_replaced_before_its_heartbeats_time_out` in `crates/caldera/tests/groups.rs`, and
+`node_without_a_store_relays_through_the_leader_even_if_a_follower_answers_first` in `crates/caldera/tests/operations/group_maintenance.rs`.

@@ -238,14 +238,16 @@ fn time_without_a_computing_group_is_an_outage() {
 
 #[test]
 fn only_store_node_finishes_its_stream_after_sigterm() {
-    let mut cluster = GroupSite::install(2, 2, &[0]);
-    cluster.site.start_node_with_options(0, " --stop-timeout-s 300");
-    cluster.start_nodes(&[1, 2, 3]);
-    cluster.site.wait_until_serving();
-    let mut stream = cluster.site.open_stream(0, 20, 2000);
-    stream.read_tokens(2).unwrap();
-    cluster.site.send_signal(0, Signal::TERM);
-    cluster.site.finish_stream(stream);
+    for group_size in [1, 2] {
+        let mut cluster = GroupSite::install(2, group_size, &[0]);
+        cluster.site.start_node_with_options(0, " --stop-timeout-s 300");
+        cluster.start_nodes(&Vec::from_iter(1..2 * group_size));
+        cluster.site.wait_until_serving();
+        let mut stream = cluster.site.open_stream(0, 20, 2000);
+        stream.read_tokens(2).unwrap();
+        cluster.site.send_signal(0, Signal::TERM);
+        cluster.site.finish_stream(stream);
+    }
 }
 
 #[test]

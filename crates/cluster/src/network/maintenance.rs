@@ -148,7 +148,12 @@ impl Membership {
             // With several groups, the streams of a group that stops continue in the others, unless the store stops.
             let is_group_stopping = self.are_all_nodes_stopping();
             let is_store_stopping = store_client.as_ref().is_none_or(|client| {
-                client.store_membership.as_ref().is_some_and(|store| store.are_all_nodes_stopping())
+                // The only store node decides by itself when the store stops.
+                let is_needed = |store: &Self| store.get_peer_count() == 0 && client.is_other_group_computing();
+                client
+                    .store_membership
+                    .as_deref()
+                    .is_some_and(|store| store.are_all_nodes_stopping() && !is_needed(store))
             });
             if is_group_stopping && is_store_stopping {
                 return;
