@@ -185,14 +185,19 @@ impl Checkpoint {
             && self.verify_unchanged().is_ok()
     }
 
-    /// Returns a value that changes when one of the model's files is written, but not when its disk damages it.
-    pub fn hash_modification_times(&self) -> [u8; 32] {
-        let mut times = Vec::from_iter(self.model.files.iter().filter_map(|file| file.source.get_modification_time()));
-        if let TokenizerSource::Directory(text_files) = &self.model.tokenizer {
-            times.extend(&text_files.modification_times);
-        }
-        let bytes = times.into_iter().flat_map(<[i64; 2]>::from).flat_map(i64::to_le_bytes);
-        blake3::hash(&Vec::from_iter(bytes)).into()
+    /// Returns a value for the weights and one for the text files. Each changes when one of its files is written, added or
+    /// removed, but not when its disk damages it.
+    pub fn hash_modification_times(&self) -> [[u8; 16]; 2] {
+        let weight_times =
+            Vec::from_iter(self.model.files.iter().filter_map(|file| file.source.get_modification_time()));
+        let text_times = match &self.model.tokenizer {
+            TokenizerSource::Directory(text_files) => text_files.modification_times.clone(),
+            _ => Vec::new(),
+        };
+        [weight_times, text_times].map(|times| {
+            let bytes = times.into_iter().flat_map(<[i64; 2]>::from).flat_map(i64::to_le_bytes);
+            *blake3::hash(&Vec::from_iter(bytes)).as_bytes().first_chunk().expect("a hash has 32 bytes")
+        })
     }
 
     /// Returns each tensor once, those of the multi-token-prediction layer included.

@@ -42,7 +42,8 @@ impl TextFiles {
                 file.read_to_end(contents.entry(name.to_owned()).or_default()).map(drop)
             };
             match File::open(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                // A dangling link is a lost file, not an omitted one.
+                Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {}
                 result => result.and_then(read_file).map_err(CheckpointError::from_io(&path))?,
             }
         }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use caldera_checkpoint::{Checkpoint, Manifest, OpenOptions};
 
 use crate::protocol::{encode_message, read_message};
-use crate::revision::{Digest, ModelSettings, Revision, SavedRevision, select_revisions};
+use crate::revision::{Digest, ModelSettings, Revision, SavedRevision, SourceStamp, select_revisions};
 use crate::store::write_temporary_file;
 
 /// The number is the version of the format. The start of the digest follows.
@@ -152,7 +152,7 @@ impl ModelOptions {
     pub(crate) fn save_manifest(
         &self,
         revision: &Revision,
-        source_stamp: Option<Digest>,
+        source_stamp: Option<SourceStamp>,
         manifest: &Manifest,
         saved: &[SavedRevision],
     ) -> Result<()> {

@@ -12,6 +12,9 @@ use crate::protocol::Offer;
 /// `Manifest::compute_digest`.
 pub type Digest = [u8; 32];
 
+/// `Checkpoint::hash_modification_times`.
+pub type SourceStamp = [[u8; 16]; 2];
+
 /// The settings that select a model.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelSettings {
@@ -40,8 +43,8 @@ pub struct SavedRevision {
     pub revision: Revision,
     /// `ModelSettings::name` in this node's cluster file at that time. Release 0.7.0 did not save it.
     pub local_name: Option<String>,
-    /// `Checkpoint::hash_modification_times`, if this node read the model's own files.
-    pub source_stamp: Option<Digest>,
+    /// Present if this node read the model's own files.
+    pub source_stamp: Option<SourceStamp>,
     /// The revision that this node opened last has the greatest.
     pub sequence_number: u64,
 }
@@ -58,13 +61,10 @@ pub struct Candidate<'a> {
 }
 
 impl Revision {
-    /// Returns the revision of a source's files. It succeeds the node's last revision only if the node read that from
-    /// files too, and they were written since. Other bytes with equal modification times are damage.
-    pub fn from_files(digest: Digest, stamp: Digest, settings: ModelSettings, saved: &[SavedRevision]) -> Self {
+    /// Returns the revision of a source's files. `is_replacement` says whether they succeed the node's last revision.
+    pub fn from_files(digest: Digest, is_replacement: bool, settings: ModelSettings, saved: &[SavedRevision]) -> Self {
         let known = saved.iter().map(|saved| &saved.revision).find(|revision| revision.digest == digest);
-        let replaced = saved
-            .last()
-            .filter(|last| last.revision.digest != digest && last.source_stamp.is_some_and(|last| last != stamp));
+        let replaced = saved.last().filter(|last| is_replacement && last.revision.digest != digest);
         let predecessors = match replaced {
             Some(SavedRevision { revision, .. }) => [&revision.predecessors[..], &[revision.digest]].concat(),
             None => known.map_or_else(Vec::new, |revision| revision.predecessors.clone()),
