@@ -249,6 +249,18 @@ fn unsafe_changes_are_refused_with_their_reason() {
 }
 
 #[test]
+fn repeated_command_completes_a_rotation_that_was_interrupted_after_its_commit() {
+    let site = start_site(1, 0);
+    run_init(&site, "--rotate");
+    let path = site.get_path("site/authority/cluster-ca.previous.crt");
+    let content = fs::read(&path).unwrap();
+    assert_apply(&site, true, "load new certificates");
+    fs::write(&path, content).unwrap();
+    assert_apply(&site, true, "already runs this configuration");
+    assert!(!path.exists(), "later bundles would trust the previous authority");
+}
+
+#[test]
 fn withdrawn_change_refuses_no_call() {
     let site = start_site(3, 0);
     fs::create_dir(site.get_path("data/ws1/configuration")).unwrap();

@@ -73,6 +73,9 @@ pub async fn run(
     change.accepts_stale_stores = accept_stale_stores;
     if change.description.is_empty() {
         wait_for_saved_epoch(credentials, &state).await?;
+        if !dry_run {
+            remove_previous_authorities(&new)?;
+        }
         println!("The group already runs this configuration.");
         return Ok(());
     }
@@ -93,13 +96,18 @@ pub async fn run(
     };
     let expected_members = NodeSet::from_count(new.nodes.len()) - absent_nodes;
     let members = wait_for_change(&connector, &change.record, expected_members, epoch_counter, commit_result).await?;
-    let authority_paths = CertificateUse::Cluster.get_paths(&new.directory.join(AUTHORITY_DIRECTORY_NAME), "");
-    remove_optional_file(&authority_paths.get_previous_authorities_path())?;
+    remove_previous_authorities(&new)?;
     println!("The group serves with configuration {}.", change.record.version);
     if !expected_members.is_subset(members) {
         println!("warning: {} has not joined yet; see `caldera status`", new.join_names(expected_members - members));
     }
     Ok(())
+}
+
+/// Call it when the members run `new`. If that is an --output with bundles, they then have its cluster authority.
+fn remove_previous_authorities(new: &ClusterConfig) -> Result<()> {
+    let paths = CertificateUse::Cluster.get_paths(&new.directory.join(AUTHORITY_DIRECTORY_NAME), "");
+    if has_bundles(new) { remove_optional_file(&paths.get_previous_authorities_path()) } else { Ok(()) }
 }
 
 /// Tolerates a change of the epoch.
