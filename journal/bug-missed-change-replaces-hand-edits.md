@@ -18,3 +18,6 @@ a file is newer, since the administrator's file may be stale.
 `node_with_a_record_of_version_0_7_0_starts_with_the_bundle_of_a_change_that_it_missed`.
 
 **Cost.** Such a node stays out until the operator decides. A refused start takes 10 s if no peer answers.
+
+**Regression.** The first version also stopped an added machine whose bundle predated a correction of the change. The command now
+records the new nodes' files as superseded. The test is `added_machine_takes_a_setting_that_was_corrected_after_its_installation`.

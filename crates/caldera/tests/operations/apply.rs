@@ -261,6 +261,19 @@ fn repeated_command_completes_a_rotation_that_was_interrupted_after_its_commit()
 }
 
 #[test]
+fn added_machine_takes_a_setting_that_was_corrected_after_its_installation() {
+    let mut site = start_site(1, 0);
+    edit_site_config(&site, |config| config.settings.request_retention_s = Some(720));
+    add_machine(&site, 1);
+    install_machine(&mut site, 1);
+    wait_until(TIMEOUT, "the new node runs", || site.send_get(1, "/health").is_ok());
+    edit_site_config(&site, |config| config.settings.request_retention_s = Some(7200));
+    assert_apply(&site, true, "add node ws1");
+    wait_until_full(&site, 1, 2);
+    assert_eq!(site.load_config(1).settings.request_retention_s, Some(7200));
+}
+
+#[test]
 fn withdrawn_change_refuses_no_call() {
     let site = start_site(3, 0);
     fs::create_dir(site.get_path("data/ws1/configuration")).unwrap();

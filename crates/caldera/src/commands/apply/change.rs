@@ -72,6 +72,8 @@ impl<'a> Change<'a> {
         let describe_line =
             |(line, nodes)| if nodes == members { line } else { format!("{line} (on {})", old.join_names(nodes)) };
         let description = lines.into_iter().map(describe_line).collect();
+        // The change supersedes the files of the new nodes too, which would otherwise take their differences for later edits.
+        file_texts.extend(get_new_node_states(credentials, &old, new).await.into_values().map(|state| state.file_text));
         let mut record = state.record.create_successor(&old, new, &file_texts)?;
         if state.may_lack_writes {
             record.skip_versions();
@@ -96,7 +98,7 @@ impl<'a> Change<'a> {
         check_stores(&self.old, self.new, self.members)?;
         self.check_fenced_stores(self.members, self.may_lack_writes)?;
         check_online_change(&self.old, self.new, self.leader)?;
-        let absent_nodes = self.check_new_nodes(&self.get_new_node_states().await)?;
+        let absent_nodes = self.check_new_nodes(&get_new_node_states(self.credentials, &self.old, self.new).await)?;
         self.check_channels(absent_nodes).await.map(|()| absent_nodes)
     }
 
@@ -216,19 +218,10 @@ impl<'a> Change<'a> {
         let member_states = try_join_all(sessions.iter_mut().map(ConfigurationSession::get_state)).await?;
         let kept_states = (self.list_member_ranks().into_iter().zip(member_states))
             .filter_map(|(rank, state)| Some((self.new.find_node(&(&self.old.nodes[rank]).into())?, state)));
-        let new_states = self.get_new_node_states().await;
+        let new_states = get_new_node_states(self.credentials, &self.old, self.new).await;
         let states = kept_states.chain(new_states.into_iter().filter(|(_, state)| state.is_loaded));
         let capacities = states.map(|(rank, state)| (self.new.nodes[rank].name.as_str(), state.kv_token_capacity));
         capacities.min_by_key(|&(_, capacity)| capacity).context("no member of the group remains")
-    }
-
-    /// Returns the state of each added or replacing node that runs, by its rank in `new`.
-    async fn get_new_node_states(&self) -> BTreeMap<NodeId, ConfigurationState> {
-        let kept_nodes = list_kept_nodes(&self.old, self.new, NodeSet::from_count(self.old.nodes.len()));
-        let get_state =
-            async |rank: NodeId| Some((rank, open_session(self.credentials, &self.new.nodes[rank]).await.ok()?.1));
-        let states = join_all((NodeSet::from_count(self.new.nodes.len()) - kept_nodes).iter().map(get_state)).await;
-        states.into_iter().flatten().collect()
     }
 
     fn check_new_nodes(&self, states: &BTreeMap<NodeId, ConfigurationState>) -> Result<NodeSet> {
@@ -265,7 +258,7 @@ impl<'a> Change<'a> {
         };
         let (mut sessions, mut printed_at) = (try_join_all(ranks.iter().map(stage_change)).await?, Instant::now());
         loop {
-            let states = self.get_new_node_states().await;
+            let states = get_new_node_states(self.credentials, &self.old, self.new).await;
             let waiting_nodes = list_nodes_without_model(&states);
             *absent_nodes = *absent_nodes | waiting_nodes;
             let lost_nodes = self.check_new_nodes(&states)? - *absent_nodes;
@@ -300,6 +293,18 @@ impl<'a> Change<'a> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Returns the state of each added or replacing node that runs, by its rank in `new`.
+async fn get_new_node_states(
+    credentials: &Credentials,
+    old: &ClusterConfig,
+    new: &ClusterConfig,
+) -> BTreeMap<NodeId, ConfigurationState> {
+    let kept_nodes = list_kept_nodes(old, new, NodeSet::from_count(old.nodes.len()));
+    let get_state = async |rank: NodeId| Some((rank, open_session(credentials, &new.nodes[rank]).await.ok()?.1));
+    let states = join_all((NodeSet::from_count(new.nodes.len()) - kept_nodes).iter().map(get_state)).await;
+    states.into_iter().flatten().collect()
 }
 
 /// Their peers refuse to send them slices until the change is committed.

@@ -176,6 +176,12 @@ impl Configurator {
     fn check_successor_addresses(&self, saved: &SavedConfiguration, successor: &SavedConfiguration) -> Result<()> {
         let (running, config) = (self.get_running_config(saved)?, successor.parse_applied_config()?);
         let ranks = (running.get_rank(&self.name)?, config.get_rank(&self.name)?);
+        let list_addresses =
+            |config: &ClusterConfig, rank| (config.list_listen_addresses(rank), config.nodes[rank].api);
+        // The check binds each address, which could collide with a switch to the previous change.
+        if list_addresses(&running, ranks.0) == list_addresses(&config, ranks.1) {
+            return Ok(());
+        }
         let version = successor.record.version;
         check_new_addresses((&running, ranks.0), (&config, ranks.1)).inspect_err(|error| {
             if self.refused_version.swap(version, Ordering::Relaxed) != version {
