@@ -62,16 +62,14 @@ impl ModelEntries {
                 let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
                 let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
                 let settings = ModelSettings {
-                    name: shared_name.as_ref().unwrap_or(&location).display().to_string(),
+                    name: shared_name.as_ref().unwrap_or(&location).clone(),
                     quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
                     sha256: hashes.map(|hashes| hashes.into_iter().map(normalize_hash).collect()),
                 };
                 let (data_directory, cache_directory) =
                     (config.get_data_directory(rank), config.get_cache_directory(rank));
-                let get_name = |settings: &Settings| {
-                    let path = if is_draft { &settings.draft_model } else { &settings.model };
-                    path.as_ref().map(|path| path.display().to_string())
-                };
+                let get_name =
+                    |settings: &Settings| if is_draft { settings.draft_model.clone() } else { settings.model.clone() };
                 let local_path = get_name(&config.nodes[rank].settings).unwrap_or_else(|| settings.name.clone());
                 let get_entry = |node: &NodeConfig| {
                     Some((node.name.clone(), get_name(&config.settings).or_else(|| get_name(&node.settings))?))
@@ -186,7 +184,10 @@ impl ModelEntry {
         match self.open_files(&path) {
             Err(error) if self.options.describe_saved_model().is_some() => {
                 if !is_absent {
-                    tracing::error!("{error:#}; this node uses its slices of {} instead", self.options.settings.name);
+                    tracing::error!(
+                        "{error:#}; this node uses its slices of {} instead",
+                        self.options.settings.name.display()
+                    );
                 }
                 Ok(None)
             }

@@ -95,7 +95,7 @@ impl ModelSlices {
         format!(
             "no reachable node has {} of this node's slices; start the other nodes, or put {} on one node and restart it",
             ByteSize(self.grid.count_bytes(slices)),
-            self.revision.settings.name
+            self.revision.settings.name.display()
         )
     }
 

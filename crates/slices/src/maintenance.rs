@@ -73,7 +73,7 @@ impl Maintenance {
     /// Returns whether the thread continues.
     fn run_tick(&mut self, reporter: &ProblemReporter) -> Result<bool> {
         if !self.slices.is_source() && self.update_offers() && self.save_replacement() {
-            tracing::warn!("this node changes to another version of {}", self.provider.options.settings.name);
+            tracing::warn!("this node changes to another version of {}", self.provider.options.settings.name.display());
             (self.provider.handle_replacement)();
             return Ok(false);
         }
@@ -117,7 +117,7 @@ impl Maintenance {
         for (name, revision) in list_revisions(&offers) {
             let is_new = !list_revisions(&self.offers).any(|entry| entry == (name, revision));
             if is_new && revision.digest != self.slices.revision.digest {
-                tracing::warn!("{name} has another version of {} than this node", options.settings.name);
+                tracing::warn!("{name} has another version of {} than this node", options.settings.name.display());
             }
         }
         (self.process_ids, self.offers) = (process_ids, offers);
@@ -147,7 +147,7 @@ impl Maintenance {
         Some(format!(
             "{source_name} has new files of {}, which this node takes only while all nodes run; start {absent_name}, or \
              give the model a new name",
-            self.provider.options.settings.name
+            self.provider.options.settings.name.display()
         ))
     }
 

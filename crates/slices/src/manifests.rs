@@ -28,9 +28,9 @@ const SOURCE_NAME_FILE_NAME: &str = "source-name";
 pub struct ModelOptions {
     pub settings: ModelSettings,
     /// This node's path of the model. It differs from `settings.name` if `[node.settings]` has one.
-    pub local_path: String,
+    pub local_path: PathBuf,
     /// By node name, the model as it is written in `[settings]`, or without that in the node's `[node.settings]`.
-    pub configured_names: BTreeMap<String, String>,
+    pub configured_names: BTreeMap<String, PathBuf>,
     pub open_options: OpenOptions,
     pub is_draft: bool,
     pub data_directory: PathBuf,
@@ -131,8 +131,8 @@ impl ModelOptions {
         write_file().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn read_source_name(&self) -> Option<String> {
-        fs::read_to_string(self.list_directories()[0].join(SOURCE_NAME_FILE_NAME)).ok()
+    fn read_source_name(&self) -> Option<PathBuf> {
+        fs::read_to_string(self.list_directories()[0].join(SOURCE_NAME_FILE_NAME)).ok().map(PathBuf::from)
     }
 
     /// Records that this node has the files of the model `settings.name`.
@@ -140,7 +140,10 @@ impl ModelOptions {
         if self.read_source_name().as_ref() == Some(&self.settings.name) {
             return Ok(());
         }
-        self.write_file(&self.list_directories()[0].join(SOURCE_NAME_FILE_NAME), self.settings.name.as_bytes())
+        self.write_file(
+            &self.list_directories()[0].join(SOURCE_NAME_FILE_NAME),
+            self.settings.name.as_os_str().as_encoded_bytes(),
+        )
     }
 
     /// Returns whether `settings.name` differs from that of this node's last start with the model's files.

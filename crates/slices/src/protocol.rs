@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -54,7 +55,7 @@ pub enum Offer {
         /// Whether the node has ever been in a group, with any model.
         has_joined_group: bool,
         /// The node's own entry of `ModelOptions::configured_names`.
-        configured_name: Option<String>,
+        configured_name: Option<PathBuf>,
     },
 }
 

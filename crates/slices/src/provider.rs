@@ -141,7 +141,7 @@ impl ModelProvider {
         if let Some(name) = lost_name {
             tracing::error!(
                 "the files of {} lack {name}, so they replace no slices; restore that file, or give the model a new name",
-                self.options.settings.name
+                self.options.settings.name.display()
             );
         }
         lost_name.is_none()
@@ -218,7 +218,7 @@ impl ModelProvider {
             bail!(
                 "{} have different versions of {}; stop the nodes with a wrong one, and delete their model files and slices",
                 holders.join(" and "),
-                options.settings.name
+                options.settings.name.display()
             );
         }
         let candidate = candidates.pop().filter(|candidate| Some(candidate.revision.digest) != current_digest);
@@ -250,16 +250,16 @@ impl ModelProvider {
     fn describe_absence(&self, offers: &BTreeMap<String, Offer>) -> String {
         let (settings, saved) = (&self.options.settings, self.options.list_saved_revisions());
         if let Some((name, _)) = offers.iter().find(|(_, offer)| matches!(offer, Offer::Preparing)) {
-            return format!("waiting for {name} to prepare {}", settings.name);
+            return format!("waiting for {name} to prepare {}", settings.name.display());
         }
         let other = saved.last().map(|saved| ("this node", &saved.revision)).or(list_revisions(offers).next());
         let detail = other.map_or_else(String::new, |(holder, revision)| match revision.find_conflict(settings) {
             Some(setting) => format!(", and the slices on {holder} are for another value of {setting}"),
-            None => format!(", and the slices on {holder} are of {}", revision.settings.name),
+            None => format!(", and the slices on {holder} are of {}", revision.settings.name.display()),
         });
         format!(
             "no reachable node has {}{detail}; copy the model to one node, or correct the cluster file",
-            settings.name
+            settings.name.display()
         )
     }
 }

@@ -3,6 +3,7 @@
 //! Only the operator changes the model: by another setting, or by new files on a running source. No time orders revisions.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +19,8 @@ pub type SourceStamp = [[u8; 16]; 2];
 /// The settings that select a model.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelSettings {
-    /// The model as the cluster file names it for all nodes.
-    pub name: String,
+    /// The model as the cluster file names it for all nodes. As a path, it equals itself with a trailing slash.
+    pub name: PathBuf,
     pub quantize: Option<String>,
     /// A source verifies these hashes before it offers the model.
     pub sha256: Option<BTreeMap<String, String>>,
@@ -42,7 +43,7 @@ pub struct Revision {
 pub struct SavedRevision {
     pub revision: Revision,
     /// `ModelSettings::name` in this node's cluster file at that time. Release 0.7.0 did not save it.
-    pub local_name: Option<String>,
+    pub local_name: Option<PathBuf>,
     /// Present if this node read the model's own files.
     pub source_stamp: Option<SourceStamp>,
     /// The revision that this node opened last has the greatest.
@@ -105,7 +106,7 @@ impl Candidate<'_> {
 }
 
 /// Returns whether `name` is another path of the model of `options`, and not the value that the operator has replaced.
-fn is_alias(name: &str, options: &ModelOptions, saved: &[SavedRevision], offers: &BTreeMap<String, Offer>) -> bool {
+fn is_alias(name: &Path, options: &ModelOptions, saved: &[SavedRevision], offers: &BTreeMap<String, Offer>) -> bool {
     let mut is_first_start = true;
     for offer in offers.values() {
         let Offer::Ready { revision, is_source, has_joined_group, configured_name, .. } = offer else { continue };

@@ -120,7 +120,7 @@ pub struct Group {
     pub rank_count: usize,
     pub settings: ModelSettings,
     /// `model` in `[node.settings]` of the nodes that start.
-    pub local_path: Option<String>,
+    pub local_path: Option<PathBuf>,
     pub model: Arc<Checkpoint>,
     directory: tempfile::TempDir,
 }
@@ -144,7 +144,7 @@ impl Group {
         generate_model(directory.path().join("model.gguf"), shape, 1).unwrap();
         let model = Arc::new(Checkpoint::open(directory.path().join("model.gguf"), OpenOptions::default()).unwrap());
         let network = Arc::new(Network { remaining_byte_count: i64::MAX.into(), ..Network::default() });
-        let settings = ModelSettings { name: "first.gguf".to_owned(), ..ModelSettings::default() };
+        let settings = ModelSettings { name: "first.gguf".into(), ..ModelSettings::default() };
         let group = Self { network, rank_count, settings, local_path: None, model, directory };
         group.start_node(0).get_providers()[0].offer_files(Arc::clone(&group.model));
         group

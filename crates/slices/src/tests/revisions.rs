@@ -77,13 +77,13 @@ fn model_setting_selects_either_model_until_one_has_served() {
     let mut group = Group::install(&get_shape(), 3);
     let new_model = create_model(&group, 2);
     (0..3).for_each(|rank| group.stop_node(rank));
-    group.settings.name = "second.gguf".to_owned();
+    group.settings.name = "second.gguf".into();
     start_source(&group, 0, &new_model);
     assert_opens_model(&group, 1, &new_model);
     group.store_share(0);
     for (name, model) in [("first.gguf", Arc::clone(&group.model)), ("second.gguf", new_model)] {
         (0..3).for_each(|rank| group.stop_node(rank));
-        group.settings.name = name.to_owned();
+        group.settings.name = name.into();
         (0..2).for_each(|rank| drop(group.open_node(rank)));
         [2, 1, 0].into_iter().for_each(|rank| assert_opens_model(&group, rank, &model));
     }
@@ -135,7 +135,7 @@ fn first_start_waits_if_two_sources_differ() {
 #[test]
 fn name_of_the_source_may_differ_and_need_not_be_reachable_afterwards() {
     let mut group = Group::new(&get_shape(), 3);
-    group.settings.name = "other-path.gguf".to_owned();
+    group.settings.name = "other-path.gguf".into();
     (1..3).for_each(|rank| drop(group.load_node(rank)));
     (0..3).for_each(|rank| group.stop_node(rank));
     assert_opens_model(&group, 1, &group.model);
@@ -149,14 +149,14 @@ fn assert_model_is_absent(group: &Group, rank: usize) {
 #[test]
 fn node_that_had_the_files_takes_an_offer_with_another_name_only_if_its_own_name_is_unchanged() {
     let mut group = Group::new(&get_shape(), 2);
-    group.settings.name = "other-path.gguf".to_owned();
+    group.settings.name = "other-path.gguf".into();
     group.start_node(1).get_providers()[0].offer_files(Arc::clone(&group.model));
     wait_until("node 0 offers its files", || {
         matches!(group.get_service(0).get_providers()[0].get_offer(false), Offer::Ready { .. })
     });
-    group.settings.name = "mistyped.gguf".to_owned();
+    group.settings.name = "mistyped.gguf".into();
     assert_model_is_absent(&group, 1);
-    group.settings.name = "other-path.gguf".to_owned();
+    group.settings.name = "other-path.gguf".into();
     assert_opens_model(&group, 1, &group.model);
 }
 
@@ -165,7 +165,7 @@ fn empty_nodes_that_took_the_previous_model_change_to_the_one_with_the_configure
     // With four nodes, two have the previous model, and node 3 accepts the new one first.
     for (rank_count, empty_ranks) in [(2, 1..2), (4, 1..3)] {
         let mut group = Group::new(&get_shape(), rank_count);
-        group.settings.name = "second.gguf".to_owned();
+        group.settings.name = "second.gguf".into();
         empty_ranks.for_each(|rank| drop(group.load_node(rank)));
         // Without a manifest, the new revision is no successor of the previous one.
         group.stop_node(0);
@@ -179,7 +179,7 @@ fn empty_nodes_that_took_the_previous_model_change_to_the_one_with_the_configure
 #[test]
 fn returning_node_with_the_configured_name_replaces_no_slices_of_a_source_with_another_path() {
     let mut group = Group::new(&get_shape(), 3);
-    group.settings.name = "other-path.gguf".to_owned();
+    group.settings.name = "other-path.gguf".into();
     (1..3).for_each(|rank| drop(group.load_node(rank)));
     start_source(&group, 2, &create_model(&group, 2));
     assert_opens_model(&group, 1, &group.model);
@@ -189,7 +189,7 @@ fn returning_node_with_the_configured_name_replaces_no_slices_of_a_source_with_a
 fn path_that_moves_to_the_node_settings_selects_the_saved_slices() {
     let mut group = Group::install(&get_shape(), 2);
     group.stop_node(1);
-    group.local_path = Some(std::mem::replace(&mut group.settings.name, "shared.gguf".to_owned()));
+    group.local_path = Some(std::mem::replace(&mut group.settings.name, "shared.gguf".into()));
     assert_opens_model(&group, 0, &group.model);
 }
 
@@ -198,14 +198,14 @@ fn empty_node_with_a_mistyped_model_waits() {
     let mut group = start_group(3);
     group.stop_node(2);
     fs::remove_dir_all(group.get_directory(2)).unwrap();
-    group.settings.name = "mistyped.gguf".to_owned();
+    group.settings.name = "mistyped.gguf".into();
     assert_model_is_absent(&group, 2);
 }
 
 #[test]
 fn empty_node_takes_another_name_after_the_first_start_only_from_a_peer_with_its_own_setting() {
     let mut group = Group::new(&get_shape(), 3);
-    group.settings.name = "other-path.gguf".to_owned();
+    group.settings.name = "other-path.gguf".into();
     group.load_node(1);
     group.network.has_formed_group.store(true, SeqCst);
     group.stop_node(1);

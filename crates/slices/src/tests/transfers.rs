@@ -213,7 +213,7 @@ fn changed_settings_neither_use_nor_delete_the_saved_slices() {
     group.stop_node(0);
     let original = group.settings.clone();
     for (settings, expected) in [
-        (crate::ModelSettings { name: "second.gguf".to_owned(), ..original.clone() }, "are of first.gguf"),
+        (crate::ModelSettings { name: "second.gguf".into(), ..original.clone() }, "are of first.gguf"),
         (crate::ModelSettings { quantize: Some("Q8_0".to_owned()), ..original.clone() }, "another value of quantize"),
         (crate::ModelSettings { sha256: Some([].into()), ..original.clone() }, "another value of model_sha256"),
     ] {

@@ -174,6 +174,43 @@ fn empty_node_gets_its_slices_if_each_node_has_its_own_model_path() {
 }
 
 #[test]
+fn source_that_has_lost_a_text_file_replaces_no_slices() {
+    let mut site = start_site(2, 1, "");
+    let path = get_model_path(&site, 0).join("generation_config.json");
+    restart_nodes(&mut site, |site| {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(site.get_path("deleted-blob"), &path).unwrap();
+    });
+    assert_recorded_reply(&site, "safetensors");
+    restart_nodes(&mut site, |site| {
+        fs::remove_file(&path).unwrap();
+        copy_path(&get_fixture_path("llama"), &get_model_path(site, 0));
+    });
+    wait_for_slices(&site);
+
+    site.stop_node(0, Signal::KILL);
+    fs::remove_file(&path).unwrap();
+    site.start_node(0);
+    wait_until(TIMEOUT, "the source names the file", || read_log(&site, 0).contains("lack generation_config.json"));
+    // A node that starts decides at once.
+    site.stop_node(1, Signal::KILL);
+    site.start_node(1);
+    site.wait_for_problem(1, TIMEOUT, "default sampling differs");
+    restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
+    assert_recorded_reply(&site, "safetensors");
+}
+
+#[test]
+fn trailing_slash_of_the_model_selects_the_same_slices() {
+    let mut site = start_site(2, 1, "");
+    restart_nodes(&mut site, |site| {
+        fs::remove_dir_all(get_model_path(site, 0)).unwrap();
+        (0..2).for_each(|index| site.edit_config(index, |config| config.settings.model = Some("model/".into())));
+    });
+    assert_recorded_reply(&site, "safetensors");
+}
+
+#[test]
 fn last_node_keeps_its_slices_and_restarts_if_its_open_files_are_deleted() {
     let mut site = start_site(2, 1, "");
     fs::remove_dir_all(get_model_path(&site, 0)).unwrap();
