@@ -22,6 +22,10 @@ their sectors. 173 starts salvaged a torn commit, and none rebuilt the store. Al
 salvage of the last frames lost a cancellation whose tokens were destroyed, since the earlier state was only in the store. An existing
 test showed that. A restart at a quota released the log's blocks before it had noticed the quota.
 
+A model that tested the repair in place found two faults. Damage early in the log set the clock back, which delayed every expiry. The
+store now takes the latest clock of the moved commits. And a full disk without its reserve had no block for those commits, so the start now
+borrows the blocks after the database's end, and returns all but 1 MiB.
+
 **Cost.** At a quota, or with under 32 MiB free, running requests pause after 4 MiB instead of about 16 MiB. An unwritable block keeps
 its bytes on the disk after its file is unlinked, which the log reports. The check of the free space carries the submission's size in protocol 8, and its
 allocation was not timed. No format changed.

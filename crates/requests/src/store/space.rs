@@ -17,6 +17,7 @@ use rustix::fs::FallocateFlags;
 
 use super::files::{BLOCK_BYTE_COUNT, StoreFiles, is_out_of_space, open_private_file};
 use super::progress::sync_with_progress;
+use super::{StoreError, StoreResult};
 
 pub(super) const RESERVE_NAME: &str = "requests.reserve";
 
@@ -78,12 +79,12 @@ fn allocate_blocks(file: &File, flags: FallocateFlags, offset: u64, byte_count: 
 
 /// Leaves the file's size unchanged.
 #[cfg(target_os = "linux")]
-pub(super) fn preallocate_space(file: &File, offset: u64) -> io::Result<()> {
-    allocate_blocks(file, FallocateFlags::KEEP_SIZE, offset, PREALLOCATED_BYTE_COUNT)
+pub(super) fn preallocate_space(file: &File, offset: u64, byte_count: u64) -> io::Result<()> {
+    allocate_blocks(file, FallocateFlags::KEEP_SIZE, offset, byte_count)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn preallocate_space(_file: &File, _offset: u64) -> io::Result<()> {
+pub(super) fn preallocate_space(_file: &File, _offset: u64, _byte_count: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
@@ -190,6 +191,29 @@ impl StoreFiles {
         let file = self.probe_allocation(self.get_database_path().metadata()?.len() + 4 * MAX_CALL_BYTE_COUNT)?;
         file.write_all_at(&[0; BLOCK_BYTE_COUNT as usize], 0)?;
         sync_with_progress(&file)
+    }
+
+    /// Repeats `action` on a full disk, first with the reserve's space, and then with the blocks after the database's end.
+    /// No connection may be open.
+    pub(super) fn retry_with_own_blocks<T>(&self, action: impl Fn() -> StoreResult<T>) -> StoreResult<T> {
+        /// What `action` and the following writes keep of those blocks.
+        const RELEASED_BYTE_COUNT: u64 = 1 << 20;
+        match action() {
+            Err(StoreError::DiskFull) => self.release_reserve(),
+            result => return result,
+        }
+        match action() {
+            Err(StoreError::DiskFull) => {}
+            result => return result,
+        }
+        let file = open_private_file(&self.get_database_path())?;
+        let metadata = file.metadata()?;
+        file.set_len(metadata.len())?;
+        let result = action();
+        let byte_count = get_allocated_byte_count(&metadata).saturating_sub(metadata.len() + RELEASED_BYTE_COUNT);
+        // `SqliteDatabase::preallocate_space` takes a failure into account.
+        let _ = preallocate_space(&file, metadata.len(), byte_count);
+        result
     }
 
     pub fn release_reserve(&self) {

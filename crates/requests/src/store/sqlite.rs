@@ -351,8 +351,8 @@ impl SqliteDatabase {
         }
         let wal_file = File::options().write(true).open(get_wal_path(&self.path))?;
         let result = (self.files.require_preallocation_space())
-            .and_then(|()| preallocate_space(&wal_file, 0))
-            .and_then(|()| preallocate_space(&self.file, offset));
+            .and_then(|()| preallocate_space(&wal_file, 0, PREALLOCATED_BYTE_COUNT))
+            .and_then(|()| preallocate_space(&self.file, offset, PREALLOCATED_BYTE_COUNT));
         self.preallocated_offset.set(result.is_ok().then_some(offset));
         // Not every file system supports it.
         if let Err(StoreError::DiskFull) = result.map_err(StoreError::from) {

@@ -11,7 +11,9 @@ use std::path::Path;
 
 use super::StoreResult;
 use super::files::{StoreFiles, get_wal_path, open_private_file};
+use super::frame::{FrameKind, scan_frames};
 use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, read_format_versions};
+use super::stored::decode_metadata;
 use super::vfs::METADATA_PAGE_INDEX;
 use super::wal::{FRAME_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, find_wal_damage, is_frame_of_page};
 
@@ -41,27 +43,32 @@ fn visit_frames(
 }
 
 /// No connection may be open. Has no effect if the log is intact, or if only a rebuild of the whole store is safe.
-pub(super) fn quarantine_torn_commits(files: &StoreFiles) -> StoreResult<()> {
+/// Returns the latest clock in the moved commits. A salvage cannot apply it, since most files have another store's clock.
+pub(super) fn quarantine_torn_commits(files: &StoreFiles) -> StoreResult<Option<i64>> {
     let path = files.get_database_path();
     // The next `SqliteDatabase::open` reports any other damage.
-    let Ok(Some(damage)) = find_wal_damage(&path) else { return Ok(()) };
+    let Ok(Some(damage)) = find_wal_damage(&path) else { return Ok(None) };
     let wal_file = File::options().read(true).write(true).open(get_wal_path(&path))?;
     let (mut prefix, mut header) = (vec![0; PREFIX_BYTE_COUNT], [0; HEADER_BYTE_COUNT]);
     wal_file.read_exact_at(&mut header, 0)?;
     if File::open(&path)?.read_exact(&mut prefix).is_err()
         || read_format_versions(&prefix[..])? != [STORE_FORMAT_VERSION; 2]
     {
-        return Ok(());
+        return Ok(None);
     }
-    // The valid commits would then hide later pages of the database file.
-    let mut is_checkpointed = false;
+    let (mut is_checkpointed, mut clock_ms) = (false, None);
     visit_frames(&wal_file, damage.valid_frame_count, |_, frame| {
         is_checkpointed |= is_frame_of_page(frame, &header, METADATA_PAGE_INDEX)
             && frame[FRAME_HEADER_BYTE_COUNT..] == prefix[METADATA_PAGE_INDEX * PAGE_BYTE_COUNT..];
-        Ok(())
+        scan_frames(frame, &|| {}, |value, _| {
+            if value.kind == FrameKind::Metadata {
+                clock_ms = clock_ms.max(decode_metadata(value.payload).ok().map(|metadata| metadata.clock_ms));
+            }
+        })
     })?;
+    // The valid commits would then hide later pages of the database file.
     if is_checkpointed {
-        return Ok(());
+        return Ok(None);
     }
     // The last valid commit has the checksum of the IDs, which shows the salvage whether it has found every record.
     let copy_frames = |target_path: &Path| {
@@ -85,5 +92,6 @@ pub(super) fn quarantine_torn_commits(files: &StoreFiles) -> StoreResult<()> {
     visit_frames(&wal_file, damage.valid_frame_count, |offset, frame| {
         wal_file.write_all_at(&vec![0; frame.len()], offset)
     })?;
-    Ok(wal_file.sync_all()?)
+    wal_file.sync_all()?;
+    Ok(clock_ms)
 }

@@ -77,6 +77,8 @@ pub(crate) struct StoreWorker {
     expected_digests: Vec<u128>,
     /// See `MAX_WRITE_FAILURE_COUNT`.
     write_failure_count: u32,
+    /// From `quarantine_torn_commits`, until `open` returns. An image that is installed later has another clock.
+    min_clock_ms: Option<i64>,
 }
 
 /// Checks the store in `directory`, and upgrades or rebuilds it, as a node does when it starts.
@@ -111,14 +113,14 @@ impl Drop for StoreWorker {
 
 impl StoreWorker {
     pub fn open(files: StoreFiles, counters: Arc<StoreCounters>) -> StoreResult<Self> {
-        match quarantine_torn_commits(&files) {
-            Ok(()) => {}
-            Err(StoreError::DiskFull) => {
-                files.release_reserve();
-                quarantine_torn_commits(&files)?;
+        let min_clock_ms = match files.retry_with_own_blocks(|| quarantine_torn_commits(&files)) {
+            Ok(clock_ms) => clock_ms,
+            Err(error @ StoreError::DiskFull) => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "cannot repair the write-ahead log of the request store in place");
+                None
             }
-            Err(error) => tracing::warn!(%error, "cannot repair the write-ahead log of the request store in place"),
-        }
+        };
         let mut worker = Self {
             token_log: Arc::new(TokenLog::open(files.clone())?),
             quarantine: Quarantine::new(files.clone()),
@@ -133,12 +135,14 @@ impl StoreWorker {
             verification: Verification::default(),
             expected_digests: Vec::new(),
             write_failure_count: 0,
+            min_clock_ms,
         };
         match worker.execute_batch(&[]) {
             Ok(_) => {}
             Err(StoreError::Corrupt(_)) => drop(worker.execute_batch(&[])?),
             Err(error) => return Err(error),
         }
+        worker.min_clock_ms = None;
         if worker.may_have_hidden_records()
             || worker.store.as_ref().is_some_and(|store| !store.index.running_ids.is_empty())
         {
@@ -525,6 +529,7 @@ impl StoreWorker {
         database.find_unerased_records()?;
         let mut store = Store::open(database)?;
         store.metadata.needs_wal = true;
+        store.metadata.clock_ms = store.metadata.clock_ms.max(self.min_clock_ms.unwrap_or(i64::MIN));
         if let from @ ..STORE_FORMAT_VERSION = store.database.get_format_version()? {
             tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
             store.upgrade_format(from)?;

@@ -123,3 +123,16 @@ fn quota_is_found_before_submissions_exceed_the_preallocated_blocks() {
     assert_eq!([1 << 20, 10 << 20].map(|byte_count| files.exceeds_quota(byte_count, 1 << 30)), [false, true]);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn repair_on_a_full_disk_without_a_reserve_gets_the_preallocated_blocks_and_returns_most() {
+    let directory = create_preallocating_directory();
+    let files = get_files(directory.path());
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 1)]));
+    let get_block_byte_count = || 512 * files.get_database_path().metadata().unwrap().blocks();
+    let repair = || if get_block_byte_count() < 1 << 20 { Ok(()) } else { Err(StoreError::DiskFull) };
+    assert!(repair().is_err());
+    files.retry_with_own_blocks(repair).unwrap();
+    assert!((6 << 20..EXPECTED_BYTE_COUNT).contains(&get_block_byte_count()));
+    assert!(read_one_record(&mut open_worker(directory.path()), 1).unwrap().is_some());
+}

@@ -117,3 +117,24 @@ fn crash_during_the_copy_of_a_torn_commit_loses_nothing() {
         assert_last_commit(&mut open_worker(directory.path()), &format!("{byte_count} and {wal_byte_count:?} bytes"));
     }
 }
+
+#[test]
+fn commits_after_a_damaged_frame_advance_the_clock_once() {
+    const AGE_MS: u64 = 3_600_000;
+    let (files, _) = create_crashed_files(false);
+    let directory = tempdir().unwrap();
+    let (store_files, path) = (get_files(directory.path()), get_files(directory.path()).get_database_path());
+    fs::write(&path, &files[0]).and_then(|()| fs::write(get_wal_path(&path), &files[1])).unwrap();
+    let mut store = Store::open(sqlite::SqliteDatabase::open(&path, store_files, Arc::default()).unwrap()).unwrap();
+    for elapsed_ms in [0, AGE_MS] {
+        store.advance_clock(elapsed_ms);
+        store.execute_command(&StoreCommand::SaveClock).and_then(|_| store.commit_commands()).unwrap();
+    }
+    drop(store);
+    flip_bit(&get_wal_path(&path), files[1].len() + 17, 0);
+    for _ in 0..2 {
+        let mut worker = open_worker(directory.path());
+        let age_ms = read_one_record(&mut worker, 1).unwrap().unwrap().age_ms;
+        assert!(worker.has_unmerged_loss() && (AGE_MS..2 * AGE_MS).contains(&age_ms), "age_ms is {age_ms}");
+    }
+}
