@@ -24,7 +24,8 @@ test showed that. A restart at a quota released the log's blocks before it had n
 
 A model that tested the repair in place found two faults. Damage early in the log set the clock back, which delayed every expiry. The
 store now takes the latest clock of the moved commits. And a full disk without its reserve had no block for those commits, so the start now
-borrows the blocks after the database's end, and returns all but 1 MiB.
+borrows the blocks after the database's end, and returns all but 1 MiB. It also found that a start on a full disk after a clean stop left the new log
+without blocks, so deletions failed. That log now takes the reserve's at once.
 
 **Cost.** At a quota, or with under 32 MiB free, running requests pause after 4 MiB instead of about 16 MiB. An unwritable block keeps
 its bytes on the disk after its file is unlinked, which the log reports. The check of the free space carries the submission's size in protocol 8, and its

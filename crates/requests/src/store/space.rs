@@ -35,6 +35,9 @@ const MIN_GROWTH_BYTE_COUNT: u64 = 4 * PREALLOCATED_BYTE_COUNT;
 
 const MIN_UNUSED_BYTE_COUNT: u64 = PREALLOCATED_BYTE_COUNT / 2;
 
+/// Stays free for small files when blocks move from one of the store's files to another.
+const SPARE_BYTE_COUNT: u64 = 1 << 20;
+
 const MAX_UNPROBED_BYTE_COUNT: u64 = MIN_UNUSED_BYTE_COUNT / 2;
 
 /// Exceeds what one call saves.
@@ -193,11 +196,23 @@ impl StoreFiles {
         sync_with_progress(&file)
     }
 
+    /// A clean stop removes the WAL with its blocks. If the disk has filled since, the WAL takes those of the reserve at
+    /// once, before another program can.
+    pub(super) fn secure_wal_blocks(&self, wal_file: &File) -> io::Result<()> {
+        let allocate_wal = || preallocate_space(wal_file, 0, RESERVE_BYTE_COUNT - SPARE_BYTE_COUNT);
+        if get_allocated_byte_count(&wal_file.metadata()?) < MIN_UNUSED_BYTE_COUNT
+            && allocate_wal().is_err_and(|error| is_out_of_space(&error))
+        {
+            self.release_reserve();
+            // The caller counts the blocks.
+            let _ = allocate_wal();
+        }
+        Ok(())
+    }
+
     /// Repeats `action` on a full disk, first with the reserve's space, and then with the blocks after the database's end.
     /// No connection may be open.
     pub(super) fn retry_with_own_blocks<T>(&self, action: impl Fn() -> StoreResult<T>) -> StoreResult<T> {
-        /// What `action` and the following writes keep of those blocks.
-        const RELEASED_BYTE_COUNT: u64 = 1 << 20;
         match action() {
             Err(StoreError::DiskFull) => self.release_reserve(),
             result => return result,
@@ -210,7 +225,7 @@ impl StoreFiles {
         let metadata = file.metadata()?;
         file.set_len(metadata.len())?;
         let result = action();
-        let byte_count = get_allocated_byte_count(&metadata).saturating_sub(metadata.len() + RELEASED_BYTE_COUNT);
+        let byte_count = get_allocated_byte_count(&metadata).saturating_sub(metadata.len() + SPARE_BYTE_COUNT);
         // `SqliteDatabase::preallocate_space` takes a failure into account.
         let _ = preallocate_space(&file, metadata.len(), byte_count);
         result

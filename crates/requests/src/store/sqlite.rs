@@ -356,6 +356,7 @@ impl SqliteDatabase {
         self.preallocated_offset.set(result.is_ok().then_some(offset));
         // Not every file system supports it.
         if let Err(StoreError::DiskFull) = result.map_err(StoreError::from) {
+            self.files.secure_wal_blocks(&wal_file)?;
             let used_byte_count = self.get_file_byte_count()?.saturating_sub(self.get_reusable_byte_count()?);
             let unused_byte_count = get_allocated_byte_count(&self.file.metadata()?).saturating_sub(used_byte_count);
             let wal_byte_count = get_allocated_byte_count(&wal_file.metadata()?);

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use tempfile::TempDir;
 
-use super::write_faults::IS_QUOTA_EXHAUSTED;
+use super::write_faults::{IS_QUOTA_EXHAUSTED, QUOTA_BLOCKING_PATH};
 use super::*;
 use crate::store::files::get_wal_path;
 
@@ -135,4 +135,16 @@ fn repair_on_a_full_disk_without_a_reserve_gets_the_preallocated_blocks_and_retu
     files.retry_with_own_blocks(repair).unwrap();
     assert!((6 << 20..EXPECTED_BYTE_COUNT).contains(&get_block_byte_count()));
     assert!(read_one_record(&mut open_worker(directory.path()), 1).unwrap().is_some());
+}
+
+/// The disk has no space besides the reserve.
+#[test]
+fn start_on_a_full_disk_moves_the_reserve_to_a_log_that_a_clean_stop_has_removed() {
+    let directory = create_preallocating_directory();
+    let files = get_files(directory.path());
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 1)]));
+    assert!(!files.is_nearly_full(0).unwrap());
+    QUOTA_BLOCKING_PATH.set(Some(directory.path().join("requests.reserve")));
+    let _worker = open_worker(directory.path());
+    assert!(512 * get_wal_path(&files.get_database_path()).metadata().unwrap().blocks() >= 7 << 20);
 }

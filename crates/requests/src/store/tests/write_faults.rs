@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::io::Errno;
@@ -16,12 +17,15 @@ use crate::tests::compute_token;
 
 thread_local! {
     pub static IS_QUOTA_EXHAUSTED: Cell<bool> = const { Cell::new(false) };
+    /// Allocations also fail while this file exists.
+    pub static QUOTA_BLOCKING_PATH: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
     /// The open file prevents the reuse of its inode number.
     static UNWRITABLE_RANGE: RefCell<Option<(fs::File, Range<u64>)>> = const { RefCell::new(None) };
 }
 
 pub fn check_quota() -> io::Result<()> {
-    if IS_QUOTA_EXHAUSTED.get() { Err(Errno::DQUOT.into()) } else { Ok(()) }
+    let is_blocked = QUOTA_BLOCKING_PATH.with_borrow(|path| path.as_ref().is_some_and(|path| path.exists()));
+    if IS_QUOTA_EXHAUSTED.get() || is_blocked { Err(Errno::DQUOT.into()) } else { Ok(()) }
 }
 
 /// Returns 0 if there is no such file.
