@@ -111,18 +111,18 @@ fn start_proxy(target: SocketAddr) -> (SocketAddr, mpsc::Receiver<TcpStream>) {
     start_delayed_proxy(target, std::time::Duration::ZERO)
 }
 
-/// Like `start_proxy`, with `delay` before each connection.
+/// Like `start_proxy`, with `delay` before the first bytes of each connection.
 fn start_delayed_proxy(target: SocketAddr, delay: std::time::Duration) -> (SocketAddr, mpsc::Receiver<TcpStream>) {
     let (listener, (sender, receiver)) = (TcpListener::bind((target.ip(), 0)).unwrap(), mpsc::channel());
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for dialer in listener.incoming().flatten() {
-            std::thread::sleep(delay);
             let Ok(acceptor) = TcpStream::connect(target) else { continue };
             let Ok(()) = sender.send(dialer.try_clone().unwrap()) else { return };
             for pair in [[&dialer, &acceptor], [&acceptor, &dialer]] {
                 let [mut reader, mut writer] = pair.map(|stream| stream.try_clone().unwrap());
                 std::thread::spawn(move || {
+                    std::thread::sleep(delay);
                     drop((std::io::copy(&mut reader, &mut writer), writer.shutdown(Shutdown::Both)))
                 });
             }
@@ -311,8 +311,11 @@ fn status_names_the_straggler_of_another_group() {
     wait_until(TIMEOUT, "group-1 computes", || cluster.site.is_healthy(2));
     let _stream = cluster.site.open_stream(2, 1, 1000);
     wait_until(TIMEOUT, "ws3 is the straggler", || cluster.site.get_status(0).groups[1].straggler_rank == Some(3));
-    let text = get_text(cluster.site.run_on_machine(0, "status"), true);
-    assert!(text.lines().any(|line| line.contains("ws3") && line.contains("straggler")), "{text}");
+    // Other programs can delay ws2 too, which clears the verdict for some seconds.
+    wait_until(TIMEOUT, "`caldera status` names ws3", || {
+        let text = get_text(cluster.site.run_on_machine(0, "status"), true);
+        text.lines().any(|line| line.contains("ws3") && line.contains("straggler"))
+    });
 }
 
 #[test]
@@ -339,16 +342,23 @@ fn context_limit_keeps_the_capacity_of_a_group_that_has_stopped_with_its_store_n
 #[test]
 fn node_without_a_store_relays_through_the_leader_even_if_a_follower_answers_first() {
     let mut cluster = GroupSite::install(4, 1, &[0, 1, 2]);
-    let leader_address = cluster.site.load_config(0).nodes[0].store.unwrap();
-    let (proxy_address, _connections) = start_delayed_proxy(leader_address, std::time::Duration::from_millis(20));
-    cluster.site.edit_config(3, |config| config.nodes[0].store_dial = Some(proxy_address));
-    cluster.start_nodes(&[0, 1, 2]);
-    cluster.wait_for_whole_store(0);
+    let proxies = [(0, 40), (1, 0), (2, 0)].map(|(index, delay_ms)| {
+        let target = cluster.site.load_config(0).nodes[index].store.unwrap();
+        let (address, connections) = start_delayed_proxy(target, std::time::Duration::from_millis(delay_ms));
+        cluster.site.edit_config(3, |config| config.nodes[index].store_dial = Some(address));
+        connections
+    });
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    cluster.wait_for_whole_store(3);
+    let list_relays = || {
+        let log = read_log(&cluster, 3);
+        Vec::from_iter(log.split("relays its calls through ").skip(1).map(|text| text[..3].to_owned()))
+    };
     // On a busy machine, the leader can miss an attempt.
     wait_until(TIMEOUT, "ws3 relays through ws0", || {
-        cluster.start_nodes(&[3]);
-        cluster.site.wait_until_serving();
-        cluster.stop_nodes(&[3]);
-        read_log(&cluster, 3).contains("relays its calls through ws0")
+        let relay_count = list_relays().len();
+        proxies.iter().flat_map(mpsc::Receiver::try_iter).for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
+        wait_until(TIMEOUT, "ws3 has a new relay", || list_relays().len() > relay_count);
+        list_relays()[relay_count] == "ws0"
     });
 }

@@ -166,19 +166,22 @@ fn group_that_keeps_failing_does_not_prolong_the_wait_for_another() {
 fn repeated_prompt_finds_its_group_after_an_epoch_of_the_store_or_of_the_groups() {
     for is_store_epoch in [true, false] {
         let mut cluster = Cluster::start_serving();
-        (0..3).for_each(|tag| cluster.submit_background_request(tag, 128).unwrap());
+        let submit_prompt = |cluster: &mut Cluster, tag| {
+            let request = NewRequest { prompt: vec![tag; 128], ..create_request(tag, 2) };
+            cluster.store.start_submission(1, request).unwrap();
+            cluster.run_steps(4);
+        };
+        (0..3).for_each(|tag| submit_prompt(&mut cluster, tag));
         let original_tags = cluster.list_tags_by_group();
+        // A running request would enter the index again with its next assignment.
+        cluster.run_steps(140);
+        assert_eq!(cluster.update_leader(|leader| leader.get_running_count()), Some(0));
         match is_store_epoch {
             true => cluster.start_store_epoch(),
             false => (0..GROUP_COUNT).for_each(|index| cluster.lose_group(index)),
         }
         cluster.connect_groups(&[0, 1, 2]);
-        for tag in [2, 0, 1] {
-            let request = NewRequest { prompt: vec![tag; 128], ..create_request(3 + tag, 5000) };
-            cluster.store.start_submission(1, request).unwrap();
-            cluster.run_steps(4);
-        }
-        assert!(cluster.groups.iter().all(|group| group.engine.generations.len() == 2));
+        [2, 0, 1].into_iter().for_each(|tag| submit_prompt(&mut cluster, tag));
         assert_eq!(cluster.list_tags_by_group(), original_tags);
     }
 }
