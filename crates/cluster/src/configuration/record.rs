@@ -78,15 +78,14 @@ impl ConfigurationRecord {
         self.version == version + self.skipped_version_count + 1
     }
 
-    /// Makes `text` the last cluster file, until `remove_last_text`. Returns false if it already is, or nothing is applied.
-    pub(super) fn append_text(&mut self, text: &String) -> bool {
-        let is_new = self.texts.last().is_some_and(|last_text| last_text != text);
-        self.texts.extend(is_new.then(|| text.clone()));
-        is_new
-    }
-
-    pub(super) fn remove_last_text(&mut self) {
-        self.texts.pop();
+    /// Returns the record with which release 0.7.0 runs `running_text`, and its last text. That release runs the last text if
+    /// its file is any listed one. It runs another file unchanged if `SavedConfiguration::file_text` is the last text.
+    pub(super) fn adapt_for_rollback(&self, running_text: &str, is_file_current: bool) -> Option<(Self, String)> {
+        let last_text = if is_file_current { self.texts.last()? } else { running_text };
+        let mut texts =
+            Vec::from_iter(self.texts.iter().filter(|&text| text != running_text && text != last_text).cloned());
+        texts.push(last_text.to_owned());
+        Some((Self { texts, ..self.clone() }, last_text.to_owned()))
     }
 
     /// Returns the cluster files that the record has superseded, and the applied one.

@@ -59,10 +59,21 @@ pub struct SavedConfiguration {
     pub(crate) certificates: Option<AppliedCertificates>,
     pub(crate) staged_certificates: Option<StagedCertificates>,
     pub(crate) pending_change: Option<PendingChange>,
-    /// Only in the file: `record` ends with `applied_text`. Release 0.7.0 runs that last text after a rollback, and would
-    /// otherwise undo edits of the cluster file since the last `caldera apply`.
-    #[serde(default)]
-    pub(crate) has_appended_text: bool,
+}
+
+/// The form on disk. Release 0.7.0 reads only `saved` after a rollback, and must neither undo an edit of the cluster file
+/// since the last `caldera apply`, nor keep one that the operator has undone. See `adapt_for_rollback`.
+#[derive(Serialize, Deserialize)]
+struct ConfigurationFile {
+    #[serde(flatten)]
+    saved: SavedConfiguration,
+    unadapted: Option<UnadaptedFields>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct UnadaptedFields {
+    record: ConfigurationRecord,
+    file_text: Option<String>,
 }
 
 fn get_bundle_path(certificate_directory: &Path, node_name: &str) -> PathBuf {
@@ -71,17 +82,25 @@ fn get_bundle_path(certificate_directory: &Path, node_name: &str) -> PathBuf {
 
 impl SavedConfiguration {
     pub(super) fn format_text(&self) -> Result<String> {
-        let mut record = self.record.clone();
-        let has_appended_text = self.applied_text.as_ref().is_some_and(|text| record.append_text(text));
-        Ok(toml::to_string(&Self { record, has_appended_text, ..self.clone() })?)
+        let mut saved = self.clone();
+        let adapt_record = |text: &String| self.record.adapt_for_rollback(text, self.is_file_current);
+        let unadapted = self.applied_text.as_ref().and_then(adapt_record).map(|(record, last_text)| {
+            saved.record = record;
+            if self.is_file_current {
+                saved.file_text = Some(last_text);
+            }
+            UnadaptedFields { record: self.record.clone(), file_text: self.file_text.clone() }
+        });
+        Ok(toml::to_string(&ConfigurationFile { saved, unadapted })?)
     }
 
     pub(super) fn parse_text(text: &str) -> Result<Self> {
-        let mut saved: Self = toml::from_str(text)?;
-        if std::mem::take(&mut saved.has_appended_text) {
-            saved.record.remove_last_text();
-        }
-        Ok(saved)
+        Ok(match toml::from_str(text)? {
+            ConfigurationFile { saved, unadapted: Some(UnadaptedFields { record, file_text }) } => {
+                Self { record, file_text, ..saved }
+            }
+            ConfigurationFile { saved, unadapted: None } => saved,
+        })
     }
 
     /// Returns the later copy of the node `rank`. A damaged copy counts as missing, as does another installation's.

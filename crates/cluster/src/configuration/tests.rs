@@ -91,3 +91,22 @@ fn saved_record_ends_with_the_running_configuration_for_release_0_7_0() {
         assert_eq!(SavedConfiguration::parse_text(&text).unwrap(), saved);
     }
 }
+
+#[test]
+fn saved_record_lets_release_0_7_0_run_an_edited_file_and_the_applied_one() {
+    let configs = ["", "queue_limit = 9", "request_retention_s = 5"].map(|settings| create_config(settings, &[1, 2]));
+    let [first_text, applied_text, _] = configs.each_ref().map(|config| config.format_text().unwrap());
+    for (running, expected_texts) in
+        [(&configs[2], vec![&first_text, &applied_text]), (&configs[0], vec![&applied_text])]
+    {
+        let mut saved =
+            SavedConfiguration::default().create_successor(apply_configs(&configs[..2]), running, running).unwrap();
+        saved.is_file_current = true;
+        let text = saved.format_text().unwrap();
+        let table: toml::Table = text.parse().unwrap();
+        let texts: Vec<String> = table["record"]["texts"].clone().try_into().unwrap();
+        assert_eq!(Vec::from_iter(&texts), expected_texts);
+        assert_eq!(table["file_text"].as_str(), Some(applied_text.as_str()));
+        assert_eq!(SavedConfiguration::parse_text(&text).unwrap(), saved);
+    }
+}
