@@ -343,12 +343,16 @@ fn control_address_that_a_peer_cannot_reach_is_refused() {
     rustix::net::listen(&listener, 0).unwrap();
     let (dial_address, port) = (listener.local_addr().unwrap(), caldera_cluster::PortReservation::new(0).unwrap());
     let _connection = std::net::TcpStream::connect(dial_address).unwrap();
-    edit_site_config(&site, |config| {
-        config.nodes[0].control.set_port(port.port);
-        config.nodes[0].control_dial = Some(dial_address);
-    });
-    let text = get_text(site.run_on_machine(1, "apply site/cluster.toml"), false);
-    assert!(text.contains("nothing has changed: the group would stop, because ws1 cannot reach the control"), "{text}");
+    let original = ClusterConfig::load(&site.get_path("site")).unwrap();
+    for (index, expected_part) in [(0, "the group would stop, because ws1"), (1, "this machine")] {
+        original.save(&original.directory).unwrap();
+        edit_site_config(&site, |config| {
+            config.nodes[index].control.set_port(port.port);
+            config.nodes[index].control_dial = Some(dial_address);
+        });
+        let text = get_text(site.run_on_machine(1, "apply site/cluster.toml"), false);
+        assert!(text.contains(&format!("nothing has changed: {expected_part} cannot reach the control")), "{text}");
+    }
     site.wait_until_serving();
 }
 

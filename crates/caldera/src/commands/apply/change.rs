@@ -128,6 +128,17 @@ impl<'a> Change<'a> {
                 );
             }
         }
+        // No peer dials the last node, but every later command does.
+        for node in ready_nodes.iter().map(|rank| &self.new.nodes[rank]) {
+            let has_moved =
+                self.old.find_node(&node.into()).is_some_and(|rank| self.old.nodes[rank].control != node.control);
+            ensure!(
+                !has_moved || ConfigurationSession::can_reach_node(node).await,
+                "this machine cannot reach the control address {} of {}; check the routes and the firewalls",
+                node.control,
+                node.name
+            );
+        }
         let cables = self
             .new
             .list_cable_ranks()

@@ -65,7 +65,7 @@ fn list_tcp_listeners() -> Vec<SocketAddr> {
 }
 
 /// The peer listens on a new address only after the change, but its refusal has taken the route.
-async fn is_reachable(route: DialRoute<'_>) -> bool {
+pub(super) async fn is_reachable(route: DialRoute<'_>) -> bool {
     for _ in 0..PROBE_ATTEMPT_COUNT {
         if open_socket(route).await.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused) {
             return true;

@@ -7,6 +7,7 @@ use caldera_system::NodeSet;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
+use super::address_check::is_reachable;
 use super::messages::{CommitReply, ConfigurationRequest, ConfigurationState, Preparation, ReachedPeers};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::configuration::{CertificateFiles, ConfigurationRecord};
@@ -22,6 +23,11 @@ impl ConfigurationSession {
     pub async fn connect(credentials: &Credentials, node: &NodeConfig) -> Result<Self> {
         let hello = credentials.create_operator_hello(Purpose::Configuration);
         Ok(Self(credentials.connect(DialRoute::for_control(node), &hello).await?.0))
+    }
+
+    /// Returns whether this machine could connect to `node` once that listens on its control address.
+    pub async fn can_reach_node(node: &NodeConfig) -> bool {
+        is_reachable(DialRoute::for_control(node)).await
     }
 
     pub async fn get_state(&mut self) -> Result<ConfigurationState> {
