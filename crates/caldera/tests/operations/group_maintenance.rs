@@ -354,11 +354,11 @@ fn node_without_a_store_relays_through_the_leader_even_if_a_follower_answers_fir
         let log = read_log(&cluster, 3);
         Vec::from_iter(log.split("relays its calls through ").skip(1).map(|text| text[..3].to_owned()))
     };
-    // On a busy machine, the leader can miss an attempt.
-    wait_until(TIMEOUT, "ws3 relays through ws0", || {
+    // On a busy machine, any node can miss an attempt.
+    wait_until(TIMEOUT, "ws3 relays through ws0 five times in a row", || {
         let relay_count = list_relays().len();
         proxies.iter().flat_map(mpsc::Receiver::try_iter).for_each(|dialer| _ = dialer.shutdown(Shutdown::Both));
         wait_until(TIMEOUT, "ws3 has a new relay", || list_relays().len() > relay_count);
-        list_relays()[relay_count] == "ws0"
+        list_relays().rchunks_exact(5).next().is_some_and(|names| names.iter().all(|name| name == "ws0"))
     });
 }
