@@ -300,7 +300,6 @@ fn flipped_bit_is_reported_if_it_changes_an_output() {
 
 /// No count of attended tokens is a multiple of 4, so each span has padding.
 #[test]
-#[cfg_attr(target_arch = "aarch64", ignore = "too slow under emulation, and all kernel sets share the layout")]
 fn every_flipped_bit_of_a_page_is_reported_or_changes_no_output() {
     const POSITION: usize = PAGE_TOKEN_COUNT + 2;
     let inputs = generate_values(8, (POSITION + 1) * ROW_WIDTH);

@@ -122,7 +122,6 @@ fn checksum_detects_opposite_flips_of_one_bit_in_two_words_of_a_line() {
 
 /// The inputs start inside a super-block, and the second panel has padding outputs.
 #[test]
-#[cfg_attr(target_arch = "aarch64", ignore = "too slow under emulation, and all kernel sets share the layout")]
 fn every_flipped_bit_of_a_matrix_is_reported_or_changes_no_product() {
     let (kernels, pool) = (Kernels::detect(), ThreadPool::new(&PoolOptions::with_parked_threads(1)));
     let (inputs, output_count, mut random) = (224..288, 33, Random::new(7));
