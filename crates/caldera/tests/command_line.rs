@@ -128,6 +128,25 @@ fn no_restart_leaves_the_survivors_running() {
 }
 
 #[test]
+fn no_restart_leaves_the_survivors_running_after_a_kill_that_precedes_its_health_poll() {
+    use rustix::process::Signal;
+    let directory = TempDir::new().unwrap();
+    let model_path = generate_model(directory.path(), "tiny");
+    let mut group = TestGroup::spawn_group(directory, model_path, 2, &["--no-restart", "--link-latency-us", "20000"]);
+    let is_listening = |rank| group.find_api_address(rank).is_some() && group.send_get(rank, "/health").is_ok();
+    wait_until("the nodes listen", || (0..2).all(is_listening));
+    send_signal(group.supervisor.id(), Signal::STOP);
+    group.wait_until_serving();
+    group.kill_node(1);
+    send_signal(group.supervisor.id(), Signal::CONT);
+    wait_until("up reports the exit", || {
+        assert!(group.supervisor.try_wait().unwrap().is_none(), "{}", group.read_log());
+        group.read_log().contains("is_restarting=false")
+    });
+    wait_until("the survivor halts", || group.send_get(0, "/health").unwrap().status() == 503);
+}
+
+#[test]
 fn a_second_group_cannot_use_the_same_data_directory() {
     let group = TestGroup::start(1, &[]);
     let mut command = create_command();

@@ -29,6 +29,17 @@ fn growth_keeps_the_store_on_machines_that_have_run() {
 }
 
 #[test]
+fn nodes_with_an_applied_configuration_accept_a_new_group() {
+    let mut site = Site::start(2, "mesh", "");
+    apply_edit(&site, |config| config.settings.request_retention_s = Some(7200));
+    stop_nodes(&mut site);
+    let (store_indexes, _store_port) = add_group(&site, 2..3);
+    start_grown_cluster(&mut site, &store_indexes, 2, 3);
+    let id = complete_request(&site, 2, "job", 5);
+    assert_eq!(get_request_status_code(&site, 0, &id), 200);
+}
+
+#[test]
 fn cluster_that_grew_to_three_groups_serves_its_requests_without_the_first() {
     let mut site = Site::start(2, "mesh", "");
     let first_id = complete_request(&site, 0, "first", 5);

@@ -46,6 +46,15 @@ fn complete_request(site: &Site, index: usize, idempotency_key: &str, prompt_tok
     id.unwrap()
 }
 
+/// Edits the administrator's cluster file, and applies it.
+fn apply_edit(site: &Site, edit: impl FnOnce(&mut ClusterConfig)) {
+    let mut config = ClusterConfig::load(&site.get_path("site")).unwrap();
+    edit(&mut config);
+    config.save(&config.directory).unwrap();
+    get_text(site.run_command("apply site/cluster.toml --config site/cluster.toml"), true);
+    site.wait_until_serving();
+}
+
 fn get_request_status_code(site: &Site, index: usize, id: &str) -> u16 {
     site.send_get(index, &format!("/v1/requests/{id}")).unwrap().status().as_u16()
 }

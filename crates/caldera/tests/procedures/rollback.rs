@@ -2,8 +2,12 @@
 
 use super::*;
 
-/// Takes the copies, saves one more request, and rolls back. Checks that only that request is gone.
 fn check_rollback(site: &mut Site, earlier_id: &str) {
+    check_rollback_after_change(site, earlier_id, |_| {});
+}
+
+/// Takes the copies, runs `change`, saves one more request, and rolls back. Checks that only that request is gone.
+fn check_rollback_after_change(site: &mut Site, earlier_id: &str, change: impl FnOnce(&Site)) {
     let indexes = 0..site.processes.len();
     let get_paths =
         |site: &Site, index: usize| ["data", "copies"].map(|name| site.get_path(&format!("{name}/ws{index}")));
@@ -14,6 +18,7 @@ fn check_rollback(site: &mut Site, earlier_id: &str) {
     }
     start_nodes(site, indexes.clone());
     site.wait_until_serving();
+    change(site);
     let later_id = complete_request(site, 1, "later", 6);
 
     stop_nodes(site);
@@ -32,6 +37,18 @@ fn rollback_keeps_a_request_that_an_absent_node_lacks() {
     site.stop_node(0, Signal::INT);
     let id = complete_request(&site, 1, "earlier", 5);
     check_rollback(&mut site, &id);
+}
+
+#[test]
+fn rollback_keeps_the_settings_that_were_applied_before_and_after_the_copies() {
+    let mut site = Site::start(2, "mesh", "");
+    let id = complete_request(&site, 0, "earlier", 5);
+    apply_edit(&site, |config| config.settings.request_retention_s = Some(7200));
+    check_rollback_after_change(&mut site, &id, |site| apply_edit(site, |config| config.settings.threads = Some(2)));
+    for index in 0..2 {
+        let node = &site.get_status(index).nodes[index];
+        assert_eq!((node.request_retention_s, node.thread_count), (Some(7200), Some(2)), "ws{index}");
+    }
 }
 
 #[test]

@@ -74,11 +74,15 @@ impl TestGroup {
     }
 
     pub fn start_with_model(directory: TempDir, model_path: PathBuf, rank_count: usize, options: &[&str]) -> Self {
-        let supervisor = spawn_supervisor(directory.path(), &model_path, rank_count, options);
-        let mut group =
-            Self { supervisor, model_path, rank_count, ports: Vec::new(), client: create_client(), directory };
+        let mut group = Self::spawn_group(directory, model_path, rank_count, options);
         group.wait_until_serving();
         group
+    }
+
+    /// Returns without waiting for the nodes.
+    pub fn spawn_group(directory: TempDir, model_path: PathBuf, rank_count: usize, options: &[&str]) -> Self {
+        let supervisor = spawn_supervisor(directory.path(), &model_path, rank_count, options);
+        Self { supervisor, model_path, rank_count, ports: Vec::new(), client: create_client(), directory }
     }
 
     /// Stops the group if it still runs, and starts it again on the same data directory.

@@ -330,27 +330,31 @@ fn epoch_that_needs_recovering_cables_outlasts_its_formation() {
 }
 
 /// TCP delivers nothing until the third retransmission, and doubles its timeout after each one.
-fn assert_outcome_of_three_losses(retransmission_timeout_ms: u64, is_same_epoch_expected: bool) {
+/// Returns the number of seeds in which that ends the epoch. Another one must then follow.
+fn count_epochs_ended_by_three_losses(retransmission_timeout_ms: u64) -> usize {
+    let mut ended_count = 0;
     for seed in 0..50 {
         let mut simulation = Simulation::start_tolerant_group(seed);
         let epoch = simulation.world.get_epoch(0).cloned();
         let end_ms = 1000 + (1 + 2 + 4) * retransmission_timeout_ms;
         simulation.faults.push(Fault { kind: FaultKind::Cut { connection: 0, side: 0 }, start_ms: 1000, end_ms });
         simulation.run_until(end_ms + HALT_LIMIT_MS);
-        assert_eq!(simulation.world.get_epoch(0) == epoch.as_ref(), is_same_epoch_expected, "seed {seed}");
+        ended_count += usize::from(simulation.world.get_epoch(0) != epoch.as_ref());
         simulation.run_until(end_ms + HALT_LIMIT_MS + RECOVERY_LIMIT_MS);
         assert!(simulation.world.get_epoch(0).is_some(), "seed {seed}: no epoch followed");
     }
+    ended_count
 }
 
 #[test]
 fn three_losses_of_a_segment_end_no_epoch() {
-    assert_outcome_of_three_losses(50, true);
+    assert_eq!(count_epochs_ended_by_three_losses(50), 0);
 }
 
 #[test]
-fn three_losses_with_the_default_retransmission_timeout_act_like_a_short_cut() {
-    assert_outcome_of_three_losses(200, false);
+#[should_panic(expected = "packet loss ended the epoch")]
+fn known_issue_three_losses_of_a_segment_end_no_epoch_before_linux_6_15() {
+    assert_eq!(count_epochs_ended_by_three_losses(200), 0, "packet loss ended the epoch");
 }
 
 #[test]
@@ -382,7 +386,8 @@ fn repeated_overlapping_pauses_of_620_ms_end_no_epoch_and_no_lease() {
 
 /// See journal/bug-overlapping-pauses-give-503.md.
 #[test]
-fn pauses_without_a_round_trip_between_them_end_leases_only_while_they_last() {
+#[should_panic(expected = "the pauses ended a lease")]
+fn known_issue_pauses_without_a_round_trip_between_them_end_no_lease() {
     let mut refusal_count = 0;
     for seed in 0..500 {
         let mut simulation = Simulation::start_tolerant_group(seed);
@@ -393,7 +398,7 @@ fn pauses_without_a_round_trip_between_them_end_leases_only_while_they_last() {
         }
         assert_eq!(find_refusing_rank(&simulation), None, "seed {seed}: {:?}", simulation.faults);
     }
-    assert!(refusal_count > 0, "a lease outlasted its echoes, as it must not after a cut");
+    assert_eq!(refusal_count, 0, "the pauses ended a lease");
 }
 
 fn find_refusing_rank(simulation: &Simulation) -> Option<usize> {
@@ -464,6 +469,17 @@ fn others_serve_without_any_one_node_and_readmit_it() {
             assert!(simulation.world.is_group_serving(), "seed {seed}: {kind:?}");
         }
     });
+}
+
+/// The announcement of a handover may still follow.
+#[test]
+fn calls_are_held_only_briefly_after_a_data_link_has_closed() {
+    let mut simulation = Simulation::start_tolerant_group(0);
+    let cause = EndCause::LinkFailed("rank 1 closed".to_owned());
+    simulation.world.run_handler(0, |formation, now_ns| formation.handle_failure(cause, now_ns));
+    let (formation, now_ns) = (&simulation.world.processes[0].formation, simulation.world.get_clock_ns(0));
+    let is_held = |delay_ms: u64| formation.has_recent_planned_end(now_ns + delay_ms * 1_000_000);
+    assert_eq!([0, 50, 500].map(is_held), [true, true, false]);
 }
 
 #[test]

@@ -96,6 +96,27 @@ async fn node_that_was_in_no_epoch_makes_every_kind_of_call_through_a_member() {
 }
 
 #[tokio::test]
+async fn relayed_deletion_is_confirmed_although_a_planned_change_loses_its_reply() {
+    let directories = create_directories(3);
+    let services = open_services(&directories);
+    let (epoch, outside) = (RunningEpoch::start(&services[..2]).await, services[2].clone());
+    outside.set_planned_change_probe(|| true);
+    let mut stream = services[0].submit(create_request(1, 1), Admission::Open).await.unwrap();
+    read_tokens(&mut stream, &mut Vec::new(), usize::MAX).await;
+    let (id, mut relay) = (stream.info.id, start_relay(&outside, &services[1]).await);
+    // The reply waits for this store.
+    let blocker = services[1].block_store_thread().await;
+    let deletion = tokio::spawn(async move { outside.delete_request(OWNER, id).await });
+    sleep(Duration::from_millis(300)).await;
+    relay.shutdown().await;
+    drop(blocker);
+    let _relay = start_relay(&services[2], &services[1]).await;
+    let (result, snapshot) = (deletion.await.unwrap(), services[0].get_request(OWNER, id).await);
+    epoch.end_epoch().await;
+    assert_eq!((result.err(), snapshot.err()), (None, Some(RequestError::NotFound)));
+}
+
+#[tokio::test]
 async fn node_with_another_fingerprint_does_not_relay() {
     let directories = create_directories(2);
     let members = open_services(&directories[..1]);

@@ -401,9 +401,7 @@ fn crashing_request_fails_and_the_others_complete() {
         for crash_step_count in [1, 30, 200] {
             let crash_count = run_crashing_request(crash_step_count, store_epoch_count, ends_store_first);
             println!("step {crash_step_count}, {store_epoch_count} epochs, {ends_store_first}: {crash_count} crashes");
-            // An epoch of the store that ends before the crash also counts toward the quarantine.
-            let min_count = if store_epoch_count == 0 { 7 } else { 5 };
-            assert!((min_count..=12).contains(&crash_count), "{crash_count} crashes");
+            assert!((7..=11).contains(&crash_count), "{crash_count} crashes");
         }
     }
 }

@@ -53,6 +53,12 @@ async fn call_that_waits_for_a_disk_has_a_deadline() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "no reply within 5 s")]
+async fn known_issue_slow_disk_delays_no_call_for_over_5_s() {
+    assert!(poll_blocked_submission(&[0, 5]).await[1].is_some(), "no reply within 5 s");
+}
+
+#[tokio::test]
 async fn submission_is_confirmed_only_when_a_slow_disk_has_synced_it() {
     let directories = create_directories(1);
     let services = open_services(&directories);

@@ -51,16 +51,19 @@ fn a_stalling_node_is_excluded_until_it_runs_undisturbed() {
 
 /// Nodes 2 and 3 are the only holders of a KV head. See journal/bug-slow-node-in-reduced-group.md.
 #[test]
-fn reduced_group_waits_for_a_stalling_node() {
+#[should_panic(expected = "the stalling node slows the streams")]
+fn known_issue_stalling_node_does_not_slow_a_reduced_group() {
     let mut simulation = start_sessions();
     simulation.members = simulation.members.without(3);
     simulation.restart_epoch(&[], 400);
     let normal_count = count_slowest_tokens(&mut simulation);
     simulation.stalling_node = Some(2);
-    assert!((1..normal_count).contains(&count_slowest_tokens(&mut simulation)));
+    let slowest_count = count_slowest_tokens(&mut simulation);
+    assert!(slowest_count > 0, "a stream got no token");
     assert_eq!(simulation.scheduler.get_statistics().excluded_node, None);
     simulation.stalling_node = None;
     assert_expected_tokens(simulation);
+    assert!(slowest_count >= normal_count - 4, "the stalling node slows the streams");
 }
 
 #[test]
