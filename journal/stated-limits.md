@@ -1,0 +1,94 @@
+# Verdicts on the stated limits of 0.7.0
+
+The journal and the manual of 0.7.0 admitted these ways to lose data, answer wrongly or disclose text. A model that wrote none of
+the fixes or proofs compared each with the code, the tests and the journal at 215fc57c. It ran no test of the project, and only
+the experiments that this file names. A limit with a fixed part and a remainder has two rows.
+
+**Impossible** means that the linked argument was checked and holds. **Open** means that no fix was attempted, and that no proof
+excludes one. **Proof fails** means that the journal claims more than its argument shows, so that limit is open too.
+
+## Lost data
+
+| Limit | Verdict | Evidence |
+|---|---|---|
+| Emptied machines with old cluster files serve with a removed one, beside the real group | Fixed | `retired_machine_stays_fenced_without_its_data_directory_and_without_peers` |
+| Two of three machines are replaced at once without `apply`, and the old pair still serves | Fixed | `two_new_machines_do_not_serve_beside_their_predecessors` |
+| The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
+| The same, if machines are replaced one after another | Open | [Stated](bug-emptied-machines-form-second-group.md) without an argument |
+| A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
+| The same, after more than 16 runs | Open | [A row keeps 16 run IDs](bug-expiry-erases-retained-request.md). Runs that an earlier release saved have no ID, which nothing can recover |
+| Restored disks that missed a raised retention expire a request that a newer disk retains | Open | Fixed if the newer disk has run it too (`expiry_of_a_run_on_restored_disks_erases_no_run_of_the_newer_disk`). For the rest, [the argument](group-retention.md#limit) is correct, but excludes only one join |
+| An expiry that one node synced erases a request that the others retain after a raise | Fixed | `return_of_a_node_with_a_partial_expiry_changes_no_answer_after_a_raise` |
+| Any expiry erases a quarantined file with the only copy of another request | Fixed | `expiry_erases_only_its_own_request_in_a_file_with_the_only_copy_of_another` |
+| Any deletion erases that file, once a sector has been unreadable for 60 s | Impossible | [The sector may hold the deleted text](damaged-files.md), so keeping it means confirming no deletion |
+| One destroyed block of the only store undoes a cancellation | Fixed | `no_destroyed_block_of_the_only_store_undoes_a_cancellation`. [The proof](damaged-files.md#two-limits-of-damage-to-the-only-store) for the loss of both copies holds |
+| After a failover on stale disks, a retry whose key only the absent node knows is a second request | Impossible | [A new key looks the same](bug-failover-on-stale-stores.md), so the alternative refuses every keyed call |
+| Disks that were all restored from one backup serve without later writes | Impossible | [They equal the disks after a power failure](bug-merge-changes-final-output.md), which must serve |
+| One lost disk and a model change lose delivered tokens, with three or more members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes` |
+| The same, with two members | Proof fails | [It](bug-lost-disk-loses-delivered-tokens.md) shows a cost, not an impossibility. Waiting for both logs ends the loss, and a stalled disk already stops streams at the release limit, at most 256 tokens later. That was not tried. For one member it holds |
+| A node with a touched or damaged model file makes the others replace their slices | Fixed | `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` |
+| Overwriting the only source's file changes the model | Impossible | [That is also how an operator changes it](bug-returning-node-replaces-model.md), so only `model_sha256` identifies a bad copy |
+| A failed commit after a repeated salvage erases logged tokens | Fixed, no test | `recover_records` repeats the replay, by reading |
+| A deletion's sync consumes the write error of a token run | Fixed, no test | The deletion syncs through its own file description, by reading |
+| A completion that 0.6.0 or earlier saved loses to a cancellation or failure on restored disks | Impossible | [It has the bytes of an unconfirmed one](run-counts.md#limits-without-a-fix). Its tokens stay |
+
+## Wrong answers
+
+| Limit | Verdict | Evidence |
+|---|---|---|
+| Two flips in weights or KV cancel in the checksum | Fixed | `checksum_detects_flips_of_the_top_bit_of_two_words` and `fewer_than_one_in_a_million_pairs_of_flips_cancel`. Two exchanged words still pass |
+| A flip in activations, logits, new KV or program state is not detected | Open | [The proof](bug-unchecked-transient-data.md) that some flip always escapes holds. It does not exclude checks of these buffers, and none was tried |
+| Two opposite flips in partial sums cancel | Open | [The proof](bug-unchecked-transient-data.md) holds only for two top bits and a checksum modulo 2^64. The expected failure flips bit 20, which factors by position would detect |
+| Headers of exchanged KV pages have no checksum | No defect | They have one: `flips_in_exchanged_kv_pages_and_their_headers_reach_no_disk` |
+| `caldera reference` ignores a memory error | Fixed | `reference_gives_no_logits_from_damaged_weights` |
+| A schema changes a number or a duration that the model has begun, as `4.5` to `45`, `-5` to `-0`, or `PT1.5H` to `PT15H` | Fixed | `no_substitute_changes_a_value_that_the_model_has_begun`. [Other notations](bug-foreign-number-is-cut.md) are covered by a list, which is not complete |
+| A schema changes a string that the model has begun | Open | With a scripted model, `AB-12345` became `AB-123` under `^AB-[0-9]{3}$`, and `example.com.` became `example.com.org` under `hostname`. Both ended with `stop`, and were unchanged without the keyword |
+| A local time gets an offset | No defect | RFC 3339 requires one for `date-time` and `time` |
+| A property or a call's key appears twice, and one value wins | Fixed | `a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_the_request` and `call_with_a_repeated_key_is_never_delivered` |
+| An unquoted argument with an end tag and a new key is split | Impossible | [Two arguments have the same text](bug-changed-tool-arguments.md) |
+| The form feed that forces a terminator keeps a model from finishing its call | Attempted | [One other substitute](structured-output-rule.md#the-end-of-an-unquoted-string) was measured and was worse. [A later entry](bug-valid-reply-fails.md) says that two were, but forbidding the format's tags was only argued |
+| Call markup arrives as content under `tool_choice: "none"` | Attempted | [A wider mask and three instructions](bug-tool-choice-none-returns-markup.md) failed on a real model |
+| A stop string cuts JSON content, which is not validated | No defect | The client asked for that end, and a cut object, array or string does not parse |
+| `repeat_last_n`, `nvext`, and reasoning switches of a completion are ignored | Fixed | `known_parameter_without_an_effect_on_its_endpoint_is_refused` |
+| Unknown top-level parameters, `phase`, some `name` members and a schema's description are ignored | No defect | The API reference says so, and [SDKs and agents send them unasked](bug-known-parameters-are-ignored.md) |
+| A `custom` tool's input can violate its grammar | Open | [Enforcing it was not tried](agent-clients.md#decisions), and nothing validates the input |
+| A built-in tool is omitted | No defect | The client and the model are told: `built_in_tools_are_omitted_and_named_to_the_client_and_the_model`. No real model was measured on a deferred tool's definition |
+| The balancing of `all8` misses outliers that come from the residual's mean | Attempted | [A calibration text](attention-8bit.md) was no better in a simulation of one model, which may lack such outliers. `caldera init` still selects `all8` for models that were not measured |
+| Parts of two quantizations load as one model | Impossible | [They have the bytes of a valid mixed one](bug-split-with-mixed-quantizations.md) |
+| One automaton both masks and validates `pattern` | No defect | No failure is known, and `an_accepted_pattern_matches_the_same_texts_as_in_an_ecmascript_engine` is an independent check. The few runs of the DeepSeek format are a gap in testing |
+| A request that starts again reports no `cached_tokens` for a hit on disk | Open | [A fix was rejected for its size](bug-own-kv-counted-as-cached.md#fix), and not tried. The count is only too low |
+| A request that 0.5.0 cancelled gains tokens, or its key is free without choice 0 | Impossible | The old rows lack [the count](run-counts.md#limits-without-a-fix) and [the key](upgrade-completion.md#limits-without-a-fix) |
+| An emptied node replies with an empty `system_fingerprint` | Fixed, no test | The server now computes it from the node's setup instead of its status, by reading |
+| Behind a gateway that drops `X-Stainless-*`, the SDKs' stream helpers repeat a log-probability | Open | [The defect is the SDKs'](bug-python-helper-repeats-log-probability.md). An opening chunk for every client would avoid it, and was not tried |
+
+## Confidentiality
+
+| Limit | Verdict | Evidence |
+|---|---|---|
+| During an upgrade, another installation's old directory adds its keys and requests | Fixed | `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete` |
+| The same, if one side has no keys | Open | [No automatic check can tell](bug-foreign-legacy-directory.md), which holds. A confirmation by the operator was not tried |
+| An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Open | [Stated](upgrade-completion.md#stores-whose-header-hides-their-origin) without an argument |
+| A deletion by label misses an expired request that restored disks have run | Proof fails | [It](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, its own fourth option works if the submission saves a private key. That was rejected for its size, and not tried |
+| A damaged `.partial` lets a node import a file of 0.6.0 that deletions have bypassed | Fixed | `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it` |
+| The same, if the `.partial` is removed or empty | Proof fails | [Its two directories](bug-unreadable-state-forgets-erasure.md) are not equal. Before a deletion could bypass the file, 0.6.0 had merged, overwritten the file's copied frames, and saved a later epoch in the store. It saved the state of an unreadable file before all three |
+| A restart beside an unreadable `.partial` forgets a due erasure | Fixed | `due_erasure_survives_a_restart_with_an_unreadable_state` |
+| Text expires late if the only store's clock is destroyed | Fixed | `no_destroyed_block_of_the_only_store_delays_an_expiry`. The proof for the loss of both copies holds |
+| One key can fill every disk | Fixed | [Owners and keys have shares](bug-one-owner-locks-out-others.md): `users_of_one_gateway_leave_scarce_disk_space_to_other_keys` |
+| An emptied node on loopback shows its status without a key | Fixed | `emptied_node_without_peers_shows_its_status_only_if_it_never_had_api_keys`. With a read-only bundle, [it equals a new node](confirmed-keys.md#an-emptied-node-on-loopback), which holds |
+| Owners in one cache scope can confirm each other's whole pages | No defect | Sharing them is the scope's purpose, and needs a grant. A hit's timing would show it without the count |
+| A revocation has no effect until a node that has it connects | Impossible | The serving nodes have received nothing. Without a group, [the command exits with 1](confirmed-keys.md#detailed-rules) unless it has edited every list, and restored disks are the case above |
+| A withdrawn scope's name stays in `api-keys.json` | Fixed | `name_of_a_scope_leaves_every_key_file_with_its_withdrawal_or_revocation`. Its hash stays, and confirms a guess |
+| `/health` names an outage's cause to a revoked monitoring key on an isolated node | Open | [Chosen](confirmed-keys.md) because it must not wait. It could omit the cause instead |
+| A deleted prompt was once reported as cached | Fixed | `a_restarted_request_with_the_prompt_of_a_deleted_one_reports_no_cached_token`. A wrong count reproduces the number, but the original history was never examined |
+
+## Reproductions that still fail
+
+Five scripts that showed a bug in 0.7.0 do not pass. The same model ran each once against 9166163e, and adapted four.
+
+| The script | Why it fails | Adapted | Verdict |
+|---|---|---|---|
+| Sets `model` back to one of which only one node has slices, then forward, and expects the newer model | It requires that the old model does not serve, but the nodes now keep its slices | With those slices deleted on three nodes, it passes, and 0.7.0 fails | The fix is valid. Dropping the precondition is not enough: the old model then serves on all nodes, which erases the newer one's slices, as any completed change does |
+| Fails two writes to the store, kills the node, changes the model, and counts the saved tokens | It waits for the epoch's end, but a third attempt now succeeds | With three or four failed writes, all 159 and 138 delivered tokens are saved. With three, 0.7.0 saves 58 of 123 | The fix is valid |
+| Flips the top bits of two words of an embedding, and kills the leader at the divergence | The checksum now reports a memory error instead | With two words of one lane exchanged, the ranks diverge, and 0 of 639 tokens stay cached | The fix is valid |
+| Lets a random model fill in an integer of 19 digits under `enum`, `const` and bounds | It accepts no `constraint_failed`, which wrong digits now cause | A scripted model's valid integer arrives exactly under all three. Its rounded neighbour gets `constraint_failed` | The fix is valid |
+| Kills the node behind LiteLLM, and expects an exception with the request ID from a chat and a Responses stream | The chat's error lacks the ID, and the Responses stream raises nothing | No | The script is right, and nothing was fixed. [The argument](bug-litellm-error-lacks-request-id.md) that a dead node cannot write the error holds. The manual's promise was narrowed, and the README lists the issue |
