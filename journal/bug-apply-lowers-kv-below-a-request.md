@@ -10,7 +10,11 @@
 request can reach. The command compares them right before the commit. That also covers `memory_limit`, `work_share` and
 changes of the machines.
 
-**Test.** `kv_memory_that_is_too_small_for_a_running_request_is_refused`.
+A model that tested this fix changed an added machine's limit after its start. That node does not prepare for the change, so the
+command now refuses such a difference while a request runs.
+
+**Tests.** `kv_memory_that_is_too_small_for_a_running_request_is_refused` and
+`added_machine_that_has_loaded_with_another_kv_memory_is_refused_beside_a_running_request`.
 
 **Cost.** The length is an upper bound, so a request that would have stopped early also blocks the change. A request that
 arrives during the commit can still be too long for the new capacity, as it would be a moment later. It stays resumable.

@@ -274,6 +274,18 @@ fn added_machine_takes_a_setting_that_was_corrected_after_its_installation() {
 }
 
 #[test]
+fn added_machine_that_has_loaded_with_another_kv_memory_is_refused_beside_a_running_request() {
+    let mut site = start_site(2, 0);
+    add_machine(&site, 2);
+    install_machine(&mut site, 2);
+    wait_until(TIMEOUT, "the new node runs", || site.send_get(2, "/health").is_ok());
+    edit_site_config(&site, |config| config.nodes[2].settings.kv_memory = Some(caldera_cluster::ByteSize::mib(1)));
+    let mut stream = site.open_stream(1, 100, 20_000);
+    stream.read_tokens(5).unwrap();
+    assert_apply(&site, false, "nothing has changed: ws2 runs with another kv_memory");
+}
+
+#[test]
 fn withdrawn_change_refuses_no_call() {
     let site = start_site(3, 0);
     fs::create_dir(site.get_path("data/ws1/configuration")).unwrap();

@@ -210,6 +210,12 @@ impl<'a> Change<'a> {
         let state = sessions[0].get_state().await?;
         let (_, members) = state.group.context("the group is changing its epoch")?;
         ensure!(
+            state.max_running_length == 0 || kv_token_capacity.is_some(),
+            "{name} runs with another kv_memory or memory_limit, so its KV memory for the running requests is unknown; run \
+             `caldera init`, install its bundle again and restart it, or run `caldera drain` first"
+        );
+        let kv_token_capacity = kv_token_capacity.unwrap_or(0);
+        ensure!(
             state.max_running_length <= kv_token_capacity,
             "a running request can reach {} tokens, and {name} would have KV memory for {kv_token_capacity}; raise \
              kv_memory or memory_limit, or run `caldera drain` first",
@@ -224,14 +230,23 @@ impl<'a> Change<'a> {
         Vec::from_iter([self.leader].into_iter().chain(self.members.without(self.leader)))
     }
 
-    /// Returns the name and the capacity in tokens of the loaded node of `new` that will have the least KV memory.
-    async fn find_min_kv_capacity(&self, sessions: &mut [ConfigurationSession]) -> Result<(&str, usize)> {
+    /// Returns the name and the capacity in tokens of the loaded node of `new` that will have the least KV memory. The
+    /// capacity is `None` for a new node that has loaded with other limits, since only members prepare for a change.
+    async fn find_min_kv_capacity(&self, sessions: &mut [ConfigurationSession]) -> Result<(&str, Option<usize>)> {
         let member_states = try_join_all(sessions.iter_mut().map(ConfigurationSession::get_state)).await?;
         let kept_states = (self.list_member_ranks().into_iter().zip(member_states))
             .filter_map(|(rank, state)| Some((self.new.find_node(&(&self.old.nodes[rank]).into())?, state)));
         let new_states = get_new_node_states(self.credentials, &self.old, self.new).await;
-        let states = kept_states.chain(new_states.into_iter().filter(|(_, state)| state.is_loaded));
-        let capacities = states.map(|(rank, state)| (self.new.nodes[rank].name.as_str(), state.kv_token_capacity));
+        let get_limits = |config: &ClusterConfig, rank: NodeId| {
+            let settings = config.get_settings(config.find_node(&(&self.new.nodes[rank]).into())?);
+            Some((settings.kv_memory, settings.memory_limit))
+        };
+        let new_capacities = new_states.into_iter().filter(|(_, state)| state.is_loaded).map(|(rank, state)| {
+            let limits = ClusterConfig::parse(&state.running_text).ok().and_then(|running| get_limits(&running, rank));
+            (rank, (limits == get_limits(self.new, rank)).then_some(state.kv_token_capacity))
+        });
+        let capacities = kept_states.map(|(rank, state)| (rank, Some(state.kv_token_capacity))).chain(new_capacities);
+        let capacities = capacities.map(|(rank, capacity)| (self.new.nodes[rank].name.as_str(), capacity));
         capacities.min_by_key(|&(_, capacity)| capacity).context("no member of the group remains")
     }
 
