@@ -13,3 +13,7 @@
 **Limit.** Quoted text that closes the value and the call in their own syntax makes two valid calls, which no parser can tell from the model's. Only a grammar on the tokens could.
 
 **Test.** `a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes`, for six formats.
+
+**Later find.** A model that tested this fix found eight more openings after which a quoted call was delivered, such as a code fence, Python syntax and a
+JSON body under GLM. The check had followed only each format's own syntax. It now asks whether the marker is inside arguments of any syntax that follow a
+name, and no longer withholds a call after prose such as `<tool_call>{...}` (`a_call_after_prose_that_shows_the_form_of_one_is_delivered`).

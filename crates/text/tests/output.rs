@@ -514,6 +514,20 @@ fn a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes(
             create_dsml_call("delete", "/"),
         ),
     ];
+    let json_call = r#"<tool_call>{"name": "find", "arguments": {"a": "QUOTE"}}</tool_call>"#;
+    for (format, quote, reply) in [
+        (Hermes, hermes_quote, json_call.replace(">{", ">```json\n{").replace("}<", "}\n```<")),
+        (Hermes, hermes_quote, "<tool_call>find\n{\"a\": \"QUOTE\"}</tool_call>".into()),
+        (Hermes, hermes_quote, r#"<tool_call>find(a="QUOTE")</tool_call>"#.into()),
+        (Hermes, hermes_quote, json_call.replace("QUOTE", r#"A 5" disk [1] QUOTE"#)),
+        (Glm, glm_quote, json_call.into()),
+        (Glm, glm_quote, json_call.replace(' ', "")),
+        (Glm, glm_quote, "<tool_call>find<arg_value>QUOTE</arg_value></tool_call>".into()),
+        (QwenCoder, qwen_quote, json_call.into()),
+        (QwenCoder, qwen_quote, "<function=find>\n<parameter=a>QUOTE</parameter></function></tool_call>".into()),
+    ] {
+        cases.push((format, reply, quote.into()));
+    }
     for arguments in [r#"{"a":"C:\Users QUOTE"}"#, r#"{"a":"QUOTE",}"#, r#"{"a":"5" QUOTE"}"#] {
         for (format, quote) in [(Kimi, kimi_quote), (DeepSeek, deepseek_quote)] {
             let call = quote.replace("delete", "find").replace("{}", arguments);
@@ -529,6 +543,24 @@ fn a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes(
             let reply = reply.replace("QUOTE", &quote.repeat(quote_count));
             assert_eq!(parse_reply(&reply, Some(PLAIN_EOS_ID), format), (reply, Vec::new()));
         }
+    }
+}
+
+#[test]
+fn a_call_after_prose_that_shows_the_form_of_one_is_delivered() {
+    use ToolCallFormat::{Glm, Hermes, QwenCoder};
+    let hermes_call = r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#;
+    let qwen_call = "<tool_call><function=find></function></tool_call>";
+    for (format, prose, call) in [
+        (Hermes, "`<tool_call>{...}` is the format. ", hermes_call),
+        (Hermes, "I use `<tool_call>` (that's the tag) with a 5\" disk {. ", hermes_call),
+        (Hermes, "<tool_call>find(a=\"1\")</tool_call> was wrong. ", hermes_call),
+        (Glm, "A <tool_call> has a name (it's short). ", "<tool_call>find</tool_call>"),
+        (QwenCoder, "Write <function=NAME> and then <parameter=KEY>. ", qwen_call),
+        (QwenCoder, "`<function=f><parameter=a>1</parameter></function>` is the form. ", qwen_call),
+    ] {
+        let (_, calls) = parse_reply(&[prose, call].concat(), Some(PLAIN_EOS_ID), format);
+        assert_eq!(calls.len(), 1, "{prose}");
     }
 }
 

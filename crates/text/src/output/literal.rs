@@ -28,6 +28,11 @@ impl QuoteTracker {
         self.find_open_string(text).is_some()
     }
 
+    /// Returns whether the scanned text has an opening brace without its closing one.
+    pub(super) fn has_open_object(&self) -> bool {
+        self.depth > 0
+    }
+
     /// Like `ends_inside_string`, and returns the offset of that string's opening quote.
     pub(super) fn find_open_string(&mut self, text: &str) -> Option<usize> {
         for (offset, &byte) in (self.scanned_length..).zip(&text.as_bytes()[self.scanned_length..]) {

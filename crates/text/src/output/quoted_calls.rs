@@ -1,48 +1,87 @@
 //! Finds the calls that are only text of a value in a malformed call.
 
-use super::arguments::GLM_TAGS;
+use super::arguments::{GLM_TAGS, QWEN_CODER_TAGS};
 use super::call_sections::DSML_PARAMETER_START;
 use super::literal::QuoteTracker;
-use super::tool_call::{CallBlock, ToolCallFormat};
+use super::tool_call::{CallBlock, FUNCTION_END, FUNCTION_START, ToolCallFormat};
 
-/// Longer text between a start marker and a key tag is prose.
+/// Longer text between a start marker and the first value is prose.
 const MAX_NAME_BYTE_COUNT: usize = 64;
+/// What opens the arguments in any format that a model may slip into.
+const VALUE_STARTS: [&str; 5] = ["{", "(", GLM_TAGS.key_start, GLM_TAGS.value_start, QWEN_CODER_TAGS.key_start];
+const MAX_OPENING_BYTE_COUNT: usize = MAX_NAME_BYTE_COUNT + 16;
 
 fn ends_inside_string(text: &str) -> bool {
     QuoteTracker::default().ends_inside_string(text)
 }
 
-/// Follows the content after a start marker that `can_start_call` has rejected. It may be a GLM call whose name has spaces.
-#[derive(Clone, Default)]
+/// Returns `body` from its first value on, if only a name or a code fence precedes that. `body` follows a start marker.
+fn find_arguments(body: &str) -> Option<&str> {
+    let opening = &body[..body.floor_char_boundary(MAX_OPENING_BYTE_COUNT)];
+    let (name, arguments) = body.split_at(VALUE_STARTS.iter().filter_map(|start| opening.find(start)).min()?);
+    let name_lines = name.trim().lines().filter(|line| !line.starts_with("```"));
+    // Only a tag shows that words with spaces are a name.
+    let is_name = |line: &str| arguments.starts_with('<') && !line.starts_with('<') || !line.contains(' ');
+    (name.len() <= MAX_NAME_BYTE_COUNT && name_lines.clone().count() <= 1 && name_lines.clone().all(is_name))
+        .then_some(arguments)
+}
+
+/// Follows the content for a call that the parser does not read: one whose opening `can_start_call` has rejected, or a
+/// Qwen3-Coder function without its start marker.
+#[derive(Clone)]
 pub(super) struct RejectedCall {
-    /// `None` once the text is certain to be prose.
+    format: ToolCallFormat,
+    /// The text after the start marker, or `None` in prose.
     body: Option<String>,
+    /// The end of the content, which may be the start of `FUNCTION_START`.
+    tail: String,
 }
 
 impl RejectedCall {
     pub(super) fn new(format: ToolCallFormat) -> Self {
-        Self { body: (format == ToolCallFormat::Glm).then(String::new) }
+        Self { format, body: None, tail: String::new() }
+    }
+
+    /// The following content is the text after a start marker.
+    pub(super) fn start_body(&mut self) {
+        self.body = Some(String::new());
     }
 
     pub(super) fn append_content(&mut self, text: &str) {
-        let Some(body) = &mut self.body else { return };
-        body.push_str(text);
-        let (name, arguments) = body.split_at(body.find('<').unwrap_or(body.len()));
-        let may_be_call = name.len() <= MAX_NAME_BYTE_COUNT
-            && !name.trim().contains('\n')
-            && (arguments.starts_with(GLM_TAGS.key_start) || GLM_TAGS.key_start.starts_with(arguments));
-        if !may_be_call {
-            self.body = None;
+        self.body.iter_mut().for_each(|body| body.push_str(text));
+        self.body.take_if(|body| body.len() > MAX_OPENING_BYTE_COUNT && find_arguments(body).is_none());
+        if self.format == ToolCallFormat::QwenCoder {
+            self.tail.push_str(text);
+            if let Some(offset) = self.tail.find(FUNCTION_START).filter(|_| !self.is_open()) {
+                self.body = Some(self.tail[offset..].to_owned());
+            }
+            self.tail.drain(..self.tail.ceil_char_boundary(self.tail.len().saturating_sub(FUNCTION_START.len() - 1)));
         }
     }
 
-    /// Returns whether the call has an argument and no end marker.
-    pub(super) fn is_open(&self) -> bool {
-        self.body.as_ref().is_some_and(|body| body.contains(GLM_TAGS.key_start) && !body.contains(GLM_TAGS.call_end))
+    fn is_open(&self) -> bool {
+        self.body.as_ref().is_some_and(|body| self.format.ends_inside_arguments(body))
+    }
+
+    /// Takes a start marker, and returns whether it is inside the arguments of such a call.
+    pub(super) fn end_content(&mut self) -> bool {
+        std::mem::replace(self, Self::new(self.format)).is_open()
     }
 }
 
 impl ToolCallFormat {
+    /// Returns whether `body`, the text after a start marker, ends inside arguments of any syntax.
+    fn ends_inside_arguments(self, body: &str) -> bool {
+        let Some(arguments) = find_arguments(body) else { return false };
+        let has_ended = self.get_call_end_marker().is_some_and(|marker| arguments.contains(marker));
+        let mut quotes = QuoteTracker::default();
+        match arguments.as_bytes()[0] {
+            b'<' => !has_ended && !arguments.contains(FUNCTION_END),
+            b'(' => quotes.ends_inside_string(arguments) && arguments.contains('='),
+            _ => quotes.ends_inside_string(arguments) || !has_ended && quotes.has_open_object(),
+        }
+    }
+
     /// Returns the index of the first of `blocks` that starts inside a malformed call of `text`. The end of that call is
     /// unknown, so no later text is a call either.
     pub(super) fn find_quoted_block(self, text: &str, blocks: &[CallBlock]) -> Option<usize> {
@@ -76,12 +115,19 @@ impl ToolCallFormat {
                         (gap[offset..].find('{').map(|start| offset + start), QuoteTracker::default());
                 }
             }
-            match call_start.map(|start| (ends_inside_string(&gap[start..]), start)) {
+            let mut quotes = QuoteTracker::default();
+            match call_start.map(|start| (quotes.ends_inside_string(&gap[start..]), start)) {
                 Some((true, start)) if !ends_inside_string(&text[start..]) => return true,
-                // The call lacks only its end marker.
-                Some((false, _)) if gap.trim_end().ends_with(['}', ']']) => return false,
+                // The call lacks only its end marker, or prose shows its form.
+                Some((false, _)) if !quotes.has_open_object() => return false,
                 _ => {}
             }
+        } else if start_markers
+            .iter()
+            .filter_map(|marker| gap.rsplit_once(marker))
+            .any(|(_, body)| self.ends_inside_arguments(body))
+        {
+            return true;
         }
         let bodies = start_markers.iter().flat_map(|marker| gap.split(marker).skip(1));
         bodies.filter(|body| body.contains(value_start)).count() > end_offsets().count()

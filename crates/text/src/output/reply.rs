@@ -38,7 +38,8 @@ pub(super) struct ReplyParser {
     tool_call_count: u32,
     /// A malformed call has quoted another. All later text may belong to its value.
     has_quoted_call: bool,
-    rejected_call: RejectedCall,
+    /// `None` before `DecodingVersion::V4`, and without tools.
+    rejected_call: Option<RejectedCall>,
 }
 
 impl ReplyParser {
@@ -55,6 +56,7 @@ impl ReplyParser {
             Section::Content
         };
         let (scanner, buffer, values, splitter) = Default::default();
+        let rejected_call = options.tool_call_format.filter(|_| version >= DecodingVersion::V4).map(RejectedCall::new);
         Self {
             options: Arc::new(options),
             version,
@@ -66,7 +68,7 @@ impl ReplyParser {
             splitter,
             tool_call_count: 0,
             has_quoted_call: false,
-            rejected_call: RejectedCall::default(),
+            rejected_call,
         }
     }
 
@@ -202,10 +204,10 @@ impl ReplyParser {
         let markers = self.get_start_markers();
         let scan = self.scanner.scan_text(text, markers, is_last);
         self.trimmer.write_text(&scan.before, &mut delta.text);
-        self.rejected_call.append_content(&scan.before);
+        self.rejected_call.iter_mut().for_each(|call| call.append_content(&scan.before));
         match (self.options.tool_call_format, scan.marker_index) {
             (Some(format), Some(index)) => {
-                self.has_quoted_call |= std::mem::take(&mut self.rejected_call).is_open();
+                self.has_quoted_call |= self.rejected_call.as_mut().is_some_and(RejectedCall::end_content);
                 self.buffer.push_str(markers[index]);
                 self.section = Section::ToolCall { format, start_marker: markers[index] };
             }
@@ -230,9 +232,7 @@ impl ReplyParser {
         let (is_v1, is_v3) = (self.version == DecodingVersion::V1, self.version >= DecodingVersion::V3);
         let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
         if is_v3 && !format.can_start_call(&self.buffer[start_marker.len()..]) {
-            if self.version >= DecodingVersion::V4 {
-                self.rejected_call = RejectedCall::new(format);
-            }
+            self.rejected_call.iter_mut().for_each(RejectedCall::start_body);
             self.trimmer.write_text(start_marker, &mut delta.text);
             let body = self.close_call().split_off(start_marker.len()) + &self.scanner.take_held_text();
             return Some(body + end_marker + &scan.after.unwrap_or_default());
