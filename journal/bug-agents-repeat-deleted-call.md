@@ -20,3 +20,6 @@
 **Cost.** After a tool call, Claude Code names the wrong cause. Both forms depend on behaviour that the clients do not document.
 
 **Tests.** The last two tests of `crates/server/tests/http/final_errors.rs`. The project's tests do not install either client; the finder's script does.
+
+**Later find.** A model that tested this fix showed that any `user_id` with a `device_id` counted as Claude Code, so an SDK program took a cancelled
+stream for a message. The server now requires that client's `account_uuid` and `session_id` too.

@@ -122,6 +122,13 @@ pub fn remove_session_id(user_id: &str) -> Option<Value> {
     Some(members.into())
 }
 
+/// Like `remove_session_id`, but an object needs all of that client's members, since programs name devices and sessions too.
+pub fn is_claude_code_user_id(user_id: &str) -> bool {
+    let has_members =
+        |members: Map<String, Value>| ["account_uuid", "session_id"].iter().all(|&name| members.contains_key(name));
+    remove_session_id(user_id).is_some() && serde_json::from_str(user_id).ok().is_none_or(has_members)
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;

@@ -1,6 +1,6 @@
 //! The parameters that a retry needs to join a saved call, even if this version refuses the rest of its body.
 
-use super::cache::remove_session_id;
+use super::cache::is_claude_code_user_id;
 use super::fields::Fields;
 use super::openai::{parse_choices_per_prompt, parse_prompts};
 use super::{CompletionRequest, Endpoint};
@@ -47,7 +47,7 @@ impl Delivery {
 pub fn is_agent_call(endpoint: Endpoint, body: &Fields) -> bool {
     let get_user_id = || body.get_object("metadata").ok()??.get_string("user_id").ok()?;
     match endpoint {
-        Endpoint::Messages => get_user_id().is_some_and(|id| remove_session_id(&id).is_some()),
+        Endpoint::Messages => get_user_id().is_some_and(|id| is_claude_code_user_id(&id)),
         Endpoint::Responses | Endpoint::Compaction => matches!(body.get_raw("client_metadata"), Ok(Some(_))),
         Endpoint::Completions | Endpoint::ChatCompletions => false,
     }

@@ -88,8 +88,11 @@ async fn read_deleted_stream(path: &str, is_agent: bool, pieces: &[&'static str]
     let mut body = create_body(path, true);
     body["tools"] = if path == "/v1/messages" { json!([{"name": "f", "input_schema": {}}]) } else { json!([]) };
     if is_agent {
-        body["metadata"] = json!({"user_id": json!({"device_id": "1", "session_id": "2"}).to_string()});
+        body["metadata"] =
+            json!({"user_id": json!({"device_id": "1", "account_uuid": "", "session_id": "2"}).to_string()});
         body["client_metadata"] = json!({"originator": "codex_exec"});
+    } else {
+        body["metadata"] = json!({"user_id": json!({"device_id": "1", "session_id": "2"}).to_string()});
     }
     let mut stream = EventStream::open(server.post_exactly(path, body)).await;
     let mut events = stream.read_events(1).await;
@@ -106,6 +109,7 @@ async fn deleted_stream_of_claude_code_ends_with_events_after_which_it_sends_no_
     let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
     for (is_agent, pieces, expected_types) in [
         (false, &["a"][..], ["content_block_start", "content_block_delta", "error"]),
+        (false, &[call], ["content_block_delta", "content_block_stop", "error"]),
         (true, &[], ["content_block_start", "content_block_stop", "error"]),
         (true, &["a"], ["content_block_delta", "content_block_stop", "error"]),
         (true, &[call], ["content_block_stop", "message_delta", "message_stop"]),
@@ -113,7 +117,7 @@ async fn deleted_stream_of_claude_code_ends_with_events_after_which_it_sends_no_
     ] {
         let events = read_deleted_stream("/v1/messages", is_agent, pieces, expected_types.len()).await;
         assert_eq!(Vec::from_iter(events.iter().map(|event| &event["type"])), expected_types, "{pieces:?}");
-        match pieces.contains(&call) {
+        match is_agent && pieces.contains(&call) {
             true => assert_eq!(events[1]["delta"]["stop_reason"], "refusal"),
             false => assert_eq!(events[2]["error"]["code"], "request_deleted"),
         }
