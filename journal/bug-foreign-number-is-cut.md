@@ -13,13 +13,17 @@
 | After a number and a comma or a space | A digit |
 | Where a number or a duration may start | A sign on the other side of a quote |
 
-A masked comma is common, since models often want another property. It is therefore a tentative token: the model's next choice shows
+A masked comma is common, since models often want another property. It is therefore a tentative token, like a masked space: the model's next choice shows
 whether a digit follows, and otherwise the substitute is released as before.
 
 **Rejected.** Failing at every masked letter after a digit needs no list. But `15kg` keeps its value without the unit, and a random model
 would fail nearly every reply with a number. A unit or any other word is still dropped, and `[1,500]` is two valid items.
 
-**Tests.** `a_number_in_a_notation_that_json_lacks_fails_the_reply`, `a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit`,
+**Wrong guesses.** A model that tested this fix showed that it failed `[1,2,3,4]` under `maxItems: 3`, so a comma in an array is now never a
+group separator. The first version also missed the space that XML formats mask, `−500` and `1½`. The lists remain finite, and do not see a character
+that is split into several tokens.
+
+**Tests.** `a_masked_space_before_a_digit_fails_the_reply`, `a_number_in_a_notation_that_json_lacks_fails_the_reply`, `a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit_outside_an_array`,
 `a_sign_before_the_quote_of_a_duration_fails_the_reply` and `a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value`.
 
 **Cost.** One more step for each masked comma after a number. Requests that 0.7.0 saved keep their substitutes.

@@ -365,11 +365,12 @@ fn cancellation_after_a_crash_finishes_although_tentative_tokens_exceed_the_kv_c
     assert_eq!(cancel_near_kv_capacity(schema, 2, &biases, "failed"), (1, json!("constraint_failed")));
 }
 
-/// In `[[1],[1],...`, each `]` replaces a tentative comma, also the last token for which the KV has room.
+/// In `[{"aaa":1},...`, each `}` replaces a tentative comma, also the last token for which the KV has room.
 #[test]
 fn cancellation_after_a_crash_keeps_the_substitutes_of_tentative_tokens_up_to_the_kv_capacity() {
-    let schema = json!({"type": "array", "items": {"type": "array", "items": {"type": "integer"}, "maxItems": 1}});
-    let biases = [(",", 100), ("[", 75), ("1", 50), ("]", 25)];
+    let item = json!({"type": "object", "properties": {"aaa": {"type": "integer"}}, "required": ["aaa"], "additionalProperties": false});
+    let schema = json!({"type": "array", "items": item});
+    let biases = [(",", 100), ("[", 50), ("{", 50), ("\"", 50), ("a", 50), (":", 50), ("1", 50), ("}", 25)];
     assert_eq!(
         cancel_near_kv_capacity(schema, 0, &biases, "cancelled"),
         (FREE_TOKEN_COUNT, json!("request_cancelled"))

@@ -12,6 +12,8 @@ use crate::vocabulary::MaskFactory;
 pub enum OpenValue {
     /// It has at least one digit.
     Number,
+    /// Like `Number`, for an item of an array, where a comma before a digit starts the next item.
+    Item,
     /// A number and one of `GROUP_SEPARATORS`.
     SeparatedNumber,
     Duration,
@@ -19,11 +21,16 @@ pub enum OpenValue {
 
 /// They end a number in JSON, but not in `1,500` or `1 1/2`.
 pub const GROUP_SEPARATORS: [u8; 2] = *b", ";
-/// As in `2/3`, `0x1F`, `12:30`, `2^10` and `1_000`.
-const OPERATORS: [&str; 12] = ["/", "x", "X", ":", "^", "*", "**", "_", "'", "×", "⁄", "’"];
-const MULTIPLIERS: [&str; 9] = ["k", "K", "M", "B", "bn", "thousand", "million", "billion", "trillion"];
+/// As in `2/3`, `0x1F`, `12:30`, `2^10`, `1_000` and `1½`. The last three are spaces that separate groups of digits.
+const OPERATORS: [&str; 21] = [
+    "/", "x", "X", "b", ":", "^", "*", "**", "_", "'", "×", "⁄", "’", "¼", "½", "¾", "²", "³", "\u{a0}", "\u{2009}",
+    "\u{202f}",
+];
+const MULTIPLIERS: [&str; 8] = ["k", "m", "b", "bn", "thousand", "million", "billion", "trillion"];
+/// The first is that of JSON.
+const MINUS_SIGNS: [&str; 3] = ["-", "−", "–"];
 
-/// Returns whether `token` continues a number in a notation that JSON lacks.
+/// Returns whether `token` continues a number in a notation that JSON lacks. A small `m` is a unit.
 pub fn continues_foreign_number(token: &[u8]) -> bool {
     let word = token.strip_prefix(b" ").unwrap_or(token);
     let starts_operand = |operator: &&str| {
@@ -31,38 +38,40 @@ pub fn continues_foreign_number(token: &[u8]) -> bool {
     };
     matches!(token, [separator, b'0'..=b'9', ..] if GROUP_SEPARATORS.contains(separator))
         || OPERATORS.iter().any(starts_operand)
-        || MULTIPLIERS.iter().any(|multiplier| word == multiplier.as_bytes())
+        || word != b"m" && MULTIPLIERS.iter().any(|multiplier| word.eq_ignore_ascii_case(multiplier.as_bytes()))
 }
 
 /// Returns the bytes before the minus sign, if `token` can be the start of a negative number or duration.
 pub fn find_negation_prefix(token: &[u8]) -> Option<&[u8]> {
-    let offset = token.iter().rposition(|&byte| byte == b'-')?;
-    let (prefix, magnitude) = (&token[..offset], &token[offset + 1..]);
+    let text = str::from_utf8(token).ok()?;
+    let (prefix, magnitude) = MINUS_SIGNS.iter().find_map(|sign| text.rsplit_once(sign))?;
+    let (prefix, magnitude) = (prefix.as_bytes(), magnitude.as_bytes());
     let has_magnitude = magnitude.iter().all(u8::is_ascii_digit)
         || magnitude.strip_prefix(b"P").is_some_and(|units| units.iter().all(is_duration_byte));
     let is_punctuation = prefix.iter().all(|byte| byte.is_ascii_whitespace() || b":,[".contains(byte) || *byte == b'"');
     (has_magnitude && (is_punctuation || prefix.ends_with(b"\""))).then_some(prefix)
 }
 
-/// Returns the masked tokens that start a negative duration, or a negative number in quotes. A substitute would drop the sign.
+/// Returns the masked tokens that start a negative duration, or a negative number in quotes or with a typographic sign. A substitute would drop the sign.
 pub fn list_negations(factory: &MaskFactory, recognizer: &mut ValueRecognizer, allowed: &SimpleVob) -> Vec<u32> {
-    let mut starts_value = |prefix: &[u8]| {
+    let mut starts_value = |token: &[u8], prefix: &[u8]| {
         allows_duration_after(recognizer, prefix)
+            || token[prefix.len()] != b'-' && recognizer.allows_number_after(prefix)
             || match prefix.strip_suffix(b"\"") {
                 Some(unquoted_prefix) => recognizer.allows_number_after(unquoted_prefix),
                 None => allows_duration_after(recognizer, &[prefix, b"\""].concat()),
             }
     };
     let is_negation = |&token_id: &u32| {
-        let prefix = find_negation_prefix(factory.get_trie().token(token_id));
-        !allowed.is_allowed(token_id) && prefix.is_some_and(&mut starts_value)
+        let token = factory.get_trie().token(token_id);
+        !allowed.is_allowed(token_id) && find_negation_prefix(token).is_some_and(|prefix| starts_value(token, prefix))
     };
     factory.negation_token_ids.iter().copied().filter(is_negation).collect()
 }
 
-/// Returns the mask after a masked comma that follows a number. A digit fails the request. Any other token shows that the
-/// comma was no group separator, so its substitute is released.
-pub fn create_masked_comma_mask(factory: &MaskFactory) -> Option<TokenMask> {
+/// Returns the mask after a masked one of `GROUP_SEPARATORS` that follows a number. A digit fails the request. Any other token
+/// shows that the number has ended, so its substitute is released.
+pub fn create_masked_separator_mask(factory: &MaskFactory) -> Option<TokenMask> {
     let digits = factory.convert_to_model_tokens(factory.digit_tokens.clone())?;
     Some(TokenMask {
         allowed: TokenSet::default(),
@@ -94,9 +103,12 @@ pub fn protect_value(
     let mut substitutes = substitutes.filter(has_model_token).unwrap_or_else(|| allowed.clone());
     let mut invalid = invalid.unwrap_or_else(|| factory.get_trie().alloc_token_set());
     match value {
-        Some(OpenValue::Number) => {
+        Some(OpenValue::Number | OpenValue::Item) => {
             substitutes.sub(&factory.number_continuation_tokens);
             invalid.or(&factory.foreign_number_tokens);
+            if value == Some(OpenValue::Item) {
+                invalid.sub(&factory.comma_tokens);
+            }
         }
         Some(OpenValue::SeparatedNumber) => invalid.or(&factory.digit_tokens),
         Some(OpenValue::Duration) => {

@@ -18,7 +18,7 @@ use crate::call_ends::CallEndTokens;
 use crate::durations::is_duration_open;
 use crate::numbers::{NumberRules, OpenNumber};
 use crate::open_values::{
-    GROUP_SEPARATORS, OpenValue, create_masked_comma_mask, list_invalid_tokens, list_negations, protect_value,
+    GROUP_SEPARATORS, OpenValue, create_masked_separator_mask, list_invalid_tokens, list_negations, protect_value,
 };
 use crate::recognizer::{SpellingLevel, ValueRecognizer};
 use crate::saved_schemas::restore_parsed_numbers;
@@ -121,8 +121,8 @@ struct Position {
     is_in_duration: bool,
     /// Only with that option: the last token is one of `GROUP_SEPARATORS`, and follows a valid number.
     is_after_separator: bool,
-    /// That separator is a tentative comma, which the parser has not read.
-    is_after_masked_comma: bool,
+    /// That separator is masked and tentative, so the parser has not read it.
+    is_after_masked_separator: bool,
 }
 
 struct ParserState {
@@ -194,7 +194,7 @@ impl ParserState {
             // A draft may be an ID with which the model pads its vocabulary.
             if item_count > self.max_item_count
                 || token_id >= factory.token_count
-                || self.get_position().is_after_masked_comma
+                || self.get_position().is_after_masked_separator
             {
                 return Ok(false);
             }
@@ -206,8 +206,9 @@ impl ParserState {
                 && matches!(token, [byte] if GROUP_SEPARATORS.contains(byte))
                 && self.ends_with_valid_number();
             let translation = self.translate_token(factory, token_id);
-            let is_after_masked_comma = is_after_separator && token == b"," && translation.is_none();
-            let Some((parser_token_ids, number)) = translation.or(is_after_masked_comma.then(Default::default)) else {
+            let is_after_masked_separator = is_after_separator && translation.is_none();
+            let Some((parser_token_ids, number)) = translation.or(is_after_masked_separator.then(Default::default))
+            else {
                 return self.check_limits().map(|()| false);
             };
             for parser_token_id in parser_token_ids {
@@ -222,7 +223,7 @@ impl ParserState {
                 number,
                 is_in_duration,
                 is_after_separator,
-                is_after_masked_comma,
+                is_after_masked_separator,
             });
             self.consumed_token_ids.push(token_id);
         }
@@ -312,9 +313,9 @@ impl ParserState {
 
     fn compute_mask(&mut self, factory: &MaskFactory, options: &MaskOptions) -> Result<TokenMask> {
         let convert_tokens = |tokens| factory.convert_to_model_tokens(tokens).context("no token is allowed");
-        if self.get_position().is_after_masked_comma {
+        if self.get_position().is_after_masked_separator {
             self.check_limits()?;
-            return create_masked_comma_mask(factory).context("the model has no digit");
+            return create_masked_separator_mask(factory).context("the model has no digit");
         }
         let (mut parser_mask, number) = (self.compute_parser_mask(factory)?, self.get_position().number.clone());
         let Some(rules) = &self.number_rules else { return Ok(convert_tokens(parser_mask)?.into()) };
@@ -376,14 +377,18 @@ impl ParserState {
             });
             token_ids.into_iter().for_each(|token_id| tentative.allow_token(token_id));
         }
-        let comma_id = factory.byte_token_ids[usize::from(b',')];
-        if options.preserves_values && self.ends_with_valid_number() && !allowed.is_allowed(comma_id) {
-            tentative.allow_token(comma_id);
+        let get_token_id = |byte: u8| factory.byte_token_ids[usize::from(byte)];
+        let is_in_array = allowed.is_allowed(get_token_id(b']'));
+        if options.preserves_values && self.ends_with_valid_number() {
+            let separator_ids =
+                GROUP_SEPARATORS.into_iter().filter(|&byte| byte != b',' || !is_in_array).map(get_token_id);
+            separator_ids.filter(|&id| !allowed.is_allowed(id)).for_each(|id| tentative.allow_token(id));
         }
         let tentative = factory.convert_to_model_tokens(tentative);
         if options.preserves_values {
             let &Position { is_in_duration, is_after_separator, .. } = self.get_position();
             let value = match &number {
+                Some(_) if is_in_array => Some(OpenValue::Item),
                 Some(number) => number.has_digit().then_some(OpenValue::Number),
                 None if is_after_separator => Some(OpenValue::SeparatedNumber),
                 None => is_in_duration.then_some(OpenValue::Duration),

@@ -26,6 +26,8 @@ pub struct MaskFactory {
     pub point_tokens: SimpleVob,
     /// The tokens that start with any byte of a number.
     pub number_continuation_tokens: SimpleVob,
+    /// The tokens that start with a comma.
+    pub comma_tokens: SimpleVob,
     /// The tokens that start with a digit.
     pub digit_tokens: SimpleVob,
     /// The tokens for which `continues_foreign_number` holds.
@@ -76,6 +78,7 @@ impl MaskFactory {
         let closing_brace_token_ids = select_tokens(|word| word.contains(&b'}')).to_list();
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
+        let comma_tokens = select_tokens(|word| word.starts_with(b","));
         let digit_tokens = select_tokens(|word| word.first().is_some_and(u8::is_ascii_digit));
         let foreign_number_tokens = select_tokens(continues_foreign_number);
         let duration_continuation_tokens = select_tokens(may_continue_duration);
@@ -104,6 +107,7 @@ impl MaskFactory {
             checked_trie,
             point_tokens,
             number_continuation_tokens,
+            comma_tokens,
             digit_tokens,
             foreign_number_tokens,
             duration_continuation_tokens,

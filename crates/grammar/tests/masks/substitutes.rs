@@ -253,18 +253,30 @@ fn a_number_in_a_notation_that_json_lacks_fails_the_reply() {
 }
 
 #[test]
-fn a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit() {
-    let integer = json!({"type": "integer"});
-    let array = json!({"type": "array", "items": integer, "maxItems": 1});
-    let object = json!({"type": "object", "properties": {"a": integer, "b": integer}, "required": ["a", "b"]});
-    for (schema, text) in [(&array, "[1,500]"), (&object, r#"{"a":1,500,"b":2}"#)] {
-        assert_eq!(try_generate_item(schema, text, DecodingVersion::default()), Err(MaskError::Failed), "{text}");
+fn a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit_outside_an_array() {
+    let (fixture, integer) = (Fixture::new(), json!({"type": "integer"}));
+    let array = json!({"type": "array", "items": integer, "maxItems": 2});
+    let single = json!({"type": "object", "properties": {"a": integer}, "additionalProperties": false});
+    let pair = json!({"type": "object", "properties": {"a": integer, "b": integer}, "required": ["a", "b"]});
+    for (schema, text, is_expected_to_fail) in [
+        (&single, r#"{"a":1,500}"#, true),
+        (&pair, r#"{"a":1,500,"b":2}"#, true),
+        (&single, r#"{"a":1,"b":2}"#, false),
+        (&array, "[1,500]", false),
+        (&array, "[1,2,3]", false),
+    ] {
+        let constraint = fixture.compiler.start_constraint(&fixture.define_content(schema).unwrap());
+        let result = fixture.generate_until_substitute(&constraint, &encode_bytes(text));
+        assert_eq!(result.is_err(), is_expected_to_fail, "{text}");
     }
+}
+
+#[test]
+fn a_masked_space_before_a_digit_fails_the_reply() {
     let fixture = Fixture::new();
-    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&array).unwrap());
-    let token_ids = fixture.generate_until_substitute(&constraint, &encode_bytes("[1, 500]")).unwrap();
-    assert!(token_ids.len() == 3 && token_ids[2] != u32::from(b','), "{token_ids:?}");
-    assert_eq!(generate_item(&integer, "1,500"), "1,500");
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"type": "integer"})).unwrap());
+    let results = ["1 500", "1 kg"].map(|text| fixture.generate_until_substitute(&constraint, &encode_bytes(text)));
+    assert_eq!(results, [Err(MaskError::Failed), Ok(vec![u32::from(b'1'), caldera_text::PLAIN_EOS_ID])]);
 }
 
 #[test]
@@ -276,7 +288,10 @@ fn a_sign_before_the_quote_of_a_duration_fails_the_reply() {
 
 #[test]
 fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
-    let fixture = Fixture::with_pieces(&[" \"-", " -", ",500", " million", " kg", "//"], &[]);
+    let fixture = Fixture::with_pieces(
+        &[" \"-", " -", ",500", " million", " kg", "//", "−", "½", "\u{202f}", " Million", "m"],
+        &[],
+    );
     let duration = json!({"type": "string", "format": "duration"});
     for (schema, text, piece_index, is_expected_to_fail) in [
         (json!({"type": "integer"}), r#"{"a":"#, 0, true),
@@ -287,6 +302,12 @@ fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
         (json!({"type": "number"}), r#"{"a":4.5"#, 3, true),
         (json!({"type": "number"}), r#"{"a":4.5"#, 4, false),
         (json!({"type": "number"}), r#"{"a":4.5"#, 5, false),
+        (json!({"type": "number"}), r#"{"a":"#, 6, true),
+        (json!({"type": "number"}), r#"{"a":1"#, 7, true),
+        (json!({"type": "number"}), r#"{"a":1"#, 8, true),
+        (json!({"type": "number"}), r#"{"a":1"#, 9, true),
+        (json!({"type": "number"}), r#"{"a":1"#, 10, false),
+        (json!({"type": "array", "items": {"type": "integer"}, "maxItems": 1}), r#"{"a":[1"#, 2, false),
     ] {
         let definition = fixture.define_content(&json!({"type": "object", "properties": {"a": schema}})).unwrap();
         let intended = [encode_bytes(text), vec![PLAIN_FIRST_PIECE_ID + piece_index]].concat();
