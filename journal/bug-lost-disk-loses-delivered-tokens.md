@@ -7,11 +7,13 @@ token, only the same model could generate it again.
 
 **Fix.** Three members log each step, and it leaves when two have synced it. One stalled disk still delays no token.
 
-**No fix for smaller groups.** With two members, a token that does not wait for a stalled disk is only on the other one. So
-either a stall stops every stream, or that disk's loss and a model change lose the token. The second needs two rare events, and
-the error reports it with `may_have_lost_tokens`. The same argument holds for two lost disks and two stalled ones of three.
+**Open for two members,** which includes three with one absent. A token that does not wait for a stalled disk is only on the
+other one, so that disk's loss and a model change lose it. The error reports that with `may_have_lost_tokens`. Waiting for both logs
+would end the loss, and was not tried. One stalled disk would then stop streams at once, instead of at most 256 tokens later.
+The same choice applies to two lost disks of three. One member has no second disk.
 
-**Test.** `lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes`.
+**Test.** `lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes`. The open case is
+`known_issue_lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes`.
 
 **Cost.** A third node syncs each step. A token waits for the second sync instead of the first, so always for a round trip on
 the control network. Generation does not wait. Two stalled disks among three delay streams, instead of two among two.

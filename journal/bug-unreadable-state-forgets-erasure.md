@@ -15,8 +15,10 @@ state still shows `"skips_salvage":false`. Each state follows a salvage, so the 
 
 **Rejected.** Erasing each file whose state is unreadable. It may hold the only copy of a request, and no deletion may have occurred.
 
-**No fix.** If the `.partial` of such a file of 0.6.0 is removed or emptied, the directory equals one in which 0.6.0 crashed
-before its first save of the state. That file must be imported, since it may be the only copy of every request.
+**Open.** If the `.partial` of such a file of 0.6.0 is removed or emptied, the file is imported. That is right if 0.6.0 crashed
+before its first save of the state, since the file may be the only copy of every request. By reading, the two cases differ: after
+a bypass, the file's copied frames are overwritten, and the store has a later epoch. A check of that was not tried. The test is
+`known_issue_bypassed_file_of_version_0_6_0_is_not_imported_after_the_removal_of_its_state`.
 
 **Tests.** `due_erasure_survives_a_restart_with_an_unreadable_state`, `state_that_stays_unreadable_is_overwritten_with_the_age`
 and `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it`.

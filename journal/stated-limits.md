@@ -5,7 +5,8 @@ the fixes or proofs compared each with the code, the tests and the journal at 21
 the experiments that this file names. A limit with a fixed part and a remainder has two rows.
 
 **Impossible** means that the linked argument was checked and holds. **Open** means that no fix was attempted, and that no proof
-excludes one. **Proof fails** means that the journal claims more than its argument shows, so that limit is open too.
+excludes one. **Proof fails** means that the journal claimed more than its argument showed, so that limit is open too.
+Those entries have since been corrected.
 
 ## Lost data
 
@@ -46,7 +47,7 @@ excludes one. **Proof fails** means that the journal claims more than its argume
 | A local time gets an offset | No defect | RFC 3339 requires one for `date-time` and `time` |
 | A property or a call's key appears twice, and one value wins | Fixed | `a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_the_request` and `call_with_a_repeated_key_is_never_delivered` |
 | An unquoted argument with an end tag and a new key is split | Impossible | [Two arguments have the same text](bug-changed-tool-arguments.md) |
-| The form feed that forces a terminator keeps a model from finishing its call | Attempted | [One other substitute](structured-output-rule.md#the-end-of-an-unquoted-string) was measured and was worse. [A later entry](bug-valid-reply-fails.md) says that two were, but forbidding the format's tags was only argued |
+| The form feed that forces a terminator keeps a model from finishing its call | Attempted | [One other substitute](structured-output-rule.md#the-end-of-an-unquoted-string) was measured and was worse. Forbidding the format's tags was only argued |
 | Call markup arrives as content under `tool_choice: "none"` | Attempted | [A wider mask and three instructions](bug-tool-choice-none-returns-markup.md) failed on a real model |
 | A stop string cuts JSON content, which is not validated | No defect | The client asked for that end, and a cut object, array or string does not parse |
 | `repeat_last_n`, `nvext`, and reasoning switches of a completion are ignored | Fixed | `known_parameter_without_an_effect_on_its_endpoint_is_refused` |
