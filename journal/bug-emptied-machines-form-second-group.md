@@ -24,7 +24,9 @@ fix exists. It assumed that a machine keeps nothing but its data directory.
 
 **Limit.** New machines for all nodes, with unchanged bundles, are indistinguishable from a first start. So is a reinstalled
 first machine with a bundle from before the others were added. Machines that were replaced one at a time without `apply`
-are not counted together.
+are not counted together. In the simulation, the predecessors of three of four machines served by themselves if two were replaced
+first and then the third: `known_issue_machines_that_are_replaced_in_two_steps_do_not_serve_beside_their_predecessors`. With a
+reduced group between single replacements, they served only after `caldera failover`.
 
 **Tests.** `emptied_first_machine_rejoins_the_machines_that_were_added`,
 `retired_machine_stays_fenced_without_its_data_directory_and_without_peers`,

@@ -511,3 +511,34 @@ fn node_names_both_remedies_after_a_rotation_from_an_outdated_backup_of_version_
     site.wait_until_serving();
     assert_eq!(get_status_code(&site, 0, "/v1/requests", &key), 200);
 }
+
+/// See journal/upgrade-completion.md.
+#[test]
+#[should_panic(expected = "the legacy store is accepted")]
+fn known_issue_legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file() {
+    let parent_directory = tempfile::tempdir().unwrap();
+    let directory = parent_directory.path().join("data");
+    copy_fixture("0.5.0/replies", &directory);
+    let _ = std::fs::remove_file(directory.join("requests.epoch"));
+    let file = std::fs::File::options().write(true).open(directory.join("requests.sqlite3")).unwrap();
+    file.write_all_at(&[0; 100], 0).unwrap();
+    assert!(is_unmerged_legacy_store(&directory));
+    std::fs::write(directory.join("requests.epoch"), include_bytes!("fixtures/0.6.0/replies/requests.epoch")).unwrap();
+    assert!(is_unmerged_legacy_store(&directory), "the legacy store is accepted");
+}
+
+/// See journal/bug-foreign-legacy-directory.md.
+#[test]
+#[should_panic(expected = "the foreign directory has joined")]
+fn known_issue_legacy_directory_with_api_keys_is_refused_beside_a_store_without_keys() {
+    let mut site = Site::install(2, "mesh", "");
+    (0..2).for_each(|index| _ = install_legacy_directory(&site, index));
+    std::fs::remove_file(KeyFile::new(&site.get_path("data/ws0")).get_path()).unwrap();
+    (0..2).for_each(|index| site.start_node(index));
+    let is_refused = || {
+        let status = site.run_on_machine(0, "status --name ws0").stdout;
+        String::from_utf8(status).unwrap().contains("store import")
+    };
+    wait_until(TIMEOUT, "ws1 serves or is refused", || site.is_healthy(1) || is_refused());
+    assert!(is_refused(), "the foreign directory has joined");
+}

@@ -269,3 +269,24 @@ fn revocation_in_a_stopped_group_cancels_requests_although_another_machine_creat
         response.json::<Value>().unwrap()["status"] == "cancelled"
     });
 }
+
+/// See journal/confirmed-keys.md.
+#[test]
+#[should_panic(expected = "the revoked key has read the cause")]
+fn known_issue_health_of_an_isolated_node_names_no_cause_to_a_revoked_monitoring_key() {
+    let mut site = start_site(3, "mesh", 1);
+    let key = create_key(&site, 1, "prometheus --monitoring --name ws1");
+    site.stop_node(0, Signal::KILL);
+    wait_until(TIMEOUT, "the revocation is confirmed", || {
+        site.run_on_machine(1, "keys revoke prometheus --name ws1").status.success()
+    });
+    (1..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    site.start_node(0);
+    wait_for_status_code(&site, 0, "/health", &key, 503);
+    wait_until(TIMEOUT, "the status names the absent node", || {
+        String::from_utf8(site.run_on_machine(0, "status --name ws0").stdout).unwrap().contains("ws1")
+    });
+    let read_health =
+        |key: &str| site.http.get(site.get_url(0, "/health")).bearer_auth(key).send().unwrap().text().unwrap();
+    assert_eq!(read_health(&key), read_health("unknown"), "the revoked key has read the cause");
+}

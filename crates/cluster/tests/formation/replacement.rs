@@ -61,3 +61,37 @@ fn group_of_three_survives_the_loss_of_one_node_and_of_two_disks() {
 fn two_new_machines_do_not_serve_beside_their_predecessors() {
     assert_eq!(list_serving_nodes_by_side(true), [vec![1, 2], vec![]]);
 }
+
+/// Replaces nodes 1 to 3 of four with new machines in `batches`, and then starts their predecessors, which reach only each
+/// other. Returns how many of the two sides serve.
+fn count_groups_after_replacements(batches: &[&[usize]]) -> usize {
+    let mut history = History::start(4, 1, CaughtUpRule::AtSync);
+    let mut predecessors = Vec::new();
+    for ranks in batches {
+        history.repair_cuts(false);
+        for &rank in *ranks {
+            predecessors.push((rank, history.world.processes[rank].clone()));
+            history.world.apply_event(Event::Restart { rank, has_empty_disk: true, identity: IDENTITY });
+            history
+                .world
+                .run_handler(rank, |formation, now_ns| formation.handle_machine_history(NodeSet::EMPTY, true, now_ns));
+        }
+    }
+    let mut predecessor_side = history.repair_cuts(false).clone();
+    predecessor_side.isolate_node(0);
+    for (rank, process) in predecessors {
+        predecessor_side.world.replace_process(rank, process);
+        predecessor_side.world.apply_event(Event::Restart { rank, has_empty_disk: false, identity: IDENTITY });
+    }
+    predecessor_side.world.apply_event(Event::EndStartDelay);
+    predecessor_side.isolate_node(0);
+    [history, predecessor_side].iter().filter(|side| side.world.find_serving_members().is_some()).count()
+}
+
+/// See journal/bug-emptied-machines-form-second-group.md.
+#[test]
+#[should_panic(expected = "the predecessors form a second group")]
+fn known_issue_machines_that_are_replaced_in_two_steps_do_not_serve_beside_their_predecessors() {
+    assert_eq!(count_groups_after_replacements(&[&[1, 2, 3]]), 1);
+    assert!(count_groups_after_replacements(&[&[1, 2], &[3]]) < 2, "the predecessors form a second group");
+}

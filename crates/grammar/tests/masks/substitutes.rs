@@ -315,3 +315,12 @@ fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
         assert_eq!(result.is_err(), is_expected_to_fail, "{schema}: piece {piece_index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a substitute has changed the string")]
+fn known_issue_no_substitute_changes_a_string_that_the_model_has_begun() {
+    let schema = json!({"type": "string", "pattern": "^AB-[0-9]{3}$"});
+    assert_eq!(generate_item(&schema, r#""AB-123""#), r#""AB-123""#);
+    let result = try_generate_item(&schema, r#""AB-12345""#, DecodingVersion::default());
+    assert_eq!(result, Err(MaskError::Failed), "a substitute has changed the string");
+}

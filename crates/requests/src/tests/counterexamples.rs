@@ -274,3 +274,30 @@ fn expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_new
         assert_eq!(system.read_request(&[A, B, C]), Err(RequestError::NotFound));
     }
 }
+
+/// See "Limit" in journal/group-retention.md.
+#[test]
+#[should_panic(expected = "the expiry has erased a retained request")]
+fn known_issue_expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention() {
+    let backup = create_interrupted_request();
+    let system = backup.run_epoch(&[A, B], Action::RaiseRetention).restore_disks(&backup, A);
+    let read_after_expiry = |system: &System| system.run_epoch(&[B, C], Action::Expire).read_request(&[A, B, C]);
+    assert!(read_after_expiry(&system).is_ok());
+    let answer = read_after_expiry(&system.run_epoch(&[B, C], INTERRUPT));
+    assert!(answer.is_ok(), "the expiry has erased a retained request: {answer:?}");
+}
+
+/// See journal/bug-expiry-erases-retained-request.md.
+#[test]
+#[should_panic(expected = "the expiry has erased the run of the newer disk")]
+fn known_issue_expiry_after_20_resumes_on_restored_disks_erases_no_run_of_the_newer_disk() {
+    let backup = create_interrupted_request();
+    let system = backup.sync_run_count(&[A, B], COMPLETE).restore_disks(&backup, A);
+    let read_after_expiry = |resume_count: usize| {
+        let system = (0..resume_count).fold(system.clone(), |system, _| system.run_epoch(&[B, C], INTERRUPT));
+        system.run_epoch(&[B, C], Action::Expire).read_request(&[B, C, A])
+    };
+    assert!(read_after_expiry(4).is_ok());
+    let answer = read_after_expiry(20);
+    assert!(answer.is_ok(), "the expiry has erased the run of the newer disk: {answer:?}");
+}

@@ -71,3 +71,21 @@ fn a_restarted_request_whose_pages_are_only_on_disk_reports_no_cached_token() {
     simulation.run_request(0, 0, &prompt);
     assert_eq!(get_token_counts(&simulation, 0), (0, 256));
 }
+
+/// See journal/bug-own-kv-counted-as-cached.md.
+#[test]
+#[should_panic(expected = "the hit on disk is not reported")]
+fn known_issue_restarted_request_reports_the_pages_of_another_request_on_disk() {
+    let (mut simulation, prompt) = (Simulation::new(40, disable_speculation()), create_prompt(0, 315));
+    simulation.disks = Some(Disks::new(0));
+    simulation.restart_epoch(&[], 40);
+    simulation.run_request(0, 0, &prompt);
+    // Each filler request evicts `prompt` from memory.
+    let [first_count, second_count] = [2, 3].map(|filler_id| {
+        simulation.run_request(filler_id, 0, &create_prompt(filler_id, 40 * PAGE_TOKEN_COUNT - 10));
+        simulation.run_request(1, 0, &prompt);
+        get_token_counts(&simulation, 1).0
+    });
+    assert_eq!(first_count, 256);
+    assert_eq!(second_count, 256, "the hit on disk is not reported");
+}

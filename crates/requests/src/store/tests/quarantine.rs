@@ -486,3 +486,15 @@ fn damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_t
         }
     }
 }
+
+/// See journal/bug-unreadable-state-forgets-erasure.md.
+#[test]
+#[should_panic(expected = "the bypassed file was imported")]
+fn known_issue_bypassed_file_of_version_0_6_0_is_not_imported_after_the_removal_of_its_state() {
+    let directory = tempdir().unwrap();
+    let state_path = write_skipped_file(directory.path());
+    let has_record = || read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_some();
+    assert!(!has_record());
+    fs::remove_file(state_path).unwrap();
+    assert!(!has_record(), "the bypassed file was imported");
+}

@@ -231,3 +231,17 @@ async fn refusal_of_a_thread_makes_the_tool_runner_send_the_conversation() {
     let refusal = fetch_json(server.post(MESSAGES, json!({"thread": {"type": "create"}})), 400).await;
     assert_eq!(refusal["error"]["details"]["error_code"], "thread_unsupported_request");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the input violates the grammar")]
+async fn known_issue_input_of_a_custom_tool_matches_its_grammar() {
+    let server = start_calling_server().await;
+    let has_call = async |definition: &str| {
+        let mut tools = create_codex_tools();
+        tools[0]["tools"][0]["format"]["definition"] = definition.into();
+        let response = server.post_exactly(RESPONSES, json!({"input": "Hi", "tools": tools})).send().await.unwrap();
+        response.json::<Value>().await.unwrap()["output"][0]["input"] == "a(\"b\")"
+    };
+    assert!(has_call("start: /.+/").await);
+    assert!(!has_call("start: /[0-9]+/").await, "the input violates the grammar");
+}

@@ -371,3 +371,14 @@ async fn deepseek_v3_calls_return_to_the_prompt_unchanged() {
     let prompt = Vec::from_iter(server.get_last_generation().prompt.iter().map(|&token_id| token_id as u8));
     assert_eq!(String::from_utf8(prompt).unwrap(), pieces.concat() + "01");
 }
+
+/// See journal/bug-python-helper-repeats-log-probability.md.
+#[tokio::test]
+#[should_panic(expected = "a stream helper would repeat these log-probabilities")]
+async fn known_issue_first_chunk_has_no_log_probability_without_the_sdk_headers() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let request = server.post(CHAT, json!({"logprobs": true, "stream": true}));
+    let events = EventStream::open(request).await.read_to_end().await;
+    let logprobs = &events[0]["choices"][0]["logprobs"];
+    assert!(logprobs.is_null(), "a stream helper would repeat these log-probabilities: {logprobs}");
+}
