@@ -5,11 +5,11 @@ import random
 from typing import Any
 
 from entries import Json
+from number_bias import NUMBER_BIAS
 
-# It has no number, since a random model may write a forbidden one, and no request of a history may fail.
 SCHEMA = {
     "type": "object",
-    "properties": {"a": {"type": "string", "maxLength": 8}, "b": {"enum": ["1", "2"]}},
+    "properties": {"a": {"type": "string", "maxLength": 8}, "b": {"enum": [1, 2]}},
     "required": ["a", "b"],
     "additionalProperties": False,
 }
@@ -63,7 +63,7 @@ def create_body(generator: random.Random, api: str, labels: Json) -> Json:
         stop_strings = ["".join(generator.choices("abcdefghij ", k=3)) for _ in range(8)]
         body["stop_sequences" if api == "messages" else "stop"] = stop_strings
     if feature == "schema":
-        body |= create_schema_parameters(api)
+        body |= create_schema_parameters(api) | {"logit_bias": NUMBER_BIAS}
     if api in ("completions", "chat"):
         if body["stream"] and generator.random() < 0.5:
             body["stream_options"] = {"include_usage": True}
@@ -81,7 +81,7 @@ def create_body(generator: random.Random, api: str, labels: Json) -> Json:
     if feature == "reasoning" or feature in ("tool", "schema") and generator.random() < 0.3:
         body["thinking"] = {"type": "enabled", "budget_tokens": generator.randint(1, 40)}
     if feature == "tool":
-        body |= create_tool_parameters(api, is_parallel=generator.random() < 0.4)
+        body |= create_tool_parameters(api, is_parallel=generator.random() < 0.4) | {"logit_bias": NUMBER_BIAS}
     return body
 
 
@@ -105,7 +105,7 @@ def matches_schema(text: str) -> bool:
     except ValueError:
         return False
     match value:
-        case {"a": str(string), "b": "1" | "2"}:
+        case {"a": str(string), "b": 1 | 2}:
             return list(value) == ["a", "b"] and len(string) <= 8
     return False
 

@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from number_bias import NUMBER_BIAS
 from ports import reserve_port
 
 Json = dict[str, Any]
@@ -122,7 +123,8 @@ def list_bodies() -> Iterator[tuple[str, Json]]:
     yield "/v1/completions", limits | sampler | {"prompt": "A bell", "frequency_penalty": 0.5, "stop": ["no match"]}
     chat = limits | sampler | {"messages": messages}
     yield "/v1/chat/completions", chat | {"logprobs": True, "top_logprobs": 2, "metadata": {"matter": "P-1"}}
-    yield "/v1/chat/completions", chat | {"response_format": response_format, "ignore_eos": False}
+    constrained_chat = chat | {"response_format": response_format, "logit_bias": NUMBER_BIAS, "ignore_eos": False}
+    yield "/v1/chat/completions", constrained_chat
     yield "/v1/messages", chat
     yield "/v1/responses", sampler | {"input": messages, "max_output_tokens": TOKEN_COUNT, "stream": True}
 
