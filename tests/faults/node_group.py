@@ -147,7 +147,9 @@ class NodeGroup:
         """Each call shortens the keep-alive interval by a further microsecond, which leaves the load as it is."""
         self.apply_count += 1
         node_file, path = self.directory / "node-0.toml", self.directory / "applied.toml"
-        path.write_text(f"{node_file.read_text()}[api]\nkeep_alive_s = {2 - self.apply_count / 1e6}\n")
+        # After an earlier change, the node has rewritten `node_file`, which then has its own `[api]` table.
+        text = self.render_cluster_file(0, self.get_data_directory(0), self.get_api_port(0), self.get_control_port(0))
+        path.write_text(f"{text}[api]\nkeep_alive_s = {2 - self.apply_count / 1e6}\n")
         options = [str(path), f"--config={node_file}", "--yes"]
         return await asyncio.create_subprocess_exec(self.binary, "apply", *options, stdout=subprocess.DEVNULL)
 
