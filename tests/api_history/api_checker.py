@@ -49,6 +49,9 @@ def check_history(history: History) -> list[Violation]:
     for index, command in enumerate(history.commands):
         if command.purpose == "cancel_drain":
             check_drain(observations, history.commands[index - 1], command)
-        rule = Rule.WRONG_TOKEN if command.purpose == "reference" else Rule.SPURIOUS_OUTAGE
-        observations.check_rule(rule, not command.failures, f"the command {command.purpose}", *command.failures)
+        subject = f"the command {command.purpose}"
+        if command.purpose == "reference":
+            observations.check_rule(Rule.WRONG_TOKEN, not command.failures, subject, *command.failures)
+        elif command.failures:
+            observations.report_outage(command.started_at, command.ended_at, subject, *command.failures)
     return observations.violations

@@ -126,6 +126,15 @@ class EpochSample:
 
 
 @dataclass
+class Overload:
+    """The machine delayed the recorder, its proxies or a disk sync so long that an epoch may end without a fault."""
+
+    started_at: float
+    # When all nodes served, at least HALT_LIMIT_S after the last delay.
+    serving_at: float
+
+
+@dataclass
 class Command:
     """An operator's command. One that fails is repeated, and its entry spans all attempts."""
 
@@ -193,13 +202,14 @@ class History:
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     epoch_samples: list[EpochSample] = field(default_factory=list)
+    overloads: list[Overload] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
     expected_results: list[ExpectedResult] = field(default_factory=list)
 
 
 def write_entry(
-    file: TextIO, entry: Settings | Call | Fault | EpochSample | Command | Listing | ExpectedResult
+    file: TextIO, entry: Settings | Call | Fault | EpochSample | Overload | Command | Listing | ExpectedResult
 ) -> None:
     print(json.dumps([type(entry).__name__, vars(entry)]), file=file)
 
@@ -216,6 +226,8 @@ def read_history(path: Path) -> History:
                 history.faults.append(Fault(**values))
             case ["EpochSample", values]:
                 history.epoch_samples.append(EpochSample(**values))
+            case ["Overload", values]:
+                history.overloads.append(Overload(**values))
             case ["Command", values]:
                 history.commands.append(Command(**values))
             case ["Listing", values]:

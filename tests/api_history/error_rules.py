@@ -63,8 +63,8 @@ def check_error(observations: Observations, error: Json, call: Call) -> None:
     check = observations.check_rule
     check(Rule.MALFORMED_ERROR, {"message", "type", "code", "param", "retryable"} <= set(error), call, error)
     check(Rule.UNEXPECTED_ERROR, has_cause(observations, error, call), call, error)
-    if error["code"] == "group_unavailable":
-        check(Rule.SPURIOUS_OUTAGE, may_be_unavailable(observations, call), call, error)
+    if error["code"] == "group_unavailable" and not may_be_unavailable(observations, call):
+        observations.report_outage(call.started_at, call.ended_at, call, error)
 
 
 def observe_failed_request(observations: Observations, error: Json, call: Call) -> Request:

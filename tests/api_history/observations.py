@@ -94,6 +94,11 @@ class Observations:
     def is_near_fault(self, start: float, end: float) -> bool:
         return bool(self.list_near_faults(start, end))
 
+    def report_outage(self, start: float, end: float, subject: object, *details: object) -> None:
+        """Reports a refusal in the interval that no fault explains. Only a recorded overload makes it a speed limit."""
+        is_overloaded = any(item.started_at <= end and start <= item.serving_at for item in self.history.overloads)
+        self.check_rule(Rule.OVERLOAD_OUTAGE if is_overloaded else Rule.SPURIOUS_OUTAGE, False, subject, *details)
+
     def list_epoch_changes(self, start: float, end: float) -> list[tuple[float, float]]:
         """Returns the bounds of each epoch change that may be in the interval, from a fault or from overload."""
         return [

@@ -10,7 +10,19 @@ from collections.abc import Callable, Sequence
 from typing import Any, Literal
 
 from bodies import count_choices, extract_output, is_final_event
-from entries import AUDITED_OWNER, FOREIGN_OWNER, REVOKED_OWNER, Call, Command, Event, Fault, History, Json, Listing
+from entries import (
+    AUDITED_OWNER,
+    FOREIGN_OWNER,
+    REVOKED_OWNER,
+    Call,
+    Command,
+    Event,
+    Fault,
+    History,
+    Json,
+    Listing,
+    Overload,
+)
 from node_group import RANKS
 from rules import Rule
 from several_groups import GROUP_RANKS, STORE_RANKS
@@ -238,7 +250,13 @@ def refuse_during_drain(history: History, operation: str) -> None:
 
 def refuse_without_fault(history: History) -> None:
     history.faults.clear()
+    history.overloads.clear()
     refuse_call(append_snapshot(history), 503, "group_unavailable")
+
+
+def refuse_during_overload(history: History) -> None:
+    refuse_without_fault(history)
+    history.overloads.append(Overload(history.calls[-1].started_at, history.calls[-1].ended_at))
 
 
 def refuse_all_submissions(history: History) -> None:
@@ -385,6 +403,8 @@ DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, append_snapshot(history), "node")),
     (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, find_result(history), "groups")),
     (Rule.SERVED_DURING_OUTAGE, lambda history: fail_several_groups(history, append_health_report(history), "groups")),
+    (Rule.SPURIOUS_OUTAGE, refuse_without_fault),
+    (Rule.SPURIOUS_OUTAGE, lambda history: history.commands.append(Command("usage", "", 0, failures=["no group"]))),
     (Rule.TOKEN_DURING_OUTAGE, continue_stream_without_groups),
     (
         Rule.TOKEN_DURING_OUTAGE,
@@ -410,5 +430,5 @@ SPEED_DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.SLOW_FAILOVER, lambda history: stall_stream(history, 1)),
     (Rule.SILENT_STREAM, lambda history: stall_stream(history, 1)),
     (Rule.SHORT_TIMINGS, delay_result),
-    (Rule.SPURIOUS_OUTAGE, refuse_without_fault),
+    (Rule.OVERLOAD_OUTAGE, refuse_during_overload),
 ]

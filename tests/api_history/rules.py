@@ -57,6 +57,7 @@ class Rule(StrEnum):
     # Outages and drains
     SERVED_DURING_OUTAGE = auto()
     TOKEN_DURING_OUTAGE = auto()
+    SPURIOUS_OUTAGE = auto()
     INCOMPLETE_DRAIN = auto()
     # Speed limits
     LATE_HALT = auto()
@@ -70,7 +71,7 @@ class Rule(StrEnum):
     SLOW_FAILOVER = auto()
     SILENT_STREAM = auto()
     SHORT_TIMINGS = auto()
-    SPURIOUS_OUTAGE = auto()
+    OVERLOAD_OUTAGE = auto()
 
 
 # An overloaded machine violates these, so `--no-speed-limits` only reports them.

@@ -34,6 +34,9 @@ def report_violations(history: History, has_speed_limits: bool = True) -> int:
     """Prints all violations, and returns the number of those that fail the run."""
     violations = check_history(history)
     print(f"{len(history.calls)} calls, {len(history.expected_results)} requests, {len(history.faults)} faults")
+    print(
+        f"the machine was overloaded for {sum(item.serving_at - item.started_at for item in history.overloads):.0f} s"
+    )
     for rule in Rule:
         if matches := [violation for violation in violations if violation.rule == rule]:
             label = "VIOLATION" if matches[0].fails_run(has_speed_limits) else "speed limit"

@@ -14,6 +14,7 @@ from entries import FOREIGN_OWNER, Settings, read_history, write_entry
 from injector import limit_time
 from node_group import NodeGroup
 from operations import Operator
+from overloads import record_overloads
 from recorder import CALL_TIMEOUT_S, Recorder, create_http_client
 from several_groups import SeveralGroups
 from single_node import fetch_expected_results, run_reference
@@ -164,7 +165,7 @@ async def record_history(scenario: Scenario, binary: Path, history_path: Path, s
         write_entry(history_file, scenario.settings)
         try:
             await group.start("mesh")
-            async with create_http_client() as http_client:
+            async with create_http_client() as http_client, record_overloads(group, history_file):
                 await run_steps(scenario, Recorder(group, http_client, history_file), seed)
         finally:
             await group.kill_nodes(list(group.processes))

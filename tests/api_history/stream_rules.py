@@ -73,8 +73,10 @@ class StreamChecker:
             request.absences.append(call)
         elif error["code"] == "group_unavailable" and not self.has_own_fault("terminate", call.started_at, received_at):
             outage_at = received_at - observations.settings.outage_grace_s + CLIENT_DELAY_S
-            has_fault = observations.is_near_fault(outage_at - 1, outage_at)
-            self.check_rule(Rule.SPURIOUS_OUTAGE, has_fault, "no fault began outage_grace_s before", error)
+            if not observations.is_near_fault(outage_at - 1, outage_at):
+                observations.report_outage(
+                    outage_at - 1, received_at, call, "no fault began outage_grace_s before", error
+                )
             faults = observations.list_faults(call.started_at, received_at)
             is_maintenance = bool(faults) and all(fault.is_maintenance for fault in faults)
             self.check_rule(Rule.UNEXPECTED_ERROR, not is_maintenance, "maintenance ended the stream with", error)

@@ -38,14 +38,14 @@ def run_steps(site: Site) -> Iterator[str]:
         yield operation
 
 
-def check_gaps(site: Site, load: Load) -> Iterator[str]:
+def check_gaps(site: Site, load: Load, has_speed_limits: bool) -> Iterator[str]:
     load.wait_for_tokens()
     started_at = time.monotonic()
     for step in run_steps(site):
         load.wait_for_tokens()
         started_at, gap_s = time.monotonic(), load.get_longest_gap_s(started_at)
         print(f"{step}: longest gap {gap_s:.3f} s, {len(load.errors)} errors so far", flush=True)
-        if gap_s > MAX_GAP_S:
+        if has_speed_limits and gap_s > MAX_GAP_S:
             yield f"{step} caused a gap of {gap_s:.3f} s"
 
 
@@ -55,7 +55,7 @@ def main(arguments: argparse.Namespace) -> int:
         with start_nginx(site.directory, *node_urls) as url:
             load = Load(site, arguments.prompt_tokens, [url])
             with load.run_streams():
-                violations = list(check_gaps(site, load))
+                violations = list(check_gaps(site, load, has_speed_limits=not arguments.no_speed_limits))
     return report_results(load, arguments.model, violations)
 
 

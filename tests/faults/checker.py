@@ -20,7 +20,7 @@ Each rule is followed by the name of its violation. The last three are speed lim
 - A leader that keeps pausing loses its role: `no_handover`.
 - No fault, with its repair, ends more than 16 epochs: `epoch_churn`.
 - A confirmed cancellation or deletion is permanent: `cancellation_undone`, `deletion_undone`.
-- No node exits by itself, and the group recovers: `incident`.
+- No node exits by itself, the group recovers, and streams continue during a failover: `incident`.
 - A process that lives for 30 minutes does not grow: `memory_growth`, `descriptor_growth`, `store_growth`.
 - A 200 ms pause causes a gap under 300 ms: `long_gap`.
 - Streams continue within 3 s of a kill with an immediate restart: `slow_recovery`.

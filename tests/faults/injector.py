@@ -25,6 +25,7 @@
 - `duplicate_process`: Two more processes with a member's name and certificate, one of them on its data directory.
 
 With `max_missing_nodes=1`, a fault of one node or one connection lasts 3.4 s, and the others must serve.
+It is healed only when their streams have continued.
 With `max_missing_nodes=2`, so does one of two nodes, and these kinds are added:
 
 - `kill_two`, `kill_two_leaders`, `two_empty_disks`: Any two die at once, or the two that log tokens.
@@ -68,6 +69,20 @@ async def limit_time(description: str, timeout_s: float = RECOVERY_TIMEOUT_S) ->
             yield
     except TimeoutError:
         raise TimeoutError(f"waited {timeout_s} s until {description}") from None
+
+
+async def wait_until_streams_continue(
+    requests: Iterable[Request], fault: Fault, timeout_s: float = RECOVERY_TIMEOUT_S
+) -> None:
+    """Prolongs a failover until each stream on an unaffected node has a token that was generated without the others."""
+    halted_at = fault.started_at + HALT_LIMIT_S
+    streams = [request for request in requests if request.advanced_at]
+    async with limit_time(f"every stream continues without ranks {fault.affected_ranks}", timeout_s):
+        while any(
+            request.rank not in fault.affected_ranks and max(request.advanced_at, request.ended_at) < halted_at
+            for request in streams
+        ):
+            await asyncio.sleep(0.01)
 
 
 class Injector:
@@ -230,6 +245,8 @@ class Injector:
         ranks = [rank for rank in RANKS if rank not in fault.killed_ranks + fault.paused_ranks]
         probes = [self.load.probe_node(rank, deadline) for rank in ranks]
         await asyncio.gather(asyncio.sleep(deadline - time.monotonic()), *probes)
+        if fault.effect == "failover":
+            await wait_until_streams_continue(self.load.open_requests.values(), fault)
 
     def choose_rank(self) -> int:
         return self.generator.choice(self.killable_ranks)

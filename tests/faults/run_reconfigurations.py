@@ -282,6 +282,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
         "--settings", nargs="+", default=["threads = 1", 'wait = "park"', 'kv_memory = "128MiB"', 'kv_disk = "256MiB"']
     )
     parser.add_argument("--prompt-tokens", type=int, default=500)
+    parser.add_argument("--no-speed-limits", action="store_true")
     return parser
 
 
@@ -311,7 +312,6 @@ def main() -> int:
     parser.add_argument("--operations", nargs="+", choices=OPERATIONS, default=OPERATIONS)
     parser.add_argument("--victims", nargs="+", choices=VICTIMS, default=VICTIMS, help="new_node is the last machine")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--no-speed-limits", action="store_true")
     arguments = parser.parse_args()
     with start_site(arguments) as site:
         urls = [f"http://{get_address(index)}:{site.api_port}" for index in CLIENT_INDEXES]

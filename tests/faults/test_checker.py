@@ -1,5 +1,6 @@
 """Plants one defect at a time in a history, and expects the checker to name it."""
 
+import asyncio
 import dataclasses
 import os
 import subprocess
@@ -10,6 +11,8 @@ from pathlib import Path
 import pytest
 from checker import check_growth, check_history
 from history import Call, Fault, History, Sample, Token, read_history
+from injector import wait_until_streams_continue
+from load import Request
 from reference import check_reference
 
 BINARY = Path(os.environ.get("CALDERA_BINARY", Path(__file__).resolve().parents[2] / "target/release/caldera"))
@@ -216,6 +219,15 @@ def test_injected_failover_defect_is_reported(
     history = create_failover_history()
     inject_defect(history)
     assert [violation.rule for violation in check_history(history)] == expected_rules
+
+
+def test_stream_that_freezes_for_a_whole_failover_is_reported() -> None:
+    fault = Fault("kill_worker", "failover", "rank 3", started_at=10.0, affected_ranks=[3])
+    requests = [Request("continued", {}, rank=0, advanced_at=12.5), Request("affected", {}, rank=3, advanced_at=9.0)]
+    asyncio.run(wait_until_streams_continue(requests, fault))
+    requests.append(Request("frozen", {}, rank=1, advanced_at=10.5))
+    with pytest.raises(TimeoutError, match="every stream continues"):
+        asyncio.run(wait_until_streams_continue(requests, fault, timeout_s=0.1))
 
 
 @pytest.mark.parametrize(
