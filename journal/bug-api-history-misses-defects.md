@@ -23,12 +23,12 @@ With `--no-speed-limits`, as in CI, the limits in the last column are only repor
 
 | Subject | Fails every run | Speed limit |
 |---|---|---|
-| Outage | From 2 s after the fault, a node without a group serves a call or `/health`, or keeps streaming tokens. A call gets 503 without a fault | Any token arrives after those 2 s; a late refusal, error, comment or failover; a 503 during a [measured overload](bug-checks-that-cannot-fail.md) |
+| Outage | From 2 s after the fault, a node without a group serves a call or `/health`, or keeps streaming tokens. A call gets 503 without a fault | Any token arrives after those 2 s; a late refusal, error, comment or failover; a 503 during maintenance or a [measured overload](bug-checks-that-cannot-fail.md) |
 | Revocation | A call is served after `keys revoke` returns, or a stream keeps getting tokens 1 s later | A stream's last event arrives after 1.4 s |
 | Drain | A node accepts a request after the drain's first line of output, or after its own `group_draining`. A retry or resume is refused while a request runs, or within 5 s of its stream's close in the same drain and epoch | A request is accepted 0.5 s after the command starts |
 | Expiry | It is early, or over 60 s late, not counting outages and 5 s for each crash | |
 | Prefix cache | A forbidden hit. Most repeated prompts of a scenario miss, and at least 3 | One repeated prompt misses |
-| Other | An operator's command fails, or during an overload fails for 60 s | A command succeeds only when repeated during an overload; a late interruption or keep-alive; `timings` that omit over 1 s |
+| Other | An operator's command fails, or near a fault or an overload fails for 60 s | A command succeeds only when repeated there; a late interruption or keep-alive; `timings` that omit over 1 s |
 
 A stream keeps getting tokens if one arrives after the limit and two further round trips to its node, so a slow client
 does not cause that violation.

@@ -7,11 +7,29 @@
 | A 503 without a fault passed an API history | It was a speed limit, since an overloaded machine can end an epoch | The recorder measures overload itself: a probe of its event loop and of a disk sync that takes over 300 ms. Only from there until all nodes serve is such a 503 a speed limit | Two planted defects for `spurious_outage` |
 | Streams could freeze for a whole failover | The checker asked only for an accepted probe | The fault is healed only when every stream on an unaffected node has a token from after the 2 s limit. After 60 s, the run fails | `test_stream_that_freezes_for_a_whole_failover_is_reported` |
 | The histories' schema had no number | A random model writes forbidden ones: 4 of 200 requests failed | A `logit_bias` leaves only the substitutes, and 0 of 2,000 failed. Suppressing the digits alone gave whitespace up to the token limit | `tests/faults/number_bias.py` |
+| A crashing request could cost 5 to 12 crashes with several groups | The bound was widened while the store's epochs counted against it | The manual's 7 to 11. The simulation takes 7 or 9 | `crashing_request_fails_and_the_others_complete` |
+| Four expected failures asserted their defect | They were declared unfixable | They are `known_issue_*` tests again, with entries in the README | |
 
 CI also runs `combined`, `max_missing_nodes = 2`, a rolling restart behind nginx, and the steps of an upgrade and its rollback. A checkout
 has no earlier binary, so one binary plays both releases there, and the Rust tests open each release's data.
 
-The first runs found two defects of the harness. A second `apply` without a restart of node 0 wrote `[api]` twice, since a node now
-rewrites its cluster file. The upgrade's schema failed on a forbidden number.
+The first runs found three defects of the harness. A node now rewrites its cluster file at `apply`, so a second change had `[api]` twice,
+and a restart with the original text counted as an edit, which a node that had missed a change refused. The upgrade's schema failed on a forbidden number.
+
+**Open.** In 1 of 4 runs of `combined` on a busy machine, `apply` beside a cut cable formed a group without one end of that cable, which
+answered 503 for 1.5 s. A 503 during maintenance remains a speed limit, as before.
 
 **Still only reported** in CI: the gaps of 300 ms, 1 s and 3 s, which depend on the machine's speed.
+
+## Fixes without a test
+
+| Fix | Test |
+|---|---|
+| A stalling leader after a slow formation | `leader_that_keeps_pausing_loses_its_role_also_after_a_slow_formation` |
+| `up --no-restart` after an early kill | `no_restart_leaves_the_survivors_running_after_a_kill_that_precedes_its_health_poll` |
+| An applied configuration refused a new group | `nodes_with_an_applied_configuration_accept_a_new_group` |
+| 503 between a closed data link and the handover's announcement | `calls_are_held_only_briefly_after_a_data_link_has_closed` |
+| 503 for a relayed deletion | `relayed_deletion_is_confirmed_although_a_planned_change_loses_its_reply` |
+| 503 for a submission at a handover, and a KV shortage that restarted a request forever | They had got tests meanwhile, in `resubmission.rs` and `waiting.rs` |
+| An empty `system_fingerprint` | Only the scenario `combined`, which needs a lucky interleaving |
+| Gaps during a KV repair on slow links, and when a node is added | None. Both show only as a gap's length |

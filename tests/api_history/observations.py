@@ -95,9 +95,13 @@ class Observations:
         return bool(self.list_near_faults(start, end))
 
     def report_outage(self, start: float, end: float, subject: object, *details: object) -> None:
-        """Reports a refusal in the interval that no fault explains. Only a recorded overload makes it a speed limit."""
+        """Reports a refusal in the interval that the manual does not permit.
+
+        It is a speed limit only during a recorded overload, or near maintenance, for which calls wait a limited time.
+        """
         is_overloaded = any(item.started_at <= end and start <= item.serving_at for item in self.history.overloads)
-        self.check_rule(Rule.OVERLOAD_OUTAGE if is_overloaded else Rule.SPURIOUS_OUTAGE, False, subject, *details)
+        rule = Rule.TIMEOUT_OUTAGE if is_overloaded or self.is_near_fault(start, end) else Rule.SPURIOUS_OUTAGE
+        self.check_rule(rule, False, subject, *details)
 
     def list_epoch_changes(self, start: float, end: float) -> list[tuple[float, float]]:
         """Returns the bounds of each epoch change that may be in the interval, from a fault or from overload."""

@@ -430,5 +430,5 @@ SPEED_DEFECTS: list[tuple[Rule, Callable[[History], object]]] = [
     (Rule.SLOW_FAILOVER, lambda history: stall_stream(history, 1)),
     (Rule.SILENT_STREAM, lambda history: stall_stream(history, 1)),
     (Rule.SHORT_TIMINGS, delay_result),
-    (Rule.OVERLOAD_OUTAGE, refuse_during_overload),
+    (Rule.TIMEOUT_OUTAGE, refuse_during_overload),
 ]

@@ -71,7 +71,7 @@ class Rule(StrEnum):
     SLOW_FAILOVER = auto()
     SILENT_STREAM = auto()
     SHORT_TIMINGS = auto()
-    OVERLOAD_OUTAGE = auto()
+    TIMEOUT_OUTAGE = auto()
 
 
 # An overloaded machine violates these, so `--no-speed-limits` only reports them.

@@ -39,6 +39,7 @@ class NodeGroup:
         # The arguments before the binary in the command of each node that starts later.
         self.command_prefix: list[str] = []
         self.apply_count = 0
+        self.written_files: dict[str, str] = {}
         self.cables: list[Link] = []
         self.control_links: list[Link] = []
 
@@ -119,7 +120,10 @@ class NodeGroup:
 
     def spawn_process(self, rank: int, label: str, cluster_file: str) -> subprocess.Popen[bytes]:
         path = self.directory / f"{label}.toml"
-        path.write_text(cluster_file)
+        # A node keeps the file that `caldera apply` has rewritten, since the earlier text would count as an edit.
+        if self.written_files.get(label) != cluster_file:
+            path.write_text(cluster_file)
+            self.written_files[label] = cluster_file
         command = [str(self.binary), "node", f"--config={path}", f"--name=node-{rank}", "--exit-with-parent"]
         with (self.directory / f"{label}.log").open("ab") as log:
             return subprocess.Popen(self.command_prefix + command, stdin=subprocess.PIPE, stdout=log, stderr=log)
