@@ -110,6 +110,8 @@ async fn relayed_deletion_is_confirmed_although_a_planned_change_loses_its_reply
     sleep(Duration::from_millis(300)).await;
     relay.shutdown().await;
     drop(blocker);
+    // A later write is confirmed after the deletion, which the repetition would otherwise join.
+    services[0].submit(create_request(2, 1), Admission::Open).await.unwrap();
     let _relay = start_relay(&services[2], &services[1]).await;
     let (result, snapshot) = (deletion.await.unwrap(), services[0].get_request(OWNER, id).await);
     epoch.end_epoch().await;
