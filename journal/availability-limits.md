@@ -1,6 +1,6 @@
 # Availability limits: which were fixed, and why the others stay
 
-[Maintenance](node-maintenance.md) and [memory](request-memory.md) have their own entries. The tests that earlier entries name `known_issue_*` for these cases are now ordinary ones.
+[Maintenance](node-maintenance.md) and [memory](request-memory.md) have their own entries. The slow disk, the pauses, the slow node and packet loss have `known_issue_*` tests.
 
 ## Fixed
 

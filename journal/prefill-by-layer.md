@@ -83,7 +83,7 @@ A chunk held one prompt. [shared-chunks.md](shared-chunks.md) measures chunks wi
 ## The resulting rules
 
 A **short prompt** has at most 320 uncached tokens. It takes a slot, and its rows join the decode steps. Beyond their
-share of the time, they may add 60% of the decode time to a step, for up to 1.5 s in all, so that a follow-up turn
+share of the time, they may add 60% of the decode time to a step, for up to 3 s in all, so that a follow-up turn
 starts at once. If their rows share the reads of experts, they may fill three quarters of the pause below instead.
 
 A **long prompt** needs no slot until its first token. It is computed in chunks of up to `max_prefill_tokens` (2,048)

@@ -85,6 +85,6 @@ recomputes 2 rows per stream, and all streams get a token in the first step. If 
 | Its query heads and their KV | On the other replicas of its KV head. Without replicas, nodes form pairs, which doubles the KV of each. With latent attention, on all nodes | If it takes no part, or lacks a request's pages. Between replicas, also by speed |
 
 The attention weights load with the node's own. The others load from the model file in the background, at the lowest
-priority, and are not cached on disk. By default a node does without standby copies if they would leave KV memory for
+priority, and are then cached on disk. By default a node does without standby copies if they would leave KV memory for
 less than `peak_sessions` contexts of 65,536 tokens, and for less than three quarters of the tokens that fit without
 them. Its log, `caldera plan` and `caldera status` say so. `standby_copies` overrides that.
