@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
 
+use super::file_backups::FileBackups;
+use super::page_pool::PagePool;
 use super::recovery::merge_inventories;
 use super::{BlockManager, GroupMemory};
 use crate::protocol::{
-    DiskOperation, DiskPlan, DiskReport, FileChange, GenerationId, LoadId, PageBackup, PageHash, PageId, PageLoad,
-    PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
+    DiskOperation, DiskPlan, DiskReport, FileBackup, FileChange, GenerationId, LoadId, PageBackup, PageHash, PageId,
+    PageLoad, PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
 };
 use crate::state::StateLayout;
 
@@ -69,6 +71,7 @@ pub struct DiskCatalog {
     backup_queue: VecDeque<PageHash>,
     /// The pages of the backups in the step in progress.
     planned_hashes: Vec<PageHash>,
+    file_backups: FileBackups,
     max_backup_count: usize,
     next_backup_ns: u64,
     next_poll_ns: u64,
@@ -106,6 +109,7 @@ impl DiskCatalog {
     /// excluded, and would drop them. Those of a step without reports are repeated.
     fn await_reports(&mut self) {
         self.backup_queue.extend(self.planned_hashes.drain(..));
+        self.operations.extend(self.file_backups.cancel_batch());
         self.is_congested = true;
     }
 
@@ -195,7 +199,41 @@ impl DiskCatalog {
         })
     }
 
+    /// Returns a backup for each state group of a page that has only one file. A page that cannot be loaded needs none.
+    fn list_file_backups(&self, hash: PageHash) -> Vec<FileBackup> {
+        let files = self.files.get(&PageLocator::from_hash(&hash));
+        let Some(files) = files.filter(|files| files.iter().all(|nodes| !nodes.is_empty())) else { return Vec::new() };
+        let groups = self.state.list_groups().zip(files).filter(|(_, nodes)| nodes.len() == 1);
+        let backups = groups.filter_map(|((group_id, group), &nodes)| {
+            let source = (nodes - self.excluded_nodes).first()?;
+            let holder = ((group.holders & self.disk_nodes) - nodes - self.excluded_nodes).first();
+            let find_route = || self.list_backup_routes().find(|route| (route.0, route.1) == (group_id, source));
+            Some(FileBackup { hash, group_id, source, target: holder.or_else(|| Some(find_route()?.2))? })
+        });
+        backups.collect()
+    }
+
+    /// It must precede `queue_backup` for the pages of the current plan, whose writes no report shows yet.
+    fn plan_file_backups(&mut self, pool: &PagePool) {
+        let (mut file_backups, now_ns) = (std::mem::take(&mut self.file_backups), pool.now_ns as u64);
+        // Only a page that lacks a file after all writes have ended has missed one. Requests' loads have priority.
+        if !self.is_congested && !self.is_writing && self.loads.is_empty() && self.backup_queue.is_empty() {
+            let list_backups =
+                |hash| if pool.find_page(&hash).is_none() { self.list_file_backups(hash) } else { Vec::new() };
+            let backups = file_backups.take_backups(now_ns, self.max_backup_count, list_backups);
+            if !backups.is_empty() {
+                self.last_load_id += 1;
+                self.operations.push(file_backups.start_batch(self.last_load_id, backups, now_ns, BACKLOG_INTERVAL_NS));
+            }
+        }
+        if file_backups.queue.len() > 2 * (self.files.len() + pool.get_page_count()) {
+            file_backups.retain_hashes(|hash| self.files.contains_key(&PageLocator::from_hash(hash)));
+        }
+        self.file_backups = file_backups;
+    }
+
     fn queue_backup(&mut self, hash: PageHash) {
+        self.file_backups.queue.extend((self.disk_nodes.len() > 1).then_some(hash));
         if self.list_backup_routes().next().is_some() {
             self.backup_queue.push_back(hash);
         }
@@ -288,6 +326,7 @@ impl BlockManager {
         disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
         disks.is_congested = reports.iter().any(|(_, report)| report.is_congested);
         disks.has_load_backlog = reports.iter().any(|(_, report)| report.has_load_backlog);
+        disks.operations.extend(disks.file_backups.apply_reports(reports, now_ns));
         let elapsed_ns = now_ns.saturating_sub(std::mem::replace(&mut disks.counted_until_ns, now_ns));
         // The other loads wait for this one's reads.
         if let Some((&id, _)) = disks.loads.iter().min_by_key(|(_, load)| (load.pages.len(), load.id)) {
@@ -339,6 +378,7 @@ impl BlockManager {
     /// It must follow `take_operations`, whose result `page_operations` is.
     pub fn take_disk_plan(&mut self, page_operations: &[PageOperation]) -> DiskPlan {
         let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
+        disks.plan_file_backups(&self.pool);
         for operation in page_operations {
             match *operation {
                 PageOperation::Seal { identity, .. } => disks.queue_backup(identity.hash),
@@ -382,8 +422,10 @@ impl BlockManager {
             let reads = load.pages[load.loaded_count..].iter().flat_map(|page| &page.reads);
             reads.into_iter().any(|read| read.targets != NodeSet::from_node(read.source))
         };
-        let has_exchange = !backups.is_empty() || disks.loads.values().any(has_remote_read);
-        let awaits_report = disks.is_writing || disks.is_congested && !disks.backup_queue.is_empty();
+        let has_exchange =
+            !backups.is_empty() || disks.file_backups.has_batch() || disks.loads.values().any(has_remote_read);
+        let has_queued_backup = !disks.backup_queue.is_empty() || !disks.file_backups.queue.is_empty();
+        let awaits_report = disks.is_writing || disks.is_congested && has_queued_backup;
         let is_poll_due = awaits_report && now_ns >= disks.next_poll_ns;
         if is_poll_due {
             disks.next_poll_ns = now_ns + POLL_INTERVAL_NS;

@@ -14,6 +14,7 @@ mod block_table;
 mod disk;
 mod erasure;
 mod eviction;
+mod file_backups;
 mod page_pool;
 mod recovery;
 mod replication;

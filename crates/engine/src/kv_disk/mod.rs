@@ -255,7 +255,7 @@ impl KvDisk {
         byte_count
     }
 
-    /// Returns a report without `loaded_counts` and `has_load_backlog`.
+    /// Returns a report without `loaded_counts`, `sent_backup_id` and `has_load_backlog`.
     pub(crate) fn take_report(&self) -> DiskReport {
         // A failed read has removed its file before it is listed, so the leader learns of both.
         let failed_reads = self.shared.reads.take_failed_reads();
@@ -263,6 +263,7 @@ impl KvDisk {
         DiskReport {
             changes: std::mem::take(&mut state.index.changes),
             loaded_counts: Vec::new(),
+            sent_backup_id: None,
             has_load_backlog: false,
             failed_reads,
             is_writing: state.is_writer_busy || !state.writes.is_empty() || !state.index.dirty_slots.is_empty(),

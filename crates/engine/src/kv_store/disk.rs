@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use caldera_collective::Communicator;
-use caldera_system::NodeId;
+use caldera_system::{NodeId, NodeSet};
 
 use super::exchange::PageExchange;
 use super::memory::KvMemory;
@@ -14,7 +14,7 @@ use crate::error::EpochError;
 use crate::kv_disk::{KvDisk, ReadJob, TAG_BYTE_COUNT};
 use crate::monitor::{DiskStatistics, RankMonitor};
 use crate::protocol::{
-    DiskInventory, DiskOperation, DiskReport, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
+    DiskInventory, DiskOperation, DiskReport, FileBackup, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
     PageLocator, PageOperation, PageTransfer, ReadId, RecoveredPage, RequestTag, StepPlan,
 };
 use crate::state::StateLayout;
@@ -34,6 +34,13 @@ struct LocalLoad {
     /// Each page with the number of its state groups that this node still lacks.
     pages: Vec<(PageId, usize)>,
     loaded_count: usize,
+}
+
+struct BackupLoad {
+    id: LoadId,
+    backups: Vec<FileBackup>,
+    /// Of the backups whose source is this node.
+    unsent_count: usize,
 }
 
 /// The loads in progress.
@@ -56,6 +63,7 @@ pub struct DiskTier {
     node: NodeId,
     disk: Option<KvDisk>,
     loads: LocalLoads,
+    backup_load: Option<BackupLoad>,
     has_load_backlog: bool,
     /// Sealed pages that may lack a file.
     unsaved_hashes: VecDeque<PageHash>,
@@ -72,6 +80,7 @@ impl DiskTier {
             node,
             disk: None,
             loads: LocalLoads::default(),
+            backup_load: None,
             has_load_backlog: false,
             unsaved_hashes: VecDeque::new(),
             exchange: PageExchange::new(rank_count),
@@ -88,6 +97,7 @@ impl DiskTier {
 
     pub fn take_inventory(&mut self) -> Option<DiskInventory> {
         self.loads.0.clear();
+        self.backup_load = None;
         let mut inventory = self.disk.as_ref()?.take_inventory();
         // The leader merges sorted inventories faster.
         inventory.files.sort_unstable();
@@ -175,7 +185,7 @@ impl DiskTier {
         plan: &StepPlan,
     ) -> Result<(), EpochError> {
         self.exchange.clear_messages();
-        if !self.loads.0.is_empty() {
+        if !self.loads.0.is_empty() || self.backup_load.as_ref().is_some_and(|load| load.unsent_count > 0) {
             self.take_finished_reads(context, memory, plan);
         }
         if plan.disk.has_exchange {
@@ -188,7 +198,9 @@ impl DiskTier {
     pub fn apply_operation(&mut self, state: &StateLayout, operation: &DiskOperation) {
         match (operation, &self.disk) {
             (DiskOperation::StartLoad { id, pages }, _) => self.start_load(state, *id, pages),
+            (DiskOperation::StartBackups { id, backups }, _) => self.start_backups(state, *id, backups),
             (DiskOperation::EndLoad { id }, disk) => {
+                self.backup_load.take_if(|load| load.id == *id);
                 self.loads.0.remove(id);
                 disk.iter().for_each(|disk| disk.get_reads().end_load(Some(*id)));
             }
@@ -217,6 +229,20 @@ impl DiskTier {
         }
     }
 
+    fn start_backups(&mut self, state: &StateLayout, load_id: LoadId, backups: &[FileBackup]) {
+        let Some(disk) = &self.disk else { return };
+        let own_backups = backups.iter().enumerate().filter(|(_, backup)| backup.source == self.node);
+        let jobs = VecDeque::from_iter(own_backups.map(|(page_index, backup)| ReadJob {
+            id: ReadId { load_id, page_index, group_id: backup.group_id },
+            hash: backup.hash,
+            targets: NodeSet::from_node(backup.target),
+            byte_count: state.find_group(backup.group_id).expect("the leader has the same groups").byte_count,
+        }));
+        self.backup_load = Some(BackupLoad { id: load_id, backups: backups.to_vec(), unsent_count: jobs.len() });
+        // The reads of every request's load come first.
+        disk.get_reads().start_load(load_id, usize::MAX, jobs);
+    }
+
     /// Copies finished reads into the cache, and into messages for the other nodes that need them.
     fn take_finished_reads(&mut self, context: &RankContext, memory: &mut KvMemory, plan: &StepPlan) {
         let Some(disk) = &self.disk else { return };
@@ -227,13 +253,20 @@ impl DiskTier {
             && sent_byte_count < max_sent_byte_count
             && let Some(read) = disk.get_reads().take_read(std::mem::take(&mut timeout))
         {
+            let header = match self.backup_load.as_mut().filter(|load| load.id == read.id.load_id) {
+                Some(load) => {
+                    load.unsent_count -= 1;
+                    PageHeader::Backup { hash: load.backups[read.id.page_index].hash, group_id: read.id.group_id }
+                }
+                None => PageHeader::Loaded(read.id),
+            };
             for target in read.targets {
                 if target == self.node {
                     self.loads.import_page(context, memory, read.id, read.get_bytes());
                     loaded_byte_count += read.get_bytes().len();
                 } else {
                     let message = self.exchange.get_message_mut(target);
-                    append_header(message, &PageHeader::Loaded(read.id));
+                    append_header(message, &header);
                     message.extend_from_slice(read.get_bytes());
                     sent_byte_count += read.get_bytes().len();
                 }
@@ -304,9 +337,10 @@ impl DiskTier {
     }
 
     pub fn take_report(&mut self, monitor: &RankMonitor) -> DiskReport {
-        let Self { disk, loads: LocalLoads(loads), has_load_backlog, unsaved_hashes, .. } = self;
+        let Self { disk, loads: LocalLoads(loads), backup_load, has_load_backlog, unsaved_hashes, .. } = self;
         let mut report = disk.as_ref().map(KvDisk::take_report).unwrap_or_default();
         report.has_load_backlog = std::mem::take(has_load_backlog);
+        report.sent_backup_id = backup_load.as_ref().filter(|load| load.unsent_count == 0).map(|load| load.id);
         report.is_writing |= !unsaved_hashes.is_empty();
         for (&id, load) in loads {
             load.loaded_count += load.pages[load.loaded_count..].iter().take_while(|page| page.1 == 0).count();
@@ -324,7 +358,7 @@ mod tests {
 
     use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
     use caldera_model::{LoadOptions, Partition};
-    use caldera_system::{NodeSet, PoolOptions, ThreadPool};
+    use caldera_system::{PoolOptions, ThreadPool};
 
     use super::*;
     use crate::context::EpochGroup;

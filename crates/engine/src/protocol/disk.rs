@@ -51,6 +51,11 @@ pub enum DiskOperation {
         id: LoadId,
         pages: Vec<PageLoad>,
     },
+    /// A load whose reads go to other nodes' disks, and to no memory. `ReadId::page_index` indexes `backups`.
+    StartBackups {
+        id: LoadId,
+        backups: Vec<FileBackup>,
+    },
     /// No page of the load is written to memory after it.
     EndLoad {
         id: LoadId,
@@ -82,6 +87,15 @@ pub struct PageBackup {
     pub target: NodeId,
 }
 
+/// Copies the only file of a state group from the disk of `source` to that of `target`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FileBackup {
+    pub hash: PageHash,
+    pub group_id: StateGroupId,
+    pub source: NodeId,
+    pub target: NodeId,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FileChange {
     pub locator: PageLocator,
@@ -103,6 +117,8 @@ pub struct DiskReport {
     pub changes: Vec<FileChange>,
     /// For each load in progress, the leading pages that this node has in memory or does not need.
     pub loaded_counts: Vec<(LoadId, usize)>,
+    /// The `DiskOperation::StartBackups` in progress, if this node has sent all its files of it.
+    pub sent_backup_id: Option<LoadId>,
     /// Since the last report.
     pub failed_reads: Vec<ReadId>,
     /// The step took as many finished reads as it may.

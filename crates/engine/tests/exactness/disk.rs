@@ -82,6 +82,27 @@ fn document_survives_a_restart_with_any_one_disk_lost_and_regains_its_second_cop
     }
 }
 
+/// Memory has room for one document, and the next one arrives within the interval between backups.
+#[test]
+fn documents_that_leave_memory_before_their_backups_survive_the_loss_of_a_disk() {
+    const DOCUMENT_COUNT: u64 = 8;
+    let model = TestModel::generate("tiny");
+    let mut group = load_group(&model, 4, 7);
+    let directories = group.list_directories();
+    let generations = Vec::from_iter((1..=DOCUMENT_COUNT).map(|id| create_question(id, id)));
+    group.run_epoch(|client| {
+        generations.chunks(1).for_each(|generation| drop(client.run_generations(generation)));
+        wait_for_file_count(&directories, |count| count == DOCUMENT_COUNT as usize * DOCUMENT_FILE_COUNT);
+    });
+    group.restart_all_ranks(&model, Topology::mesh(4).unwrap());
+    group.replace_rank(&model, 1);
+    group.run_epoch(|client| {
+        for id in 1..=DOCUMENT_COUNT {
+            assert_eq!(ask_question(&model, client, id, DOCUMENT_COUNT + id), DOCUMENT_TOKEN_COUNT, "document {id}");
+        }
+    });
+}
+
 #[test]
 fn document_survives_a_change_of_the_rank_count() {
     let model = TestModel::generate("tiny");

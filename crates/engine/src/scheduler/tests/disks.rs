@@ -23,6 +23,8 @@ pub struct Disks {
     pub blocked_file: Option<(NodeId, PageHash)>,
     /// A page keeps only its unfinished reads.
     loads: BTreeMap<LoadId, Vec<PageLoad>>,
+    /// Of the latest `DiskOperation::StartBackups`, which the nodes confirm without a copy.
+    sent_backup_id: Option<LoadId>,
 }
 
 fn get_group_id(node: NodeId) -> StateGroupId {
@@ -33,7 +35,14 @@ impl Disks {
     pub fn new(seed: u64) -> Self {
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let read_probabilities = [(); RANK_COUNT].map(|()| if generator.random() { 1.0 } else { 0.1 });
-        Self { generator, files: Default::default(), read_probabilities, blocked_file: None, loads: BTreeMap::new() }
+        Self {
+            generator,
+            files: Default::default(),
+            read_probabilities,
+            blocked_file: None,
+            loads: BTreeMap::new(),
+            sent_backup_id: None,
+        }
     }
 
     /// Removes all copies of some pages, and single copies of others. The leader is not told.
@@ -60,6 +69,7 @@ impl Disks {
             match operation {
                 DiskOperation::StartLoad { id, pages } => _ = self.loads.insert(*id, pages.clone()),
                 DiskOperation::EndLoad { id } => _ = self.loads.remove(id),
+                DiskOperation::StartBackups { id, .. } => self.sent_backup_id = Some(*id),
                 DiskOperation::Retain { .. } | DiskOperation::Release { .. } => {}
             }
         }
@@ -71,7 +81,10 @@ impl Disks {
         let mut reports = Vec::new();
         for node in plan.assignment.get_participants(RANK_COUNT) {
             let (failed_reads, changes) = (self.finish_reads(nodes, node), self.save_pages(&nodes[node], node));
-            reports.push((node, DiskReport { changes, failed_reads, ..DiskReport::default() }));
+            reports.push((
+                node,
+                DiskReport { changes, failed_reads, sent_backup_id: self.sent_backup_id, ..DiskReport::default() },
+            ));
         }
         for (node, report) in &mut reports {
             let is_loaded = |page: &&PageLoad| !page.reads.iter().any(|read| read.targets.contains(*node));
