@@ -10,14 +10,27 @@ silence timeout of 1 s, on one of 56 connections.
 **Fix.** Every connection between nodes sets `TCP_RTO_MIN_US` to 50 ms. The same run then ended no epoch, and had 421
 tokens with a longest gap of 0.5 s. Each figure is of one run.
 
-**Wrong guess.** `TCP_THIN_LINEAR_TIMEOUTS` removes the doubling, but still gave 4 ended epochs and a gap of 18 s.
+**Second fix.** A model that tested 0.7.0 on four nodes still saw epochs end in 4 of 9 runs, and in 5 of 6 without the option.
+`TCP_THIN_LINEAR_TIMEOUTS` now removes the doubling for six retransmissions. That had been rejected, since alone it gave 4 ended epochs and a gap
+of 18 s on 8 nodes. These are the ended epochs of single runs on a busy machine, which are too few to prove a gain:
 
-**Open before Linux 6.15,** which lacks the option. Three losses there silence a connection for 1.4 s, and four for 3 s.
+| `TCP_RTO_MIN_US` | Loss | Seconds | Before | After |
+|---|---|---|---|---|
+| Set | 5% | 200 | 0 | 0 |
+| Set | 7% | 150 | 2 | 2 |
+| Set | 12% | 100 | 3 | 3 |
+| Refused | 5% | 100 and 200 | 6 and 5 | 2 and 2 |
+
+Most of them are planned: the leader disables the first cable that shows loss, and enables it again when all show it.
+
+**Open before Linux 6.15,** which lacks the option. Five losses there silence a connection for 1 s.
 A node cannot tell that from a cut, after which it must refuse calls within 2 s.
 So no timeout fixes it. The process cannot shorten the retransmissions either: the route attribute
 `rto_min` needs `CAP_NET_ADMIN`, and was not run. Heartbeats over UDP would not suffice, since a collective's frame waits
 for the same timer. That leaves a transport with its own retransmissions, which was not attempted.
-`known_issue_three_losses_of_a_segment_end_no_epoch_before_linux_6_15` shows it in the simulation of formation.
+
+**Open on every kernel:** the planned ends, which `known_issue_loss_on_all_cables_ends_no_epoch` shows. Waiting for the other cables' measurements
+would delay the rerouting around one lossy cable, and was not attempted.
 
 **Cost.** A link whose delay jumps by over 50 ms gets spurious retransmissions.
 
@@ -25,4 +38,4 @@ for the same timer. That leaves a transport with its own retransmissions, which 
 
 It failed without the option, but does not cover the callers. So
 `both_ends_of_a_control_connection_have_the_short_retransmission_timeout` reads the timeouts of real connections. It
-failed without the dialer's call, and without the acceptor's.
+failed without the dialer's call, and without the acceptor's. `first_six_retransmissions_do_not_double_the_timeout` drops real segments.

@@ -3,20 +3,21 @@
 use std::os::fd::AsFd;
 
 /// By default, Linux retransmits after 200, 600 and 1,400 ms, so three losses of one segment look like a dead peer.
-/// Before Linux 6.15, and on other systems, this has no effect.
+/// This makes it retransmit about every 50 ms, or every 200 ms before Linux 6.15, and double that only after six attempts.
+/// It has no effect on other systems.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn shorten_retransmission_timeout(socket: &impl AsFd) {
     #[cfg(target_os = "linux")]
     {
         const TCP_RTO_MIN_US: libc::c_int = 45;
         // Above the 40 ms by which a peer can delay its acknowledgement.
-        let timeout_us: libc::c_int = 50_000;
+        const TIMEOUT_US: libc::c_int = 50_000;
         let (descriptor, size) =
-            (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), size_of_val(&timeout_us) as libc::socklen_t);
-        // SAFETY: the descriptor is open, and the kernel reads `size` bytes of `timeout_us`.
-        unsafe {
-            libc::setsockopt(descriptor, libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const timeout_us).cast(), size)
-        };
+            (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), size_of::<libc::c_int>() as libc::socklen_t);
+        for (option, value) in [(TCP_RTO_MIN_US, TIMEOUT_US), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1)] {
+            // SAFETY: the descriptor is open, and the kernel reads `size` bytes of `value`.
+            unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, (&raw const value).cast(), size) };
+        }
     }
 }
 

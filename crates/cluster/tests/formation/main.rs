@@ -2,6 +2,7 @@
 
 mod histories;
 mod model;
+mod packet_loss;
 mod power_failure;
 mod reconfiguration;
 mod replacement;

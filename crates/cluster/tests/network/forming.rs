@@ -149,6 +149,32 @@ async fn operator_reads_status_and_drains() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn first_six_retransmissions_do_not_double_the_timeout() {
+    /// The classic BPF instruction that accepts no byte of a packet.
+    const DROP_PACKET: socket2::SockFilter = socket2::SockFilter::new(0x06, 0, 0, 0);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut sender = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let receiver = listener.accept().unwrap().0;
+    caldera_system::shorten_retransmission_timeout(&sender);
+    socket2::SockRef::from(&receiver).attach_filter(&[DROP_PACKET]).unwrap();
+    std::io::Write::write_all(&mut sender, &[0]).unwrap();
+    let addresses = [&sender, &receiver].map(|socket| format!("0100007F:{:04X}", socket.local_addr().unwrap().port()));
+    wait_until(TIMEOUT, "the segment was retransmitted four times", || {
+        // Fields 1 and 2 are the addresses, 6 is the retransmission count, and 12 is the timeout in units of 10 ms.
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let mut sockets = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        let Some(fields) = sockets.find(|fields| fields[1..3] == addresses) else { return false };
+        let retransmission_count = u32::from_str_radix(fields[6], 16).unwrap();
+        let timeout_ms = 10 * fields[12].parse::<u32>().unwrap();
+        let max_timeout_ms = 700 << retransmission_count.saturating_sub(6);
+        assert!(timeout_ms <= max_timeout_ms, "the timeout is {timeout_ms} ms after {retransmission_count} losses");
+        retransmission_count >= 4
+    })
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn both_ends_of_a_control_connection_have_the_short_retransmission_timeout() {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     if release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok()).lt([6, 15]) {
