@@ -42,11 +42,12 @@ groups:
         annotations:
           summary: "The group serves without {{ $labels.node }}. Repair it, because another failure may stop the group."
 
+      # A process cannot count the epoch that its own death ends. `increase` extrapolates 4 to more than 4.
       - alert: CalderaGroupUnstable
-        expr: max by (job) (increase(caldera_ended_epochs_total[15m])) > 4
+        expr: max by (job) (increase(caldera_failed_epochs_total[15m]) + changes(caldera_start_time_seconds[15m])) >= 5
         labels: { severity: warning }
         annotations:
-          summary: "The group stopped more than 4 times in 15 minutes. The nodes' logs have the reasons."
+          summary: "The group stopped, or one node restarted, more than 4 times in 15 minutes. The nodes' logs have the reasons."
 
       - alert: CalderaDiskFull
         expr: avg by (job, node) (caldera_node_disk_full) >= 0.5

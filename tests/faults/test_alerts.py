@@ -204,7 +204,8 @@ EDITED_CASES: list[tuple[str, str, Alert]] = [
     (f"caldera_memory_faulty{NODE_PATTERN}", "1", ("CalderaMemoryFaulty", FAULTY_NODE)),
     (f"caldera_sum_mismatches{NODE_PATTERN}", "0+1", ("CalderaSumMismatches",)),
     (f'caldera_link_disabled.*a="node-2",b="{FAULTY_NODE}"', "1", ("CalderaCableUnstable", "node-2", FAULTY_NODE)),
-    ("caldera_ended_epochs_total", "0+1", ("CalderaGroupUnstable",)),
+    ("caldera_failed_epochs_total", "0+1", ("CalderaGroupUnstable",)),
+    ("caldera_start_time_seconds", "0+1", ("CalderaGroupUnstable",)),
 ]
 
 
@@ -266,16 +267,19 @@ def test_every_alert_has_a_case() -> None:
     assert {alert[0] for alert in alerts} == set(SUMMARY_LABELS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`increase` extrapolates 4 ended epochs to more than 4")
-def test_known_issue_two_planned_restarts_fire_no_alert(tmp_path: Path) -> None:
-    def find_mismatch(ended_epoch_count: int) -> str | None:
-        labels = 'job="caldera",instance="node-0"'
-        samples = {
-            f"caldera_group_serving{{{labels}}}": f"1x{SAMPLE_COUNT}",
-            f"caldera_ended_epochs_total{{{labels}}}": f"_x{SAMPLE_COUNT - 8} 10x2 {10 + ended_epoch_count}x5",
-        }
-        return find_alert_mismatch(samples, set(), tmp_path)
-
-    if mismatch := find_mismatch(3):
-        pytest.fail(mismatch)
-    assert find_mismatch(4) is None
+@pytest.mark.parametrize(
+    ("failure_count", "restart_count", "is_unstable"),
+    [(4, 0, False), (5, 0, True), (0, 4, False), (0, 5, True), (2, 2, False), (3, 2, True)],
+)
+def test_unstable_alert_needs_five_failures_or_restarts(
+    failure_count: int, restart_count: int, is_unstable: bool, tmp_path: Path
+) -> None:
+    labels = 'job="caldera",instance="node-0"'
+    start_times = " ".join(str(min(index, restart_count)) for index in range(9))
+    samples = {
+        f"caldera_group_serving{{{labels}}}": f"1x{SAMPLE_COUNT}",
+        f"caldera_ended_epochs_total{{{labels}}}": f"0+1x{SAMPLE_COUNT}",
+        f"caldera_failed_epochs_total{{{labels}}}": f"_x{SAMPLE_COUNT - 8} 10x2 {10 + failure_count}x5",
+        f"caldera_start_time_seconds{{{labels}}}": f"_x{SAMPLE_COUNT - 8} {start_times}",
+    }
+    assert find_alert_mismatch(samples, {("CalderaGroupUnstable",)} if is_unstable else set(), tmp_path) is None

@@ -109,6 +109,9 @@ pub struct ClusterStatus {
     pub epoch: Option<u64>,
     /// Epochs that have ended in the life of the reporting process.
     pub ended_epoch_count: u64,
+    /// Those of them that no handover, readmission or `apply` has ended.
+    #[serde(default)]
+    pub failed_epoch_count: u64,
     pub last_epoch_end: Option<EpochEnd>,
     /// From the start of the latest epoch until it served.
     pub last_formation_ms: Option<f64>,

@@ -118,6 +118,7 @@ fn lost_frames_end_the_epoch_although_all_heartbeats_arrive() {
         });
         let reason = site.get_status(0).last_epoch_end.unwrap().reason;
         assert_eq!(reason, "ws0 (rank 0) did not receive a frame that ws1 (rank 1) sent");
+        wait_until(TIMEOUT, "ws0 counts the failure", || site.get_status(0).failed_epoch_count >= round);
     }
     site.finish_stream(stream);
     site.verify_outputs();

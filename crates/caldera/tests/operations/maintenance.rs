@@ -53,6 +53,8 @@ fn two_nodes_that_get_sigterm_together_hand_over_in_turn_and_end_no_stream() {
     site.wait_until_serving();
     wait_until_covered(&site);
     site.verify_outputs();
+    let status = site.get_status(3);
+    assert!(status.failed_epoch_count + 2 <= status.ended_epoch_count, "handovers count as failures: {status:?}");
 
     let mut streams = [0, 3].map(|index| site.open_stream(index, 10, 20_000));
     let start = Instant::now();

@@ -179,6 +179,11 @@ impl EndCause {
         )
     }
 
+    /// Returns whether the operator's action or a node's return ended the epoch, and the group continued without an outage.
+    pub fn is_maintenance(&self) -> bool {
+        matches!(self, Self::Readmitting { .. } | Self::Reconfigured | Self::ChangeWithdrawn | Self::Handover)
+    }
+
     /// Of several observations about one epoch, the one with the highest value is nearest to the fault.
     pub(super) fn get_specificity(&self) -> u8 {
         match self {

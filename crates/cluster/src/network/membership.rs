@@ -149,6 +149,7 @@ pub(super) struct State {
     /// Of the heartbeats that this node has sent on the latest connection of each control channel.
     pub heartbeat_baselines: BTreeMap<ChannelId, HeartbeatBaseline>,
     pub ended_epoch_count: u64,
+    pub failed_epoch_count: u64,
     /// Of the last notice of a divergence.
     pub diverged_ranks: NodeSet,
     /// The latest epoch in which this node was a member, or of which it knew when its drain command arrived.
@@ -258,6 +259,7 @@ impl Membership {
             dial_errors: BTreeMap::new(),
             heartbeat_baselines: BTreeMap::new(),
             ended_epoch_count: 0,
+            failed_epoch_count: 0,
             diverged_ranks: NodeSet::EMPTY,
             drain_epoch_counter: 0,
             is_drain_pending: false,
@@ -563,6 +565,7 @@ impl Membership {
         if let (Some(_), Some(reason)) =
             (state.end_log_tick_count.take(), &state.formation.get_own_announcement().last_end)
         {
+            state.failed_epoch_count += u64::from(!reason.cause.is_maintenance());
             tracing::warn!(
                 epoch = reason.epoch_counter,
                 "the {}epoch ended: {}",

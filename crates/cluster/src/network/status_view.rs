@@ -77,6 +77,7 @@ impl Membership {
                 .map(|report| compute_system_fingerprint(&report.identity)),
             epoch: own.epoch.as_ref().map(|epoch| epoch.counter),
             ended_epoch_count: state.ended_epoch_count,
+            failed_epoch_count: state.failed_epoch_count,
             last_epoch_end: own.last_end.as_ref().map(|reason| EpochEnd {
                 epoch: reason.epoch_counter,
                 reason: describe_end(&self.config, reason),

@@ -71,8 +71,8 @@ pub struct ServerResources {
     small_job_workers: WorkerPool,
     large_job_workers: WorkerPool,
     /// For calls that compile a grammar, which can take seconds.
-    grammar_workers: FairWorkerPool,
-    start_unix_s: u64,
+    pub grammar_workers: FairWorkerPool,
+    pub start_unix_s: u64,
 }
 
 pub type SharedState = State<Arc<ServerState>>;

@@ -100,6 +100,7 @@ impl HttpMetrics {
 
 pub fn encode_metrics(state: &ServerState) -> String {
     let (status, mut registry) = (state.group.get_status(), SnapshotRegistry(state.metrics.create_registry()));
+    registry.add_gauge("start_time_seconds", "The Unix time at which this process started", state.start_unix_s as f64);
     registry.add_group(&status);
     registry.add_nodes(&status);
     registry.add_links(&status.links);
@@ -160,6 +161,11 @@ impl SnapshotRegistry {
         self.add_gauges("group_state", "1 for the state of the group, as this node sees it", samples.into_iter());
         self.add_gauge("max_missing_nodes", "The setting of that name", status.max_missing_nodes as f64);
         self.add_counter("ended_epochs", "Epochs that ended in the life of this process", status.ended_epoch_count);
+        self.add_counter(
+            "failed_epochs",
+            "Those that no handover, readmission or apply ended",
+            status.failed_epoch_count,
+        );
     }
 
     fn add_store(&mut self, store: &StoreStatus, groups: &[GroupStatus]) {

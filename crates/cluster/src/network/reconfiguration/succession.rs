@@ -150,6 +150,7 @@ impl Membership {
         state.api_key_frames = std::mem::take(&mut previous_state.api_key_frames);
         state.has_api_keys[self.rank] = previous_state.has_api_keys[previous.rank];
         state.ended_epoch_count = previous_state.ended_epoch_count;
+        state.failed_epoch_count = previous_state.failed_epoch_count;
         state.drain_epoch_counter = previous_state.drain_epoch_counter;
         state.is_drain_pending = previous_state.is_drain_pending;
         state.first_epoch_counter = previous_state.first_epoch_counter;
