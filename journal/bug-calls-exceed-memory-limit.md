@@ -28,5 +28,5 @@ conversation. It would also let a client that does not read block the others.
 **Cost.** Under a tight limit, the leader queues as few as half as many requests, and large calls run one at a time. Texts and schemas that
 exceeded the limit are refused. A load can wait for one further batch of the store. The messages between nodes have changed.
 
-**Not covered.** One oversized body or conversation, the lower bounds of the parts, a parser's caches, the tokens that a call without
-`stream` collects, the directory's fixed size for each request, and what each connection may hold without a charge.
+**Not covered.** One oversized body, conversation or result, the lower bounds of the parts, a parser's caches, and the directory's fixed
+size for each request. [Results and connections](bug-results-and-connections-exceed-memory-limit.md) have the attempt at the first.

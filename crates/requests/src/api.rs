@@ -434,6 +434,9 @@ pub trait RequestBackend: Send + Sync {
         visit: &mut (dyn FnMut(RequestListing) + Send),
     ) -> Result<(), RequestError>;
 
+    /// Returns once the leader has read its directory, which the first listing of an epoch waits for.
+    async fn wait_for_directory(&self) -> Result<(), RequestError>;
+
     /// Returns `RequestListing::order`, also of an erased request.
     async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError>;
 

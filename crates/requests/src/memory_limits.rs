@@ -3,6 +3,10 @@
 const MIB: usize = 1 << 20;
 /// The calls get no part of this much memory. Their lower bounds apply instead, which the plan does not cover.
 const UNDIVIDED_BYTE_COUNT: usize = 24 * MIB;
+/// A connection with a stalled small upload takes 105 KiB.
+const CONNECTION_BYTE_COUNT: usize = 128 << 10;
+/// Twice the 256 requests that a leader admits with `UNDIVIDED_BYTE_COUNT`, which leaves connections for other calls.
+const MIN_CONNECTION_COUNT: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallMemoryLimits {
@@ -14,6 +18,8 @@ pub struct CallMemoryLimits {
     pub compiler_byte_count: usize,
     /// What remains for the unfinished requests.
     pub request_byte_count: usize,
+    /// These have no part of their own, and may take all planned memory.
+    pub connection_count: usize,
 }
 
 impl CallMemoryLimits {
@@ -27,6 +33,7 @@ impl CallMemoryLimits {
             work_byte_count: work_count.max(8 * MIB),
             compiler_byte_count: compiler_count.max(32 * MIB),
             request_byte_count: planned_byte_count - buffer_count - work_count - 2 * compiler_count,
+            connection_count: (planned_byte_count / CONNECTION_BYTE_COUNT).max(MIN_CONNECTION_COUNT),
         }
     }
 }

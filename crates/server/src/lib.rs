@@ -173,6 +173,10 @@ impl Server {
         let _key_file_poller = start_key_file_poller(Arc::clone(&state.access.keys)).map_err(ServeError::Start)?;
         let _revocations = AbortOnDropHandle::new(tokio::spawn(enforce_revocations(Arc::clone(&state))));
         let connection_limit = self.options.connection_limit;
+        let group = Arc::clone(&state.group);
+        let get_planned_limit = move || {
+            caldera_requests::CallMemoryLimits::new(group.get_request_memory().unwrap_or(usize::MAX)).connection_count
+        };
         let lifetime =
             listener::Lifetime { listener_closed: self.listener_closed, shutdown, open_responses: self.open_responses };
         let (address, router) = (self.options.address, routes::create_router(Arc::clone(&state)));
@@ -184,7 +188,7 @@ impl Server {
                 frontend_sender.send_replace(listener::Frontend { address: options.address, tls, router });
             }
         }));
-        listener::accept_connections(listener, frontends, connection_limit, lifetime).await;
+        listener::accept_connections(listener, frontends, connection_limit, get_planned_limit, lifetime).await;
         Ok(())
     }
 }

@@ -207,6 +207,12 @@ impl RequestBackend for RequestService {
         }
     }
 
+    async fn wait_for_directory(&self) -> Result<(), RequestError> {
+        // No ID follows this one, so the page is empty.
+        let operation = Operation::List { filter: Arc::default(), after: Some(RequestId([u8::MAX; 16])) };
+        self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
+    }
+
     async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError> {
         let (call, _) = self.call_leader(id, owner, Operation::FindOrder, None, Admission::Open).await?;
         Ok(call.take_order().map(|order| (order.epoch_counter, order.sequence)))

@@ -11,7 +11,7 @@ use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt};
 
 use crate::access::Caller;
-use crate::delivery::output::{CallSpreader, Output, OutputSummary, OutputToken, StopCause, TokenDecoder};
+use crate::delivery::output::{CallSpreader, OutputSummary, OutputToken, StopCause, TokenDecoder};
 use crate::delivery::presentation::RequestView;
 use crate::error::ApiError;
 use crate::http::routes::ServerState;
@@ -166,19 +166,6 @@ impl OutputSource {
             self.reader = None;
         }
         Some(event)
-    }
-
-    /// Waits for the end of the request.
-    pub async fn collect_output(mut self) -> Result<Output, ApiError> {
-        let mut tokens = Vec::new();
-        loop {
-            match self.receive_event().await.expect("the last event ends this loop") {
-                OutputEvent::Token(token) => tokens.push(token),
-                OutputEvent::Queued(_) | OutputEvent::Progress { .. } => {}
-                OutputEvent::Finished(summary) => return Ok(Output { tokens, summary }),
-                OutputEvent::Failed(error) => return Err(error.with_position(self.request.id, -1)),
-            }
-        }
     }
 }
 

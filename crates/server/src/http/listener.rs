@@ -48,11 +48,13 @@ pub struct Lifetime {
     pub open_responses: TaskTracker,
 }
 
-/// Returns once `shutdown` is cancelled and the open responses have ended.
+/// Returns once `shutdown` is cancelled and the open responses have ended. `get_planned_limit` returns how many connections
+/// the node's current memory plan allows.
 pub async fn accept_connections(
     listener: TcpListener,
     mut frontends: watch::Receiver<Frontend>,
     connection_limit: usize,
+    get_planned_limit: impl Fn() -> usize,
     Lifetime { listener_closed, shutdown, open_responses }: Lifetime,
 ) {
     let (slots, idle_connections) = (Arc::new(Semaphore::new(connection_limit)), Arc::new(IdleConnections::default()));
@@ -63,7 +65,7 @@ pub async fn accept_connections(
         let accept = async {
             io::Result::Ok((
                 accept_stream(&mut listener, &mut frontends).await?,
-                acquire_slot(&slots, &idle_connections).await,
+                acquire_slot(&slots, connection_limit.saturating_sub(get_planned_limit()), &idle_connections).await,
             ))
         };
         let Some(Some(accepted)) = shutdown.run_until_cancelled(listener_closed.run_until_cancelled(accept)).await
@@ -114,14 +116,19 @@ async fn accept_stream(
     }
 }
 
-/// While every slot is taken, closes the connection that has been idle longest.
-async fn acquire_slot(slots: &Arc<Semaphore>, idle_connections: &IdleConnections) -> OwnedSemaphorePermit {
+/// While all but `unusable_count` slots are taken, closes the connection that has been idle longest.
+async fn acquire_slot(
+    slots: &Arc<Semaphore>,
+    unusable_count: usize,
+    idle_connections: &IdleConnections,
+) -> OwnedSemaphorePermit {
     loop {
-        if slots.available_permits() == 0 {
+        if slots.available_permits() <= unusable_count {
             idle_connections.close_oldest_connection();
         }
-        if let Ok(Ok(slot)) = timeout(MIN_IDLE_DURATION / 4, Arc::clone(slots).acquire_owned()).await {
-            return slot;
+        let acquisition = Arc::clone(slots).acquire_many_owned(unusable_count as u32 + 1);
+        if let Ok(Ok(mut permits)) = timeout(MIN_IDLE_DURATION / 4, acquisition).await {
+            return permits.split(1).expect("at least one permit was acquired");
         }
     }
 }

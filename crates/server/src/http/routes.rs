@@ -32,7 +32,7 @@ use crate::records::saved::{cancel_request, delete_request, get_request, get_res
 use crate::records::usage::list_usage;
 use crate::submission::submit::create_request;
 use crate::submission::tokenize::{count_input_tokens, describe_tokenizer, detokenize_tokens, tokenize_prompt};
-use crate::submission::workers::{FairWorkerPool, Priority, WorkerPool};
+use crate::submission::workers::{FairWorkerPool, OwnerGuard, Priority, WorkerPool};
 use crate::{GroupView, KeyRing, NodeMode, ServerOptions, Services};
 
 pub const HEALTH_PATH: &str = "/health";
@@ -168,14 +168,14 @@ impl ServerState {
         workers.run(move || job(services.get().ok_or(RequestError::Unavailable)?)).await
     }
 
-    /// Like `run_job`, for a job of `owner` that compiles a grammar.
+    /// Like `run_job`, for a job that compiles a grammar. `guard` is from `grammar_workers`.
     pub async fn run_grammar_job<T: Send + 'static>(
         &self,
-        owner: caldera_requests::Owner,
+        guard: OwnerGuard,
         job: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let services = Arc::clone(&self.services);
-        self.grammar_workers.run_job(owner, move || job(services.get().ok_or(RequestError::Unavailable)?)).await
+        self.grammar_workers.run_job(guard, move || job(services.get().ok_or(RequestError::Unavailable)?)).await
     }
 
     /// Runs `render` on a worker thread, and responds with its result.

@@ -13,7 +13,7 @@ use crate::error::ApiError;
 use crate::limits::MAX_OWNER_BUFFER_BYTE_COUNT;
 
 /// A charge of at most this size is exempt, so that large calls cannot lock small ones out. The connection limit bounds it.
-const MAX_EXEMPT_BYTE_COUNT: usize = 64 << 10;
+pub const MAX_EXEMPT_BYTE_COUNT: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct BudgetExceeded;
@@ -213,6 +213,34 @@ mod tests {
         assert!(budget.charge_bytes(&accounts[1], 5 * MIB).is_err());
         drop(bytes);
         assert!(budget.charge_bytes(&accounts[1], 5 * MIB).is_ok());
+    }
+
+    #[tokio::test]
+    async fn unread_results_keep_their_bytes_and_further_ones_get_a_retryable_error() {
+        const LARGE_BYTE_COUNT: usize = MAX_EXEMPT_BYTE_COUNT + 1;
+        let budget = BufferBudget::new(16 * LARGE_BYTE_COUNT);
+        let create_body = |key_name: &str, owner, byte_count| {
+            let charge = budget.charge_bytes(&create_account(key_name, owner), byte_count);
+            let charge = charge.map_err(BudgetExceeded::into_result_error)?;
+            Ok::<_, ApiError>(axum::body::Body::from(BufferCharge::attach_to_bytes(
+                charge.into(),
+                vec![owner; byte_count],
+            )))
+        };
+        let fill_share =
+            |(key_name, owner)| Vec::from_iter((0..20).flat_map(|_| create_body(key_name, owner, LARGE_BYTE_COUNT)));
+        let bodies = [("portal", 0), ("portal", 1), ("portal", 2), ("alice", 3)].map(fill_share);
+        assert_eq!(bodies.each_ref().map(Vec::len), [12, 2, 0, 1]);
+        assert!(create_body("portal", 0, LARGE_BYTE_COUNT).is_err_and(|error| error.is_retryable()));
+        assert!(BudgetExceeded.into_body_error().is_retryable());
+        assert!(create_body("portal", 0, MAX_EXEMPT_BYTE_COUNT).is_ok());
+        for (owner, bodies) in (0..).zip(bodies) {
+            for body in bodies {
+                assert!(axum::body::to_bytes(body, usize::MAX).await.unwrap() == vec![owner; LARGE_BYTE_COUNT]);
+            }
+        }
+        assert!(create_body("portal", 0, LARGE_BYTE_COUNT).is_ok());
+        assert!(create_body("portal", 0, 20 * LARGE_BYTE_COUNT).is_ok());
     }
 
     #[test]

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 
-pub use self::buffers::{BufferBudget, BufferCharge};
+pub use self::buffers::{BufferBudget, BufferCharge, MAX_EXEMPT_BYTE_COUNT};
 pub use self::work::{WorkBudget, WorkPermit};
 use crate::access::Caller;
 use crate::error::ApiError;
@@ -26,7 +26,7 @@ const PARSED_VALUE_BYTE_COUNT: usize = 100;
 /// A snapshot, its parsed form, the result's JSON values, and their encoding.
 const SNAPSHOT_COPY_COUNT: usize = 5;
 /// Of a decoded and rendered token, and of each of its alternatives.
-const RENDERED_TOKEN_BYTE_COUNT: usize = 256;
+pub const RENDERED_TOKEN_BYTE_COUNT: usize = 256;
 /// A stream keeps the saved settings, and up to three events that repeat them.
 const STREAM_COPY_COUNT: usize = 4;
 /// Bounds the snapshots that are loaded before their size is known.
@@ -82,10 +82,7 @@ impl CallMemory {
         account: &MemoryAccount,
         streams: &[RequestStream],
     ) -> Result<Arc<BufferCharge>, ApiError> {
-        let estimate_stream = |RequestStream { info, .. }: &RequestStream| {
-            estimate_stream_bytes(&info.presentation, &info.output_options_json)
-        };
-        let charge = self.buffers.charge_bytes(account, streams.iter().map(estimate_stream).sum());
+        let charge = self.buffers.charge_bytes(account, sum_stream_bytes(streams));
         charge.map(Arc::new).map_err(|error| error.into_result_error())
     }
 }
@@ -130,6 +127,14 @@ pub fn estimate_rendering_bytes(RequestSnapshot { info, tokens, .. }: &RequestSn
     let text_byte_count = info.presentation.len() + info.output_options_json.len();
     SNAPSHOT_COPY_COUNT * (text_byte_count + estimate_value_bytes(&info.presentation))
         + RENDERED_TOKEN_BYTE_COUNT * (tokens.len() + alternative_count)
+}
+
+/// Returns the sum of `estimate_stream_bytes` over `streams`.
+pub fn sum_stream_bytes(streams: &[RequestStream]) -> usize {
+    streams
+        .iter()
+        .map(|RequestStream { info, .. }| estimate_stream_bytes(&info.presentation, &info.output_options_json))
+        .sum()
 }
 
 /// Returns the memory that an open stream of one request keeps, which excludes its stored conversation.

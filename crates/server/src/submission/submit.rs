@@ -9,13 +9,13 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use caldera_requests::{Idempotency, Owner, RequestError, RequestSnapshot, RequestStatus, RequestStream};
 use caldera_text::VERBATIM_MEMBER;
-use futures_util::future::try_join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::Services;
 use crate::access::{Caller, get_identifier};
 use crate::codec::{render_reply_message, render_request, render_result};
+use crate::delivery::collection::collect_result;
 use crate::delivery::late_result::{respond_with_result, select_header_delay};
 use crate::delivery::output::Output;
 use crate::delivery::source::OutputSource;
@@ -27,6 +27,7 @@ use crate::http::routes::{ServerState, SharedState};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::memory::{
     MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE, WorkPermit, estimate_rendering_bytes, estimate_value_bytes,
+    sum_stream_bytes,
 };
 use crate::monitoring::trace::CallStart;
 use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
@@ -92,6 +93,10 @@ async fn submit_and_respond(
         // Each choice has a copy of the prompt, and another in transit.
         let copied_byte_count = (2 * size_of::<u32>() * body_byte_count * choice_count).min(2 * MAX_SAVED_BYTE_COUNT);
         let work_byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * body_byte_count + copied_byte_count;
+        let grammar_guard = match parsed.rules.needs_compilation(parsed.get_tools()) {
+            true => Some(state.grammar_workers.lock_owner(owner).await),
+            false => None,
+        };
         let History { messages: history, labels, parsed_byte_count, permit } =
             load_history(&state, owner, &parsed, work_byte_count).await?;
         // The SDKs have no `metadata` for a compaction, and LiteLLM removes it. A deletion by label must find it anyway.
@@ -104,7 +109,6 @@ async fn submit_and_respond(
         }
         let parsed_byte_count = parsed_byte_count + body.estimate_parsed_bytes();
         let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
-        let needs_compilation = parsed.rules.needs_compilation(parsed.get_tools());
         let submission = Submission {
             endpoint,
             owner,
@@ -127,10 +131,9 @@ async fn submit_and_respond(
             let call = prepare_call(services, submission, CompletionRequest { is_background, ..parsed })?;
             Ok((call, parsed_byte_count, permit))
         };
-        if needs_compilation {
-            state.run_grammar_job(owner, prepare).await
-        } else {
-            state.run_job(is_small, prepare).await
+        match grammar_guard {
+            Some(guard) => state.run_grammar_job(guard, prepare).await,
+            None => state.run_job(is_small, prepare).await,
         }
     };
     // `charge` is `None` for a call without `stream`, since the leader's admission covers a new request.
@@ -147,9 +150,18 @@ async fn submit_and_respond(
         }
     };
     let (first_id, is_new) = (streams[0].info.id, streams[0].is_new);
+    let mut keeps_reader = responds_early;
     let charge = match charge {
         Some(charge) => charge,
         None if is_new => memory.buffers.create_empty_charge(&account).into(),
+        // Such a call keeps its reader only for the log line, which must leave memory for the response.
+        None if responds_early => match memory.buffers.charge_optional_bytes(&account, sum_stream_bytes(&streams)) {
+            Some(charge) => charge.into(),
+            None => {
+                keeps_reader = false;
+                memory.buffers.create_empty_charge(&account).into()
+            }
+        },
         None => memory.charge_streams(&account, &streams).map_err(|error| error.with_position(first_id, -1))?,
     };
     if !is_new {
@@ -162,12 +174,14 @@ async fn submit_and_respond(
     }
     let create_source = |stream: RequestStream| {
         // A request that outlives its call keeps a reader, which writes its log line.
-        let continues_in_background = responds_early || is_background && stream.is_new;
+        let continues_in_background = keeps_reader || is_background && stream.is_new;
         let mut source = OutputSource::new(&state, &caller, start.clone(), stream, Arc::clone(&charge))?;
         source.continues_in_background = continues_in_background;
         Ok(source)
     };
     let sources = streams.into_iter().map(create_source).collect::<Result<Vec<_>, ApiError>>()?;
+    // Only `sources` may hold it, since the result needs its own charge.
+    drop(charge);
     if is_streamed {
         return Ok(respond_with_events(
             state,
@@ -181,16 +195,7 @@ async fn submit_and_respond(
             select_header_delay(&headers, state.max_header_delay).saturating_sub(start.get_elapsed_time()),
             state.keep_alive_interval,
         );
-        let result = async move {
-            let choice_ids = Vec::from_iter(sources.iter().map(|source| source.request.id));
-            let outputs = try_join_all(sources.into_iter().map(OutputSource::collect_output)).await;
-            let outputs = outputs.map_err(|error| error.with_choice_ids(&choice_ids))?;
-            if endpoint == Endpoint::Compaction {
-                extract_summary(&outputs[0])?;
-            }
-            let token_count = outputs.iter().map(|output| output.tokens.len()).sum();
-            state.render_output(account, first_id, token_count, move |_| Ok(render_result(&outputs))).await
-        };
+        let result = collect_result(state, account, owner, sources);
         return respond_with_result(endpoint, first_id, header_delay, keep_alive_interval, result).await;
     }
     let snapshot = match new_info {

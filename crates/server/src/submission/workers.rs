@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use caldera_requests::Owner;
 use caldera_system::lower_thread_priority;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 
 use crate::error::ApiError;
 
@@ -60,22 +60,31 @@ pub struct FairWorkerPool {
     owner_queues: Mutex<BTreeMap<[u8; 32], Weak<Mutex<()>>>>,
 }
 
+/// Excludes the other jobs of one owner from a `FairWorkerPool`.
+pub struct OwnerGuard {
+    _guard: OwnedMutexGuard<()>,
+}
+
 impl FairWorkerPool {
     pub fn new(workers: WorkerPool) -> Self {
         Self { workers, owner_queues: Mutex::default() }
     }
 
-    pub async fn run_job<T: Send + 'static>(
-        &self,
-        owner: Owner,
-        job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
-    ) -> Result<T, ApiError> {
+    /// Waits for the earlier jobs of `owner`. The caller must hold nothing that other owners wait for, such as a `WorkPermit`.
+    pub async fn lock_owner(&self, owner: Owner) -> OwnerGuard {
         let mut owner_queues = self.owner_queues.lock().await;
         owner_queues.retain(|_, lock| lock.strong_count() > 0);
         let queue = owner_queues.get(&owner.0).and_then(Weak::upgrade).unwrap_or_default();
         owner_queues.insert(owner.0, Arc::downgrade(&queue));
         drop(owner_queues);
-        let guard = queue.lock_owned().await;
+        OwnerGuard { _guard: queue.lock_owned().await }
+    }
+
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        guard: OwnerGuard,
+        job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
         // The job holds the guard, since it continues after its client has left.
         let guarded_job = move || {
             let _guard = guard;
@@ -107,10 +116,11 @@ mod tests {
         for _ in 0..3 {
             let (sender, receiver) = std::sync::mpsc::channel::<()>();
             senders.push(sender);
-            let job = pool.run_job(Owner([0; 32]), move || Ok(receiver.recv()));
+            let job = async { pool.run_job(pool.lock_owner(Owner([0; 32])).await, move || Ok(receiver.recv())).await };
             assert!(timeout(Duration::from_millis(50), job).await.is_err());
         }
-        assert_eq!(timeout(Duration::from_secs(30), pool.run_job(Owner([1; 32]), || Ok(7))).await.unwrap().unwrap(), 7);
+        let job = async { pool.run_job(pool.lock_owner(Owner([1; 32])).await, || Ok(7)).await };
+        assert_eq!(timeout(Duration::from_secs(30), job).await.unwrap().unwrap(), 7);
     }
 
     #[cfg(target_os = "linux")]

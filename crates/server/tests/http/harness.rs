@@ -191,10 +191,15 @@ impl TestServer {
         task.await.unwrap();
     }
 
-    /// Ends the epoch as planned while the next call is in flight, and starts another.
-    pub async fn change_epoch_at_next_call(&mut self) {
+    /// Makes later calls wait for the next epoch.
+    pub fn plan_epoch_change(&self) {
         self.group.service.set_planned_change_probe(|| true);
         self.group.has_planned_change.store(true, Ordering::Relaxed);
+    }
+
+    /// Ends the epoch as planned while the next call is in flight, and starts another.
+    pub async fn change_epoch_at_next_call(&mut self) {
+        self.plan_epoch_change();
         self.group.ends_epoch_at_next_call.store(true, Ordering::Relaxed);
         wait_until(|| !self.group.ends_epoch_at_next_call.load(Ordering::Relaxed)).await;
         self.end_epoch().await;

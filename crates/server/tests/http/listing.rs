@@ -254,3 +254,23 @@ async fn long_label_finds_only_its_request() {
         assert_eq!(list_ids(&fetch_json(request, 200).await).len(), 1);
     }
 }
+
+#[tokio::test]
+async fn listings_that_wait_for_the_leader_hold_no_work_permit() {
+    let mut server = TestServer::start(Setup::new(&[])).await;
+    server.plan_epoch_change();
+    // A call waits for the next epoch only for `MAX_HOLD_DURATION`, which a tokenization can exceed on a busy machine.
+    for _ in 0..10 {
+        server.end_epoch().await;
+        // Their permits would exceed the owner's half of 2 GiB.
+        let listings = Vec::from_iter((0..30).map(|_| tokio::spawn(server.get("/v1/requests?limit=1000").send())));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        fetch_json(server.post("/tokenize", json!({"prompt": "a".repeat(50_000)})), 200).await;
+        server.start_epoch().await;
+        let responses = futures_util::future::try_join_all(listings).await.unwrap();
+        if responses.into_iter().all(|response| response.unwrap().status() == 200) {
+            return;
+        }
+    }
+    panic!("the tokenization always waited until a listing had timed out");
+}

@@ -2,10 +2,11 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 
 use caldera_cluster::ByteSize;
 use reqwest::blocking::{RequestBuilder, Response};
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use crate::faults::SLOW_LINKS;
@@ -13,6 +14,7 @@ use crate::memory::read_peak_memory;
 use crate::site::*;
 
 const MEMORY_LIMIT: ByteSize = ByteSize::mib(240);
+const SMALL_MEMORY_LIMIT: ByteSize = ByteSize::mib(120);
 const RESPONSES_PATH: &str = "/v1/responses";
 
 fn start_site(node_count: usize, settings: &str) -> Site {
@@ -179,14 +181,129 @@ fn stalled_uploads_of_one_owner_leave_memory_for_the_documents_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "the node used")]
-fn known_issue_one_oversized_call_stays_within_the_memory_limit() {
-    let memory_limit = ByteSize::mib(120);
-    let mut site = Site::install(1, "mesh", &format!("memory_limit = {}\nkv_disk = 0", memory_limit.0));
+fn grammar_queue_of_one_owner_is_bounded_and_delays_no_other_owner() {
+    const SMALL_CALL_COUNT: usize = 15;
+    let site = start_site(1, "");
+    let [queuing_key, other_key] = ["extractor", "other"].map(|name| create_key(&site, 0, name));
+    let create_property = |index| {
+        (format!("name_{index}"), json!({"type": "string", "pattern": format!("^[\\p{{L}} ]{{1,{}}}$", 50 + index)}))
+    };
+    // Its compilation takes about a second.
+    let schema = json!({"type": "object", "properties": Value::from_iter((0..40).map(create_property))});
+    let format = json!({"type": "json_schema", "json_schema": {"name": "parties", "schema": schema}});
+    let spawn_chats = |call_count, byte_count| {
+        let message = json!({"role": "user", "content": "Hello", "metadata": {"attachment": "x".repeat(byte_count)}});
+        let body = json!({"messages": [message], "max_tokens": 1, "response_format": format});
+        let (sender, receiver) = std::sync::mpsc::channel();
+        for _ in 0..call_count {
+            let request = build_post(&site, "/v1/chat/completions", &body).bearer_auth(&queuing_key);
+            let sender = sender.clone();
+            std::thread::spawn(move || drop(sender.send(request.timeout(10 * TIMEOUT).send())));
+        }
+        receiver
+    };
+    let small_responses = spawn_chats(SMALL_CALL_COUNT, 0);
+    assert_eq!(small_responses.recv().unwrap().unwrap().status(), 200);
+    let large_responses = spawn_chats(6, 2 << 20);
+    let refusal: Value = large_responses.recv().unwrap().unwrap().json().unwrap();
+    assert_eq!(refusal["error"]["code"], "too_many_bodies");
+    // The accepted large calls reach the queue during this compilation.
+    assert_eq!(small_responses.iter().take(2).count(), 2);
+    let tokenization = build_post(&site, "/tokenize", &json!({"prompt": "a b ".repeat(50_000)}));
+    let requests = [tokenization, site.http.get(site.get_url(0, "/v1/requests"))];
+    assert_eq!(send_concurrently(requests.into_iter().map(|request| request.bearer_auth(&other_key))), [200; 2]);
+    assert!(3 + small_responses.try_iter().count() < SMALL_CALL_COUNT, "the other owner waited for the whole queue");
+}
+
+#[test]
+fn retry_of_a_large_response_is_not_refused_by_its_own_charge() {
+    let site = start_site(2, SLOW_LINKS);
+    for (byte_count, is_background) in [(2_700_000, false), (2_700_000, true), (13 << 20, false), (13 << 20, true)] {
+        let format = json!({"type": "text", "description": "d".repeat(byte_count)});
+        let mut body = json!({"input": "Hello", "text": {"format": format}, "background": is_background});
+        body["max_output_tokens"] = json!(if is_background { 1000 } else { 1 });
+        let send_call = || {
+            let request = build_post(&site, RESPONSES_PATH, &body);
+            fetch_json(request.header("idempotency-key", format!("{byte_count}-{is_background}")))["id"].take()
+        };
+        let id = send_call();
+        (0..2).for_each(|_| assert_eq!(send_call(), id));
+        fetch_json(site.http.delete(site.get_url(0, &format!("{RESPONSES_PATH}/{}", id.as_str().unwrap()))));
+    }
+}
+
+fn start_small_site() -> Site {
+    let mut site = Site::install(1, "mesh", &format!("memory_limit = {}\nkv_disk = 0", SMALL_MEMORY_LIMIT.0));
     site.edit_config(0, |config| config.settings.kv_memory = Some(ByteSize::mib(4)));
     site.start_node(0);
     site.wait_until_serving();
-    assert!(read_peak_memory(&site, 0) <= memory_limit);
+    assert!(read_peak_memory(&site, 0) <= SMALL_MEMORY_LIMIT);
+    site
+}
+
+fn assert_peak_within_small_limit(site: &Site) {
+    let peak = read_peak_memory(site, 0);
+    println!("the peak is {peak}");
+    assert!(peak <= SMALL_MEMORY_LIMIT, "the node used {peak} of {SMALL_MEMORY_LIMIT}");
+}
+
+#[test]
+fn stalled_connections_stay_within_the_memory_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let site = start_small_site();
+    let address = site.load_config(0).nodes[0].api;
+    let headers = format!("POST /v1/completions HTTP/1.1\r\nHost: {address}\r\nContent-Length: 32000\r\n\r\n");
+    // The connections beyond the limit fill the listen backlog, and the next one times out.
+    let start_upload = |_| {
+        let mut socket = TcpStream::connect_timeout(&address, Duration::from_secs(4)).ok()?;
+        socket.write_all(format!("{headers}{:31999}", "").as_bytes()).unwrap();
+        Some(socket)
+    };
+    let sockets = Vec::from_iter((0..2000).map_while(start_upload));
+    assert_peak_within_small_limit(&site);
+    drop(sockets);
+    assert_eq!(site.send_completion(0, &json!({"prompt": [5, 6], "max_tokens": 1})).status(), 200);
+}
+
+/// Returns a call whose result has 21 log-probabilities for each of the `token_count` tokens of each choice.
+fn build_scoring(site: &Site, choice_count: usize, token_count: usize) -> RequestBuilder {
+    let prompts = vec![Vec::from_iter((0..token_count).map(|index| 300 + index % 100)); choice_count];
+    let body = json!({"prompt": prompts, "echo": true, "logprobs": 20, "max_tokens": 0});
+    build_post(site, "/v1/completions", &body).header("idempotency-key", "scores").timeout(10 * TIMEOUT)
+}
+
+#[test]
+fn concurrent_results_with_log_probabilities_stay_within_the_memory_limit() {
+    let site = start_small_site();
+    let fetch_choices = || {
+        loop {
+            let result: Value = build_scoring(&site, 4, 1000).send().unwrap().json().unwrap();
+            assert_peak_within_small_limit(&site);
+            if result["error"]["code"] != "too_many_results" {
+                assert!(result["choices"].is_array(), "{result}");
+                return result["choices"].to_string();
+            }
+        }
+    };
+    let expected_choices = fetch_choices();
+    std::thread::scope(|scope| {
+        (0..60).for_each(|_| _ = scope.spawn(|| assert!(fetch_choices() == expected_choices)));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the node used")]
+fn known_issue_one_oversized_result_stays_within_the_memory_limit() {
+    let site = start_small_site();
+    build_scoring(&site, 64, 1500).send().unwrap();
+    assert_peak_within_small_limit(&site);
+}
+
+#[test]
+#[should_panic(expected = "the node used")]
+fn known_issue_one_oversized_call_stays_within_the_memory_limit() {
+    let site = start_small_site();
     let (input, mut previous_id) = (create_reasoning_input(15 << 20), Value::Null);
     for _ in 0..3 {
         let body = json!({"input": input, "previous_response_id": previous_id, "max_output_tokens": 1});
@@ -196,6 +313,5 @@ fn known_issue_one_oversized_call_stays_within_the_memory_limit() {
         }
         previous_id = response.error_for_status().unwrap().json::<Value>().unwrap()["id"].take();
     }
-    let peak = read_peak_memory(&site, 0);
-    assert!(peak <= memory_limit, "the node used {peak} of {memory_limit}");
+    assert_peak_within_small_limit(&site);
 }
