@@ -12,18 +12,19 @@ tokens with a longest gap of 0.5 s. Each figure is of one run.
 
 **Second fix.** A model that tested 0.7.0 on four nodes still saw epochs end in 4 of 9 runs, and in 5 of 6 without the option.
 `TCP_THIN_LINEAR_TIMEOUTS` now removes the doubling for six retransmissions. That had been rejected, since alone it gave 4 ended epochs and a gap
-of 18 s on 8 nodes. These are the ended epochs of single runs on a busy machine, which are too few to prove a gain:
+of 18 s on 8 nodes. The option has no effect under BBR, the test machine's default, because Linux ignores it until the first slow start has ended. These are
+the ended epochs of single runs of 120 s with Reno, on a busy machine. CUBIC was not run.
 
-| `TCP_RTO_MIN_US` | Loss | Seconds | Before | After |
-|---|---|---|---|---|
-| Set | 5% | 200 | 0 | 0 |
-| Set | 7% | 150 | 2 | 2 |
-| Set | 12% | 100 | 3 | 3 |
-| Refused | 5% | 100 and 200 | 6 and 5 | 2 and 2 |
+| `TCP_RTO_MIN_US` | Loss | Before | After |
+|---|---|---|---|
+| Set | 7% | 0 | 0 |
+| Set | 12% | 5 | 0 |
+| Refused | 5% | 7 | 4 |
 
-Most of them are planned: the leader disables the first cable that shows loss, and enables it again when all show it.
+Those four were planned: the leader disables the first cable that shows loss, and enables it again when all show it.
+Selecting another congestion control on the cables would change their speed, and was not attempted.
 
-**Open before Linux 6.15,** which lacks the option. Five losses there silence a connection for 1 s.
+**Open before Linux 6.15,** which lacks the option. Five losses there silence a connection for 1 s, or three under BBR.
 A node cannot tell that from a cut, after which it must refuse calls within 2 s.
 So no timeout fixes it. The process cannot shorten the retransmissions either: the route attribute
 `rto_min` needs `CAP_NET_ADMIN`, and was not run. Heartbeats over UDP would not suffice, since a collective's frame waits

@@ -153,9 +153,12 @@ async fn first_six_retransmissions_do_not_double_the_timeout() {
     /// The classic BPF instruction that accepts no byte of a packet.
     const DROP_PACKET: socket2::SockFilter = socket2::SockFilter::new(0x06, 0, 0, 0);
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut sender = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let receiver = listener.accept().unwrap().0;
-    caldera_system::shorten_retransmission_timeout(&sender);
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    // Linux doubles the timeout during the first slow start, which BBR does not end at a loss.
+    socket.set_tcp_congestion(b"reno").unwrap();
+    caldera_system::shorten_retransmission_timeout(&socket);
+    socket.connect(&listener.local_addr().unwrap().into()).unwrap();
+    let (mut sender, receiver) = (std::net::TcpStream::from(socket), listener.accept().unwrap().0);
     socket2::SockRef::from(&receiver).attach_filter(&[DROP_PACKET]).unwrap();
     std::io::Write::write_all(&mut sender, &[0]).unwrap();
     let addresses = [&sender, &receiver].map(|socket| format!("0100007F:{:04X}", socket.local_addr().unwrap().port()));
