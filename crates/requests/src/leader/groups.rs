@@ -378,10 +378,10 @@ impl Leader {
             let (length, block_hashes) =
                 (entry.body.request.prompt.len() + entry.tokens.len(), hash_prompt_blocks(&entry.body.request));
             let has_room = |session: &GroupSession| session.scheduler.get_limits().check_kv_capacity(length).is_ok();
-            // The groups take turns, so a request is failed only if it crashes more than a faulty one.
+            // The groups take turns, so a request is failed only if it crashes more than a faulty one. Drained ones come last.
             if let Some(trial_index) = entry.get_trial_index() {
                 let mut large_groups = Vec::from_iter(candidates.iter().filter(|(_, session)| has_room(session)));
-                large_groups.sort_by_key(|(_, session)| session.get_name());
+                large_groups.sort_by_key(|(_, session)| (session.is_draining(), session.get_name()));
                 if let Some(&&(&session_id, _)) = large_groups.iter().cycle().nth(trial_index) {
                     return Ok(session_id);
                 }

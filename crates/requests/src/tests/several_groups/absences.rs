@@ -317,3 +317,27 @@ fn submission_waits_briefly_for_the_only_group() {
         );
     }
 }
+
+#[test]
+fn first_trial_of_a_suspect_avoids_a_drained_group() {
+    let mut cluster = Cluster::start_serving();
+    let session_id = cluster.groups[0].connections[0].id;
+    let report = crate::group_session::GroupReport::Draining(true);
+    cluster.update_leader(|leader| leader.handle_group_report(session_id, report).unwrap());
+    let request = NewRequest { is_background: true, prompt: vec![1; 3000], ..create_request(1, 5) };
+    cluster.store.start_submission(1, request).unwrap();
+    let mut crash_count = 0;
+    while crash_count == 0 || !matches!(cluster.get_first_status(), RequestStatus::Completed(_)) {
+        cluster.run_step();
+        let has_started = |group: &ComputeGroup| group.engine.generations.iter().any(|(_, step_count)| *step_count > 0);
+        let Some(index) = cluster.groups.iter().position(has_started) else { continue };
+        assert_ne!(index, 0, "the drained group computes after {crash_count} crashes");
+        if crash_count < 3 {
+            crash_count += 1;
+            cluster.store.deliver_all();
+            cluster.lose_group(index);
+            cluster.store.deliver_all();
+            cluster.connect_group(index);
+        }
+    }
+}
