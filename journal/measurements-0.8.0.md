@@ -25,7 +25,22 @@ caldera bench workload drafting --model model.gguf --link-latency-us 50 --link-g
 Every `drafting` request equalled the reference. The host was busier in the first round, and runs of one version differ by up to a third, so
 these figures show no cost, but cannot exclude one of a few percent.
 
+963f73ab adds the memory budgets and the [squares in the checksum](bug-flips-cancel-in-checksum.md). It ran in the same way, on the same kind of machine.
+
+| Quantity | 0.7.0 | 963f73ab |
+|---|---|---|
+| Layer of `short-1`, µs | 859, 679, 579 | 874, 525, 852 |
+| Layer of `patents-16`, µs | 5,289, 5,273, 4,080 | 6,232, 3,970, 5,088 |
+| Layer of `patents-16x3`, µs | 12,846, 10,118, 9,027 | 11,547, 8,176, 11,217 |
+| Layer of `prefill-1024`, ms | 129.1, 71.3, 62.4 | 76.7, 54.5, 60.4 |
+| `drafting`, slowest request, tokens/s | 3.1, 18.8, 14.7 | 12.0, 28.1, 10.8 |
+| Its median first token, s | 5.39, 1.00, 0.38 | 1.21, 0.22, 1.32 |
+| Time that the vCPUs waited for the host, s | 1,458, 24, 43 | 123, 0, 247 |
+
+Every request equalled the reference. The host was so busy that these runs neither show nor exclude a cost of 20%.
+
 ## Not measured
 
 - The AVX-512 kernels, whose block loop has been [sensitive to a branch](memory-errors.md#where-the-kernels-add-the-lines), and now has one more.
-- `peak-16`, the memory budgets, a load without the weight cache, and the store with 100,000 requests.
+- `peak-16`, and a load without the weight cache.
+- The fixes after 963f73ab, among them the sync of each token on two nodes, and the check of the disk's quota at a submission.
