@@ -19,7 +19,7 @@ def create_number_bias() -> dict[str, int]:
     # The layout of crates/checkpoint/src/generate/tokenizer.rs.
     vocabulary = [*enumerate(map(chr, range(128)), 5), *enumerate(pieces, 1000)]
     # Whitespace would otherwise replace every masked digit and colon, up to the token limit.
-    number_pieces = {*string.digits, *".eE+-/xX:^*_'kKMB", "bn", ""}
+    number_pieces = {*string.digits, *".eE+-/xXb:^*_'kKMB", "bn", "ee", ""}
     return {str(token_id): -100 for token_id, piece in vocabulary if piece.strip() in number_pieces}
 
 
