@@ -23,10 +23,7 @@ fix exists. It assumed that a machine keeps nothing but its data directory.
 **Rejected.** An explicit first start, which would break every installation that follows the manual of 0.7.0.
 
 **Limit.** New machines for all nodes, with unchanged bundles, are indistinguishable from a first start. So is a reinstalled
-first machine with a bundle from before the others were added. Machines that were replaced one at a time without `apply`
-are not counted together. In the simulation, the predecessors of three of four machines served by themselves if two were replaced
-first and then the third: `known_issue_machines_that_are_replaced_in_two_steps_do_not_serve_beside_their_predecessors`. With a
-reduced group between single replacements, they served only after `caldera failover`.
+first machine with a bundle from before the others were added.
 
 **Tests.** `emptied_first_machine_rejoins_the_machines_that_were_added`,
 `retired_machine_stays_fenced_without_its_data_directory_and_without_peers`,
@@ -35,3 +32,30 @@ reduced group between single replacements, they served only after `caldera failo
 
 **Cost.** A restore from one disk needs the command if the other machines were reinstalled or have read-only bundles.
 Announcements have two more fields.
+
+## Machines that were replaced in several steps
+
+**Found by** a model that checked the stated limits, in the simulation. If two machines of four were replaced and then a third,
+no step had a quorum of new machines, and the three predecessors served by themselves.
+
+**Cause.** The third predecessor had served with the successors of the other two, but knew that only in memory, and only of processes.
+
+**Fix.** Each node announces the hash of its marker. Before a merge, each store saves in `known-machines` which machine has each
+peer's name, and since which epoch. Another machine counts as replaced if it has merged no later epoch and is not new.
+The other members must be a quorum without the replaced ones, also in a full group, unless `caldera failover --accept-stale-stores` accepts them.
+
+Take a quorum of predecessors, and the first epoch that served with a successor of one. At most f other stores existed, too few
+for a reduced group. So either that epoch had successors of all, which needs the command, or it had one of the predecessors,
+which has saved the successor. The same holds for each smaller quorum among them.
+
+**Rejected.** Counting replacements on the successors' side. The second replacement in a group of three would need the command, years after the first.
+Also treating a replaced machine as an empty store: two predecessors that still run are witnesses, and would form a group with it.
+
+**Cost.** One synced file at the first epoch and after each replacement. A machine that is put back counts as absent until it
+has rejoined. More than f of them, or one in a group of two, need the command.
+
+**Limit.** A node serves even if it cannot write the file, and then forgets the successor at its restart.
+
+**Tests.** `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` tries each division into steps for two to six nodes.
+`restarted_node_forms_no_reduced_group_with_running_predecessors` and, on real nodes,
+`machines_that_were_replaced_in_two_steps_serve_again_only_with_the_operators_consent`.

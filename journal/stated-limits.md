@@ -15,7 +15,7 @@ Those entries have since been corrected.
 | Emptied machines with old cluster files serve with a removed one, beside the real group | Fixed | `retired_machine_stays_fenced_without_its_data_directory_and_without_peers` |
 | Two of three machines are replaced at once without `apply`, and the old pair still serves | Fixed | `two_new_machines_do_not_serve_beside_their_predecessors` |
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
-| The same, if machines are replaced one after another | Open | [Stated](bug-emptied-machines-form-second-group.md) without an argument |
+| The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
 | The same, after more than 16 runs | Open | [A row keeps 16 run IDs](bug-expiry-erases-retained-request.md). Runs that an earlier release saved have no ID, which nothing can recover |
 | Restored disks that missed a raised retention expire a request that a newer disk retains | Open | Fixed if the newer disk has run it too (`expiry_of_a_run_on_restored_disks_erases_no_run_of_the_newer_disk`). For the rest, [the argument](group-retention.md#limit) is correct, but excludes only one join |

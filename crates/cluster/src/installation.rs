@@ -151,6 +151,7 @@ pub(crate) fn describe_legacy_directory(name: &str, data_directory: &Path, confi
 /// Makes any cluster accept `data_directory`, whatever its authority and the nodes of its store.
 pub fn remove_authority_ids(data_directory: &Path) -> Result<()> {
     crate::StoreNodes::remove_file(data_directory)?;
+    crate::network::remove_known_machines(data_directory)?;
     remove_optional_file(&data_directory.join(AUTHORITY_ID_FILE_NAME))
 }
 

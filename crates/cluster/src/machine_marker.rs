@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use crate::config::ClusterConfig;
 use crate::durable_file::{remove_optional_file, replace_file};
+use crate::formation::hash_bytes;
 
 /// A file beside the certificates of a node that has been in a group.
 pub struct MachineMarker {
@@ -34,6 +35,11 @@ impl MachineMarker {
                 .join(format!("{}.{extension}", config.nodes[rank].name)),
             text: blake3::hash(format!("{machine_id}\n{}", data_directory.display()).as_bytes()).to_string(),
         }
+    }
+
+    /// Returns `Announcement::machine_id`.
+    pub(crate) fn compute_id(&self) -> u64 {
+        hash_bytes(self.text.as_bytes())
     }
 
     pub fn is_saved(&self) -> bool {

@@ -72,6 +72,7 @@ impl EpochRunner {
             self.has_saved_store_nodes
                 .store(store_nodes == Some(StoreNodes::from_config(&self.config)), Ordering::Relaxed);
             self.membership.report_merged_epoch(counter, store_nodes.as_ref());
+            self.membership.load_known_machines().await?;
         }
         if let Some(rank_thread) = &mut rank_thread {
             stopped.run_until_cancelled(self.copy_store_until(rank_thread.wait_until_loaded())).await.transpose()?;
@@ -228,7 +229,9 @@ impl EpochRunner {
         has_joined: &AtomicBool,
     ) -> bool {
         // Before the merge, so that a node that is caught up also has every confirmed revocation.
-        if session.ended.run_until_cancelled(self.membership.wait_for_api_key_agreement()).await.is_none() {
+        let preparation =
+            async { tokio::join!(self.membership.wait_for_api_key_agreement(), self.membership.save_known_machines()) };
+        if session.ended.run_until_cancelled(preparation).await.is_none() {
             return false;
         }
         let epoch_id = session.id;

@@ -25,8 +25,8 @@ pub struct FailoverArguments {
     group: Option<String>,
     /// Form the group even if too few of its request stores are current. Until the absent node returns, acknowledged
     /// requests may then be missing, and deleted requests and revoked keys may be back. Without --without, it accepts a
-    /// cluster file that keeps too few nodes of the previous store, or new machines with the bundles of earlier ones. The
-    /// other or earlier machines must never run again
+    /// cluster file that keeps too few nodes of the previous store, new machines with the bundles of earlier ones, or
+    /// replaced machines that you have put back. The other machines with those names or stores must never run again
     #[arg(long)]
     accept_stale_stores: bool,
     /// Exit with 1 if the group has not formed after this many seconds. It may still form later

@@ -273,6 +273,41 @@ fn two_emptied_machines_of_three_serve_and_two_new_ones_wait_for_the_operator() 
 }
 
 #[test]
+fn machines_that_were_replaced_in_two_steps_serve_again_only_with_the_operators_consent() {
+    let mut site = start_site(2, 0);
+    let id = site.open_stream(0, 5, 2).id;
+    let move_machine = |site: &Site, index: usize, suffix: &str, new_suffix: &str| {
+        for parent in ["machines", "data"] {
+            let get_path = |suffix| site.get_path(&format!("{parent}/ws{index}{suffix}"));
+            fs::rename(get_path(suffix), get_path(new_suffix)).unwrap();
+        }
+    };
+    for index in 0..2 {
+        site.stop_node(index, Signal::KILL);
+        move_machine(&site, index, "", ".old");
+        copy_directory(&site, &format!("site/bundles/ws{index}"), &format!("machines/ws{index}"));
+        // The machines of a test differ only in the paths of their data directories.
+        let directory = site.get_path(&format!("new-data-{index}"));
+        site.edit_config(index, |config| config.nodes[index].settings.data_directory = Some(directory));
+        site.start_node(index);
+        (0..2).for_each(|index| wait_until_full(&site, index, 2));
+        assert_eq!(get_request_status(&site, index, &id), 200);
+    }
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    for index in 0..2 {
+        fs::remove_dir_all(site.get_path(&format!("machines/ws{index}"))).unwrap();
+        move_machine(&site, index, ".old", "");
+        site.start_node(index);
+    }
+    site.wait_for_problem(0, TIMEOUT, "other machines have replaced ws0");
+    assert_eq!(get_request_status(&site, 1, &id), 503);
+    get_text(site.run_on_machine(0, "failover --accept-stale-stores"), true);
+    (0..2).for_each(|index| wait_until_full(&site, index, 2));
+    restart_nodes(&mut site, 2);
+    assert_eq!(get_request_status(&site, 1, &id), 200);
+}
+
+#[test]
 fn apply_refuses_the_certificates_of_a_backup_from_before_a_rotation() {
     let site = start_site(1, 0);
     copy_directory(&site, "site", "backup");

@@ -47,6 +47,8 @@ pub enum Obstacle {
     UnprovenChange(PreviousStore),
     /// These members have the bundles of machines that could still form a group by themselves, and no waiver accepts that.
     NewMachines(NodeSet),
+    /// These members have successors, the other members are too few for a group, and no waiver accepts that.
+    ReplacedMachines(NodeSet),
     /// Every store is empty and on an added machine, so this is no first start, and no waiver accepts that.
     OnlyAddedMachines,
 }

@@ -90,7 +90,7 @@ pub struct Waiver {
     pub absent_nodes: NodeSet,
     /// Drawn at random for each command.
     pub id: u64,
-    /// Also permits a group with `Obstacle::StaleStores`, `UnprovenChange`, `NewMachines` or `OnlyAddedMachines`, even a full one.
+    /// Also permits a group with `Obstacle::StaleStores` or an error of `StoreQuorum::check_node_change`, even a full one.
     pub accepts_stale_stores: bool,
 }
 
@@ -271,6 +271,10 @@ pub struct Announcement {
     pub known_nodes: NodeSet,
     /// Nothing outside its data directory shows that this machine has been in a group.
     pub is_new_machine: bool,
+    /// Identifies the machine and its data directory. `None` in one of several groups, and early in a start.
+    pub machine_id: Option<u64>,
+    /// The peers on a machine whose successor has been in an epoch with this node.
+    pub replaced_peers: NodeSet,
     /// `caldera init` has added the machine to an existing cluster file, or given it the name of another.
     pub is_added_machine: bool,
     /// This process has joined an epoch with `may_lack_writes`, and has since served in none without it.

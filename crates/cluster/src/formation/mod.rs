@@ -14,6 +14,7 @@ mod messages;
 mod pause_return;
 mod readmission;
 mod reconfiguration;
+mod replacement;
 mod stall;
 mod store_quorum;
 mod supersession;
@@ -27,6 +28,7 @@ use caldera_system::{NodeId, NodeSet};
 pub use departure::Departure;
 pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
+pub use replacement::{KnownMachine, KnownMachines};
 pub use stall::{Activity, StallDetector};
 pub use store_quorum::{START_DELAY_NS, StoreQuorum};
 
@@ -97,6 +99,7 @@ pub struct Formation {
     /// See `STORE_SUSPENSION_NS`.
     suspension_end_ns: u64,
     known_processes: KnownProcesses,
+    known_machines: KnownMachines,
     /// A peer has served with a successor of this process, which has not served since.
     is_superseded: bool,
     /// The members of the epoch that ended last, and the time of its end.
@@ -131,6 +134,7 @@ impl Formation {
             link_failures: BTreeMap::new(),
             suspension_end_ns: 0,
             known_processes: KnownProcesses::new(rules.get_all_nodes().len()),
+            known_machines: KnownMachines::new(),
             is_superseded: false,
             last_members: NodeSet::EMPTY,
             last_end_ns: 0,
@@ -559,6 +563,7 @@ impl Formation {
     fn join_epoch(&mut self, epoch: Epoch, now_ns: u64) {
         self.readmission.record_admission(epoch.members, now_ns);
         self.known_processes.record_joined_epoch(&epoch);
+        self.record_machines(&epoch);
         self.own.has_unproven_merge |= epoch.may_lack_writes;
         self.own.stage = Stage::Joining;
         self.own.last_epoch_counter = epoch.counter;
@@ -589,6 +594,7 @@ impl Formation {
             self.link_failures.iter().map(|(&peer, failure)| (peer, failure.epoch_counter)).collect();
         self.own.superseded_peers =
             self.rules.get_all_nodes().iter().filter(|&peer| self.is_peer_superseded(peer)).collect();
+        self.own.replaced_peers = self.find_replaced_peers();
         self.update_relay_contact();
         self.update_routes(now_ns);
         self.update_readmission(now_ns);

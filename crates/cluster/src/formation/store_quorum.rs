@@ -71,7 +71,8 @@ impl StoreQuorum {
 
     /// Fails if the newest stores last served with other nodes, unless `members` have all of those or enough of their
     /// merged stores. Otherwise the other previous nodes may have later writes, and may still be confirming more.
-    /// For the same reason, it fails if the predecessors of the members' new machines could form a group.
+    /// For the same reason, it fails if the predecessors of the members' new machines could form a group, or
+    /// if `members` are a quorum only with machines that have been replaced.
     pub fn check_node_change(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
         let stores = self.list_stores(members, announcements);
         let known_nodes = stores.iter().fold(NodeSet::EMPTY, |nodes, store| nodes | store.known_nodes);
@@ -80,6 +81,11 @@ impl StoreQuorum {
         let new_machines: NodeSet = (members & known_nodes).iter().filter(is_new).collect();
         if self.check_member_count(new_machines).is_ok() {
             return Err(Obstacle::NewMachines(new_machines));
+        }
+        let replaced_machines =
+            members & stores.iter().fold(NodeSet::EMPTY, |nodes, store| nodes | store.replaced_peers);
+        if !replaced_machines.is_empty() && self.check_member_count(members - replaced_machines).is_err() {
+            return Err(Obstacle::ReplacedMachines(replaced_machines));
         }
         let is_added_and_empty = |store: &&&Announcement| store.is_added_machine && store.last_epoch_counter == 0;
         if stores.iter().filter(is_added_and_empty).count() == self.nodes.len() {

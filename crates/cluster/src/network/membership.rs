@@ -186,6 +186,8 @@ pub struct Membership {
     /// Read at the start.
     pub(super) oldest_key_ids: Vec<u64>,
     pub(super) reconfiguration: Reconfiguration,
+    /// What the data directory has. The lock is held during a write.
+    pub(super) saved_machines: Mutex<crate::formation::KnownMachines>,
     pub(super) link_inbox: LinkInbox,
     pub(super) leader_tick: Notify,
     pub(super) divergence_notice: Notify,
@@ -282,6 +284,7 @@ impl Membership {
             membership_entries: config.list_membership_entries(),
             oldest_key_ids: read_oldest_key_ids(&config.get_data_directory(rank)),
             reconfiguration: Reconfiguration::new(&config, rank),
+            saved_machines: Mutex::default(),
             link_inbox: LinkInbox::new(rank_count),
             leader_tick: Notify::new(),
             divergence_notice: Notify::new(),
@@ -404,6 +407,9 @@ impl Membership {
             }
             Err(Obstacle::UnprovenChange(previous)) if !waiver.accepts_stale_stores => {
                 Err(self.describe_unproven_change(previous, waiver.absent_nodes))
+            }
+            Err(Obstacle::ReplacedMachines(nodes)) if !waiver.accepts_stale_stores => {
+                Err(self.describe_replaced_machines(nodes, waiver.absent_nodes))
             }
             _ => Ok(()),
         }

@@ -9,6 +9,7 @@ mod drain;
 mod drain_holders;
 mod group_resources;
 mod heartbeat_delta;
+mod known_machines;
 mod leader_watch;
 mod link_quality;
 mod links;
@@ -34,6 +35,7 @@ mod wire;
 
 pub use api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 pub use drain::{DrainCommand, DrainReply};
+pub(crate) use known_machines::remove_known_machines;
 pub use links::DataLink;
 pub use maintenance::NodeDrainState;
 pub use membership::{EpochSession, LocalNode, LocalProgress, Membership};

@@ -44,6 +44,7 @@ impl Membership {
             return match state.formation.check_group_without_nodes(NodeSet::EMPTY) {
                 Err(Obstacle::UnprovenChange(previous)) => self.describe_unproven_change(previous, NodeSet::EMPTY),
                 Err(Obstacle::NewMachines(nodes)) => self.describe_new_machines(nodes),
+                Err(Obstacle::ReplacedMachines(nodes)) => self.describe_replaced_machines(nodes, NodeSet::EMPTY),
                 Err(Obstacle::OnlyAddedMachines) => ONLY_ADDED_MACHINES_PROBLEM.to_owned(),
                 _ => joining(),
             };
@@ -167,6 +168,7 @@ impl Membership {
             Obstacle::StaleStores => self.describe_stale_stores(state, absent_nodes),
             Obstacle::UnprovenChange(previous) => self.describe_unproven_change(previous, absent_nodes),
             Obstacle::NewMachines(nodes) => self.describe_new_machines(nodes),
+            Obstacle::ReplacedMachines(nodes) => self.describe_replaced_machines(nodes, absent_nodes),
             Obstacle::OnlyAddedMachines => ONLY_ADDED_MACHINES_PROBLEM.to_owned(),
         };
         Some(format!("no group forms without {name}, because {cause}"))
@@ -184,6 +186,15 @@ impl Membership {
             "{} are new machines with the bundles of earlier ones, which may still serve as a group; power off or erase \
              those, and run `caldera failover --accept-stale-stores`",
             self.config.join_names(nodes)
+        )
+    }
+
+    pub(super) fn describe_replaced_machines(&self, nodes: NodeSet, absent_nodes: NodeSet) -> String {
+        format!(
+            "other machines have replaced {}, and may serve as a group with later requests; power off the replaced \
+             machines, or power off or erase their successors and run `{} --accept-stale-stores`",
+            self.config.join_names(nodes),
+            self.describe_failover_command(absent_nodes)
         )
     }
 

@@ -3,7 +3,8 @@
 use caldera_system::NodeSet;
 
 use crate::histories::History;
-use crate::world::{CaughtUpRule, Event, IDENTITY};
+use crate::shared::Shared;
+use crate::world::{CaughtUpRule, Event, IDENTITY, Process};
 
 #[test]
 fn replaced_process_forms_no_reduced_group_until_it_has_caught_up_again() {
@@ -62,36 +63,140 @@ fn two_new_machines_do_not_serve_beside_their_predecessors() {
     assert_eq!(list_serving_nodes_by_side(true), [vec![1, 2], vec![]]);
 }
 
-/// Replaces nodes 1 to 3 of four with new machines in `batches`, and then starts their predecessors, which reach only each
-/// other. Returns how many of the two sides serve.
-fn count_groups_after_replacements(batches: &[&[usize]]) -> usize {
-    let mut history = History::start(4, 1, CaughtUpRule::AtSync);
-    let mut predecessors = Vec::new();
-    for ranks in batches {
-        history.repair_cuts(false);
-        for &rank in *ranks {
-            predecessors.push((rank, history.world.processes[rank].clone()));
-            history.world.apply_event(Event::Restart { rank, has_empty_disk: true, identity: IDENTITY });
-            history
-                .world
-                .run_handler(rank, |formation, now_ns| formation.handle_machine_history(NodeSet::EMPTY, true, now_ns));
-        }
-    }
-    let mut predecessor_side = history.repair_cuts(false).clone();
-    predecessor_side.isolate_node(0);
-    for (rank, process) in predecessors {
-        predecessor_side.world.replace_process(rank, process);
-        predecessor_side.world.apply_event(Event::Restart { rank, has_empty_disk: false, identity: IDENTITY });
-    }
-    predecessor_side.world.apply_event(Event::EndStartDelay);
-    predecessor_side.isolate_node(0);
-    [history, predecessor_side].iter().filter(|side| side.world.find_serving_members().is_some()).count()
+/// A history in which each process has a machine.
+#[derive(Clone)]
+struct Installation {
+    history: History,
+    /// The processes of the replaced machines, with their ranks.
+    predecessors: Vec<(usize, Shared<Process>)>,
 }
 
-/// See journal/bug-emptied-machines-form-second-group.md.
+impl Installation {
+    fn start(node_count: usize, max_missing_count: usize) -> Self {
+        let history = History::start(node_count, max_missing_count, CaughtUpRule::AtSync);
+        let mut installation = Self { history, predecessors: Vec::new() };
+        (0..node_count).for_each(|rank| installation.install_machine(rank, rank as u64));
+        installation.history.repair_cuts(false);
+        installation
+    }
+
+    fn install_machine(&mut self, rank: usize, machine_id: u64) {
+        self.history.world.apply_event(Event::Restart { rank, has_empty_disk: true, identity: IDENTITY });
+        self.history.world.run_handler(rank, |formation, now_ns| {
+            formation.handle_machine_history(NodeSet::EMPTY, true, now_ns);
+            formation.handle_machines(machine_id, Default::default(), now_ns);
+        });
+    }
+
+    fn replace_machines(&mut self, ranks: &[usize]) -> &mut Self {
+        for &rank in ranks {
+            self.predecessors.push((rank, self.history.world.processes[rank].clone()));
+            self.install_machine(rank, 100 + self.predecessors.len() as u64);
+        }
+        self.history.repair_cuts(false);
+        self
+    }
+
+    /// Starts a new process on the machine of `process`.
+    fn restart_machine(&mut self, rank: usize, process: &Shared<Process>, has_empty_disk: bool) {
+        let world = &mut self.history.world;
+        world.replace_process(rank, process.clone());
+        world.apply_event(Event::Restart { rank, has_empty_disk, identity: IDENTITY });
+        let machine_id = process.formation.get_own_announcement().machine_id.unwrap();
+        let machines = if has_empty_disk { Default::default() } else { process.formation.get_known_machines().clone() };
+        world.run_handler(rank, |formation, now_ns| formation.handle_machines(machine_id, machines, now_ns));
+    }
+
+    /// Returns the members of the group that forms if the predecessors restart, and `cut_ranks` are cut off.
+    fn find_group_of_predecessors(&self, cut_ranks: &[usize]) -> Option<NodeSet> {
+        let mut side = self.clone();
+        side.history.isolate_nodes(&Vec::from_iter(side.history.world.get_all_nodes()));
+        self.predecessors.iter().for_each(|(rank, process)| side.restart_machine(*rank, process, false));
+        side.history.world.apply_event(Event::EndStartDelay);
+        side.history.isolate_nodes(cut_ranks).world.find_serving_members()
+    }
+}
+
+/// Returns each way to divide `ranks` into consecutive batches.
+fn list_batch_sequences(ranks: &[usize]) -> Vec<Vec<&[usize]>> {
+    let list_sequences = |length| {
+        let (batch, rest) = ranks.split_at(length);
+        list_batch_sequences(rest).into_iter().map(move |batches| [vec![batch], batches].concat())
+    };
+    if ranks.is_empty() { vec![Vec::new()] } else { (1..=ranks.len()).flat_map(list_sequences).collect() }
+}
+
 #[test]
-#[should_panic(expected = "the predecessors form a second group")]
-fn known_issue_machines_that_are_replaced_in_two_steps_do_not_serve_beside_their_predecessors() {
-    assert_eq!(count_groups_after_replacements(&[&[1, 2, 3]]), 1);
-    assert!(count_groups_after_replacements(&[&[1, 2], &[3]]) < 2, "the predecessors form a second group");
+fn machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors() {
+    for (node_count, max_missing_count) in [(2, 0), (3, 1), (4, 1), (5, 1), (5, 2), (6, 2)] {
+        for kept_count in 0..=max_missing_count {
+            let ranks = Vec::from_iter(0..node_count);
+            let (kept_ranks, replaced_ranks) = ranks.split_at(kept_count);
+            for batches in list_batch_sequences(replaced_ranks) {
+                // A quorum of new machines waits for the operator, or equals a first start.
+                if batches.iter().any(|batch| batch.len() >= node_count - max_missing_count) {
+                    continue;
+                }
+                let mut installation = Installation::start(node_count, max_missing_count);
+                for batch in &batches {
+                    assert!(installation.replace_machines(batch).history.world.is_group_serving(), "{batches:?}");
+                }
+                assert_eq!(installation.find_group_of_predecessors(kept_ranks), None, "{batches:?} of {node_count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn predecessors_of_three_machines_of_four_serve_only_while_their_successors_wait() {
+    let mut installation = Installation::start(4, 1);
+    assert_eq!(installation.replace_machines(&[1, 2, 3]).history.world.find_serving_members(), None);
+    assert_eq!(installation.find_group_of_predecessors(&[0]), Some(NodeSet::from_iter(1..4)));
+}
+
+#[test]
+fn restarted_node_forms_no_reduced_group_with_running_predecessors() {
+    let mut installation = Installation::start(4, 1);
+    installation.history.isolate_nodes(&[0, 1, 2, 3]);
+    let process = installation.replace_machines(&[1, 2]).history.world.processes[0].clone();
+    installation.history.isolate_nodes(&[0, 1, 2, 3]);
+    installation.restart_machine(0, &process, false);
+    for (rank, process) in installation.predecessors {
+        installation.history.world.replace_process(rank, process);
+    }
+    assert_eq!(installation.history.isolate_node(3).world.find_serving_members(), None);
+}
+
+#[test]
+fn replaced_machine_that_is_put_back_joins_a_full_group_and_then_counts_again() {
+    let mut installation = Installation::start(3, 1);
+    let (rank, process) = installation.replace_machines(&[1]).predecessors[0].clone();
+    installation.restart_machine(rank, &process, false);
+    // The others restart too, since no readmission delay ends in this world.
+    for rank in [0, 2] {
+        installation.restart_machine(rank, &installation.history.world.processes[rank].clone(), false);
+    }
+    assert_eq!(installation.history.repair_cuts(false).list_serving_nodes(), [0, 1, 2]);
+    assert_eq!(installation.history.isolate_node(0).list_serving_nodes(), [1, 2]);
+}
+
+#[test]
+fn node_that_has_missed_a_replacement_forms_a_reduced_group_with_the_successor() {
+    let mut installation = Installation::start(4, 1);
+    installation.history.isolate_node(3);
+    installation.install_machine(1, 100);
+    assert_eq!(installation.history.isolate_node(3).list_serving_nodes(), [0, 1, 2]);
+    assert_eq!(installation.history.isolate_node(0).list_serving_nodes(), [1, 2, 3]);
+}
+
+#[test]
+fn any_one_disk_restores_a_group_whose_machines_were_replaced() {
+    for survivor in 0..4 {
+        let mut installation = Installation::start(4, 1);
+        installation.replace_machines(&[1, 2]).replace_machines(&[3]);
+        for (rank, process) in installation.history.world.processes.clone().iter().enumerate() {
+            installation.restart_machine(rank, process, rank != survivor);
+        }
+        assert_eq!(installation.history.repair_cuts(false).list_serving_nodes(), [0, 1, 2, 3]);
+    }
 }
