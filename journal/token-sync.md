@@ -6,7 +6,7 @@ delivered tokens in 4 power losses. This design lost none of 32,683 in 40.
 
 **Decision.** The first two members group-commit the token log on a thread of its own. The first confirmation makes the
 step's tokens visible to streams and reads. Generation does not wait, and the release limit is unchanged, because the one
-synced copy may be on a disk that is lost. Groups of three or more [later got a second synced copy](bug-lost-disk-loses-delivered-tokens.md).
+synced copy may be on a disk that is lost. Groups of two or more [later got a second synced copy](bug-lost-disk-loses-delivered-tokens.md).
 
 - **Rejected: two synced copies, or the store itself.** One stalled disk would stall every stream.
 - **Two segments.** Erasing saved runs by rewriting one file could tear confirmed ones. A rotation syncs the remaining runs

@@ -38,7 +38,7 @@ pub(super) struct Entry {
     pub tokens: Vec<Token>,
     /// Tokens that clients may see once they are synced.
     pub released_count: usize,
-    /// Tokens that at least one disk has synced. See `token_sync`.
+    /// Tokens that two disks, or the only one, have synced. See `token_sync`.
     pub synced_count: usize,
     /// The latest `State::release_limit` that every store has.
     pub confirmed_limit: u32,

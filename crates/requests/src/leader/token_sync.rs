@@ -1,6 +1,6 @@
 //! Shows a released token to clients once it is synced, so that a power loss and a lost disk lose no delivered token.
 //!
-//! Up to three nodes log the tokens of each step, and a step waits for all but the slowest. Generation never waits. A slow sync
+//! Up to three nodes log the tokens of each step, and a step waits for two of them. Generation never waits. A slow sync
 //! confirms several steps at once, which then leave at the intervals of their generation. See journal/token-sync.md.
 
 use std::collections::VecDeque;
@@ -15,6 +15,9 @@ use crate::store::token_log::TokenRun;
 
 /// The leader and the next nodes, so that one stalled disk delays no token, and one lost disk loses none.
 const MAX_LOGGING_NODE_COUNT: usize = 3;
+
+/// The logs that must have a token before it leaves. With only two members, a stalled disk therefore delays it.
+const SYNCED_COPY_COUNT: usize = 2;
 
 /// After a slow sync, each interval between steps shrinks by at most its length divided by this.
 const CATCH_UP_DIVISOR: u32 = 8;
@@ -85,7 +88,7 @@ impl Leader {
 
     /// The node `rank` has synced each step up to that of `correlation_id`.
     pub(super) fn confirm_logged_steps(&mut self, rank: usize, correlation_id: u64) -> Result<(), ProtocolError> {
-        let required_count = (self.count_logging_nodes() - 1).max(1);
+        let required_count = self.count_logging_nodes().min(SYNCED_COPY_COUNT);
         let sync = &mut self.token_sync;
         let synced_id = sync.synced_correlation_ids.get_mut(rank).ok_or(ProtocolError)?;
         *synced_id = correlation_id.max(*synced_id);

@@ -64,10 +64,8 @@ fn lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes() {
     assert_model_change_keeps_delivered_tokens(|seed| (3, Some(seed % 3)));
 }
 
-/// See journal/bug-lost-disk-loses-delivered-tokens.md.
 #[test]
-#[should_panic(expected = "a delivered token is lost")]
-fn known_issue_lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes() {
+fn lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes() {
     assert_model_change_keeps_delivered_tokens(|seed| (2, Some(seed % 2)));
 }
 
