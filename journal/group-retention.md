@@ -57,7 +57,7 @@ the only write that is no join.
 
 **Legal holds** need no further field in the join. A hold is a marker that is copied first, like a retention. While any
 member has one, step 1 must confirm nothing, not even by a request's own retention, because a tombstone has no labels.
-The leader then expires the restored requests that no hold selects. Both limits below would apply to a hold, and so would
+The leader then expires the restored requests that no hold selects. The limits below would apply to a hold, and so would
 an unconfirmed deletion. Holds are not built or checked.
 
 ### Checks
@@ -65,8 +65,8 @@ an unconfirmed deletion. Holds are not built or checked.
 `fault_sequences.rs` gained epochs that raise and lower the retention, each with a power loss or restore after any sync.
 With `CALDERA_ALL_ACTIONS=1`, three faults give 13,895, 74,118 and 79,391 systems, in 7 CPU minutes. By default, retention
 changes have their own search of 3,444 systems, or 19,950 with four faults.
-The first run failed on the second limit below, and a search with four faults
-on the first, in a group without any copy. The oracle now excepts both.
+The first run failed on a partial expiry, and a search with four faults
+on a run on restored disks, in a group without any copy. Both have since been fixed.
 
 Eight mutants each removed a part of the rule. The directed tests caught all, and the default search five. On three real
 nodes under load, a disk that had expired 30 requests rejoined after a raise, and all 30 were unchanged.
@@ -81,12 +81,23 @@ Formation of two SQLite stores with 1.5 million small requests, one run each in 
 
 The last column is a new cost of an outage in which the nodes keep running: about 27 µs for each request that expired in it.
 
-### Limit
+### A run on restored disks
 
-If restored disks run a request again and expire it by their retention, that run outranks a newer disk's copy that has had no
-run since the backup. Letting a local expiry lose to earlier runs is not associative: a confirmed expiry of run 1, a copy of run 1
-and a local expiry of run 2 give content in one order and a tombstone in another. It needs a whole group on restored disks, none of
-which has saved the raise. An expiry that a group began before a raise is [withdrawn](bug-expiry-erases-retained-request.md).
+If restored disks run a request again and expire it by their outdated retention, that run would outrank a newer disk's copy. A run
+in a group that may lack writes therefore sets `is_run_unproven`. Before a join with its local expiry, a copy gets the same run count,
+and so restores the content. A group's expiry of that run still erases the copy, so without a raise no text returns. If the copy lacks
+a part of the expired output, step 4 does not erase it: the request becomes interrupted, and a resume generates the same tokens.
+
+| Rejected | Why |
+|---|---|
+| The rule is part of the join | It is not associative: a confirmed expiry of run 1, a copy of run 1 and a local expiry of run 2 give content in one order and a tombstone in another |
+| The copy gets a higher run count | An absent node that catches up would revive each such request, without any raise or restore |
+| Every run has the rule | A stale copy would turn a completion that current disks confirmed into an interruption |
+
+**Cost.** A group also may lack writes after a restart without one node. If a request completes and expires there, and that node returns
+with a raised retention or into another such group, its stale copy can show as interrupted instead of expired.
+A full group on restored disks confirms its expiries, since it equals one whose retention was lowered.
+An expiry that a group began before a raise is [withdrawn](bug-expiry-erases-retained-request.md).
 
 The join combines `is_deleted` by OR across all runs, so a restored local expiry revives no deletion.
 

@@ -26,6 +26,7 @@ A tombstone is the whole state with a flag and a header, without the body and th
 | `is_provisional`, version, phase, release limit, age | From the copy with the greatest (`run_count`, not provisional, version, tie-breaker) |
 | `pending_expiry` | Maximum among those copies. It implies `is_locally_expired` |
 | `run_ids` | Union |
+| `is_run_unproven` | OR among the copies with the greatest `run_count` |
 | Deletion, cancellation, confirmed completion, background | OR |
 | `released_count` | Maximum |
 
@@ -51,6 +52,7 @@ without it. `AB` is a group. `crates/requests/src/tests/counterexamples.rs` runs
 | 12 | With `may_lack_writes`, an expiry tombstone gives 503 | Restored BC answers 404 for A's later run |
 | 13 | The first read of an epoch rewrites the state | Unconfirmed states revise final ones |
 | 14 | A run has an ID, and outranks an expiry that has another ID for its count. This rule is [later than the model](bug-expiry-erases-retained-request.md) | Restored BC resumes and expires a request that runs on A |
+| 15 | [Any copy restores](group-retention.md#a-run-on-restored-disks) the local expiry of a run in a group that may lack writes. This rule is later too | Restored BC resumes and expires a request that A retains after a raise |
 
 ## Options that failed
 
@@ -128,8 +130,7 @@ A group whose disks were all restored from a backup serves the backup's state. W
 deletion and cancellation of either history holds, a completion wins over a cancellation or failure, a resume wins over
 an expiry, and usage counts each request once. These limits remain:
 
-- An expiry erases no run of the other history, unless its own has had over 16 runs since the backup. A request that only the
-  restored group has run expires by that group's retention.
+- A full group on restored disks expires by its own retention.
 - A request that the restored group has run returns even if it had expired on the newer disk. A deletion by ID or owner
   prevents that. A deletion by label does not, since an expired request has no labels.
 

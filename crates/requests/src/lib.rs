@@ -18,6 +18,7 @@ mod node;
 mod options;
 mod record;
 mod retention;
+mod run_ids;
 mod service;
 mod store;
 #[cfg(test)]

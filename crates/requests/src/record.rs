@@ -11,11 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::api::{NewRequest, RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{EpochId, Marker};
 use crate::retention::PendingExpiry;
+use crate::run_ids::{RunRange, add_run_ranges, has_foreign_run};
 use crate::store::encode_tie_breaker;
 use crate::tombstone::RequestHeader;
-
-/// Bounds `State::run_ids`, since a row must fit in `MAX_ROW_BYTE_COUNT`.
-pub(crate) const MAX_RUN_ID_COUNT: usize = 16;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("postcard encodes every record and message type")
@@ -121,9 +119,12 @@ pub(crate) struct State {
     pub superseded_completion: Option<FinishReason>,
     /// The runs whose first write every member has synced. Store format 4 and earlier imply 1. See `get_run_count`.
     pub run_count: u32,
-    /// (run count, ID) of the latest runs after the first, in ascending order. A join takes the union. Two IDs for one
-    /// count come from restored disks and newer ones. Store format 5 and earlier saved none.
-    pub run_ids: Vec<(u32, u32)>,
+    /// Of all runs after the first. A join takes the union. Two IDs for one count come from restored disks and newer ones.
+    /// Store format 5 and earlier saved none.
+    pub run_ids: Vec<RunRange>,
+    /// The run `run_count` started in a group that may lack writes, so a newer disk may retain an earlier run for longer.
+    /// A join keeps it within that run.
+    pub is_run_unproven: bool,
     /// The ID that the first write of a run has chosen, or 0. It stays until `count_run`, also if another leader takes over.
     pub next_run_id: u32,
     /// The content was erased after the run `run_count`. A later run replaces this tombstone.
@@ -164,6 +165,7 @@ impl State {
             superseded_completion: None,
             run_count: 1,
             run_ids: Vec::new(),
+            is_run_unproven: false,
             next_run_id: 0,
             is_expired: false,
             is_locally_expired: false,
@@ -226,33 +228,32 @@ impl State {
         }
     }
 
-    /// For the second write of a run.
-    pub fn count_run(&mut self) {
+    /// For the second write of a run. `may_lack_writes` is that of the epoch.
+    pub fn count_run(&mut self, may_lack_writes: bool) {
         self.set_run_count(self.get_run_count() + 1);
+        self.is_run_unproven = may_lack_writes;
         let id = std::mem::take(&mut self.next_run_id);
-        self.add_run_ids((id != 0).then_some((self.run_count, id)).as_slice());
+        add_run_ranges(&mut self.run_ids, (id != 0).then_some([self.run_count, self.run_count, id]).as_slice());
     }
 
-    fn add_run_ids(&mut self, run_ids: &[(u32, u32)]) {
-        self.run_ids.extend(run_ids);
-        self.run_ids.sort_unstable();
-        self.run_ids.dedup();
-        self.run_ids.drain(..self.run_ids.len().saturating_sub(MAX_RUN_ID_COUNT));
+    /// Returns the run count with which `copy` outlasts this expiry, or 0 if it has no claim beyond its own count.
+    fn compute_surviving_run_count(&self, copy: &Self) -> u32 {
+        if !self.has_expiry() || copy.is_erased() || copy.is_provisional {
+            0
+        } else if has_foreign_run(&self.run_ids, &copy.run_ids) {
+            self.run_count + 1
+        } else if self.is_restorable() && self.is_run_unproven {
+            // The copy restores the content as one of the same run does, so a group's expiry of that run still erases it.
+            self.run_count
+        } else {
+            0
+        }
     }
 
-    /// Returns whether this expiry would erase a run of `other` that its own history lacks, as after a restore.
-    fn is_foreign_expiry(&self, other: &Self) -> bool {
-        let is_unknown = |run: &(u32, u32)| {
-            let may_be_dropped = self.run_ids.len() == MAX_RUN_ID_COUNT && *run < self.run_ids[0];
-            !may_be_dropped && !self.run_ids.contains(run) && self.run_ids.iter().any(|own_run| own_run.0 == run.0)
-        };
-        self.has_expiry() && !other.is_erased() && other.run_ids.iter().any(is_unknown)
-    }
-
-    /// Makes this a later run than each foreign expiry among `others`. It must precede a join with them.
+    /// Raises the run count for each expiry among `others` that may come from another history, as after a restore. It must
+    /// precede a join with them.
     fn outrank_foreign_expiries<'a>(mut self, others: impl IntoIterator<Item = &'a Self>) -> Self {
-        let run_counts =
-            others.into_iter().filter(|other| other.is_foreign_expiry(&self)).map(|other| other.run_count + 1);
+        let run_counts = others.into_iter().map(|other| other.compute_surviving_run_count(&self));
         self.run_count = run_counts.fold(self.run_count, u32::max);
         self
     }
@@ -329,11 +330,12 @@ impl State {
         }
         if other.get_run_count() == joined.get_run_count() {
             joined.is_expired |= other.is_expired;
+            joined.is_run_unproven |= other.is_run_unproven;
             joined.pending_expiry = joined.pending_expiry.max(other.pending_expiry).filter(|_| !joined.is_expired);
             joined.is_locally_expired =
                 joined.is_locally_expired && other.is_locally_expired || joined.pending_expiry.is_some();
         }
-        joined.add_run_ids(&other.run_ids);
+        add_run_ranges(&mut joined.run_ids, &other.run_ids);
         joined.provenance = joined.provenance.max(other.provenance);
         joined.is_deleted |= other.is_deleted;
         joined.is_cancelling = joined.is_cancelled() || other.is_cancelled();

@@ -37,13 +37,13 @@ pub(super) struct Formation {
 
 impl Entry {
     /// Called when every member has synced a write. Changes the state, and returns true, if a second one must follow.
-    fn prepare_second_write(&mut self) -> bool {
+    fn prepare_second_write(&mut self, may_lack_writes: bool) -> bool {
         if self.state.is_erased() {
             return false;
         }
         if self.run_stage == RunStage::FirstWrite {
             self.run_stage = RunStage::SecondWrite;
-            self.state.count_run();
+            self.state.count_run(may_lack_writes);
             return true;
         }
         if self.unconfirmed_write_count > 1 {
@@ -126,7 +126,7 @@ impl Leader {
         let mut expired_runs = std::mem::take(&mut self.formation.expired_runs);
         for Update { state, .. } in &mut expired_runs {
             state.phase = Phase::Failed(RequestError::Deleted);
-            state.count_run();
+            state.count_run(epoch.may_lack_writes);
             state.increment_version(epoch.counter);
         }
         let is_removed = |name: &String| epoch.is_full && !self.storeless_node_names.contains(name);
@@ -139,12 +139,13 @@ impl Leader {
     /// Called when every member has synced a write of `ids`. Returns whether it has started another.
     pub(super) fn start_second_write(&mut self, ids: &[RequestId]) -> bool {
         let (mut updates, markers) = (Vec::new(), std::mem::take(&mut self.formation.markers));
+        let may_lack_writes = self.epoch.may_lack_writes;
         for &id in ids {
             let entry = self.get_entry(id);
             if entry.state.pending_expiry.is_some() {
                 entry.state.confirm_expiry();
                 updates.push(Update::from_state(id, entry.state.clone()));
-            } else if entry.prepare_second_write() {
+            } else if entry.prepare_second_write(may_lack_writes) {
                 updates.push(self.apply_phase(id, self.entries[&id].state.phase.clone()));
             }
         }

@@ -5,7 +5,7 @@ use super::row::ExpiryTimes;
 use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, ExpiryStep, Row, Store, StoreReply, StoreResult};
 use crate::api::RequestId;
 use crate::listing::RequestFilter;
-use crate::record::{State, Summary, Update};
+use crate::record::{Phase, State, Summary, Update};
 use crate::tombstone::Erasure;
 
 /// A scan for tombstones stops after the bucket in which it reaches this many rows, so that no write waits long.
@@ -78,6 +78,9 @@ impl<D: Database> Store<D> {
                         self.save_row(Some(&row), &new_row)?;
                     }
                 }
+                ExpiryStep::Erase { .. } if row.summary.state.is_run_unproven && !row.summary.state.is_erased() => {
+                    self.interrupt_restored_request(row.summary)?
+                }
                 ExpiryStep::Erase { epoch_counter } => self.erase_locally(row.summary, epoch_counter)?,
                 ExpiryStep::Confirm => {
                     let mut state = row.summary.state;
@@ -87,6 +90,14 @@ impl<D: Database> Store<D> {
             }
         }
         Ok(next_id)
+    }
+
+    /// Takes a record that lacks a part of its expired output. Its content may be all that a newer disk has acknowledged,
+    /// so it stays, and a resume generates the rest again.
+    fn interrupt_restored_request(&mut self, Summary { id, mut state, token_count }: Summary) -> StoreResult<()> {
+        state.phase = Phase::Interrupted { last_delivered_index: i64::from(token_count) - 1 };
+        state.increment_version(0);
+        self.apply_update(&Update { keeps_age: true, ..Update::from_state(id, state) })
     }
 
     /// Makes the record a local expiry, and proposes that if there is an `epoch_counter`.

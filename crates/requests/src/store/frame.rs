@@ -48,6 +48,16 @@ pub type PartKey = [u8; 28];
 /// The request ID, the run count, and that count again.
 type ExpiryKey = [u8; 24];
 
+/// The request ID and the frame's index, which is big-endian.
+pub type RunsKey = [u8; 20];
+
+pub fn create_runs_key(id: RequestId, index: u32) -> RunsKey {
+    let mut key = [0; size_of::<RunsKey>()];
+    key[..16].copy_from_slice(&id.0);
+    key[16..].copy_from_slice(&index.to_be_bytes());
+    key
+}
+
 pub fn create_expiry_key(id: RequestId, run_count: u32) -> Vec<u8> {
     [&id.0[..], &run_count.to_le_bytes(), &run_count.to_le_bytes()].concat()
 }
@@ -72,6 +82,8 @@ pub enum FrameKind {
     Deletion = 7,
     /// Like `Deletion`, for an expired request. It has an `ExpiryKey`, since it must not erase a later run.
     Expiry = 8,
+    /// Some of the `State::run_ids` that a row has no room for.
+    Runs = 9,
 }
 
 impl FrameKind {
@@ -85,6 +97,7 @@ impl FrameKind {
             Self::LastEscapedPart,
             Self::Deletion,
             Self::Expiry,
+            Self::Runs,
         ]
         .into_iter()
         .find(|&kind| kind as u8 == byte)
@@ -101,6 +114,7 @@ impl FrameKind {
     fn get_key_byte_count(self) -> usize {
         match self {
             Self::Expiry => size_of::<ExpiryKey>(),
+            Self::Runs => size_of::<RunsKey>(),
             _ if self.is_part() => size_of::<PartKey>(),
             _ => size_of::<RequestId>(),
         }

@@ -13,12 +13,17 @@ use std::sync::Arc;
 
 use super::cells::{INDEX_LEAF_TYPE, MIN_FREE_BLOCK_BYTE_COUNT, Page};
 use super::files::{BLOCK_BYTE_COUNT, DamagedFileReader, get_wal_path};
-use super::frame::{BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_COUNT, ValueAssembler, scan_frames};
+use super::frame::{
+    BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_COUNT, RunsKey, ValueAssembler, scan_frames,
+};
 use super::sqlite::{METADATA_BACKUP_KEY, PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
-use super::stored::{decode_body, decode_metadata, decode_row, decode_tokens};
+use super::stored::{
+    MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_metadata, decode_row, decode_tokens,
+};
 use super::{Database, Metadata, Row, Store, StoreCommand, StoreResult, legacy, wal};
 use crate::api::{RequestId, Token};
 use crate::record::{Body, State, Summary, Update};
+use crate::run_ids::add_run_ranges;
 
 /// Bounds the size of the write-ahead log, so that the disk need not hold the new store twice.
 const COMMIT_BYTE_COUNT: usize = 2 << 20;
@@ -320,10 +325,10 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
     for (id, mut frames) in record_frames {
         frames.sort_by(|left, right| left.key.cmp(&right.key));
         // The log repeats the parts of a page that was written again.
-        frames.dedup_by(|left, right| left.key == right.key && left.key.len() > size_of::<RequestId>());
+        frames.dedup_by(|left, right| left.key == right.key && left.key.len() > size_of::<RunsKey>());
         let has_text = frames.iter().any(|frame| frame.kind.is_part());
-        let (mut rows, mut content, mut assembler) =
-            (Vec::new(), SalvagedContent::default(), ValueAssembler::default());
+        let (mut rows, mut earlier_runs, mut content, mut assembler) =
+            (Vec::new(), Vec::new(), SalvagedContent::default(), ValueAssembler::default());
         // The file of a torn commit has only the later states and tokens of a record.
         let database = &mut salvage.store.database;
         match database.read_row(id)? {
@@ -359,9 +364,13 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             match assembler.add_part(frame) {
                 Some((BODY_INDEX, value)) => content.body = Some(decode_body(id, value)?),
                 Some((first_index, value)) => content.add_tokens(first_index, decode_tokens(id, value)?),
+                None if kind == FrameKind::Runs => earlier_runs.extend(decode_earlier_runs(frame)?),
                 None if !kind.is_part() => rows.push(decode_row(frame)?),
                 None => {}
             }
+        }
+        for row in rows.iter_mut().filter(|row| row.summary.state.run_ids.len() == MAX_ROW_RUN_RANGE_COUNT) {
+            add_run_ranges(&mut row.summary.state.run_ids, &earlier_runs);
         }
         if rows.iter().all(|row| row.summary.state.is_provisional && !row.summary.state.is_erased()) {
             unconfirmed_ids.push(id);

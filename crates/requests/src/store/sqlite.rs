@@ -7,6 +7,7 @@
 //! | `lookup_keys` | An idempotency key of a request, choice 0 of an expired one, or a condition of a deletion marker | A hash and the request ID |
 //! | `metadata` | The store | The last epoch counter, the clock, checksums of all request IDs and states, and whether it needs its write-ahead log |
 //! | `backups` | A cancelled or failed request that has content, or the store | A second copy of its row, or of the metadata up to 1 s earlier. Only a salvage reads it |
+//! | `runs` | Up to 59 ranges of run IDs, of a request that has run in more epochs than its row can list | Run counts and IDs |
 //!
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
 //! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.
@@ -28,14 +29,15 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
 use super::files::{StoreFiles, convert_read_error, get_file_ids, get_wal_path};
 use super::frame::{
-    BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, PartKey, ValueAssembler, find_marker, get_key_bounds,
-    split_value,
+    BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, PartKey, RunsKey, ValueAssembler, create_runs_key, find_marker,
+    get_key_bounds, split_value,
 };
 use super::lookup::LookupKey;
 use super::progress::sync_with_progress;
 use super::space::{PREALLOCATED_BYTE_COUNT, get_allocated_byte_count, preallocate_space};
 use super::stored::{
-    decode_body, decode_metadata, decode_row, decode_tokens, encode_body, encode_metadata, encode_row, encode_tokens,
+    MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_metadata, decode_row, decode_tokens, encode_body,
+    encode_earlier_runs, encode_metadata, encode_row, encode_tokens,
 };
 use super::verification::{CHECKS, verify_pages, visit_frames, visit_rows};
 use super::vfs::{KEEPS_WAL_SPACE, VFS_NAME};
@@ -43,14 +45,17 @@ use super::wal::verify_wal;
 use super::{Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
 use crate::record::{Body, Phase, Summary};
+use crate::run_ids::add_run_ranges;
 
 /// Covers the schema, the frames, and the meaning of the names in `stored`.
 pub const STORE_FORMAT_VERSION: u32 = 6;
 
-/// The first format with `SCHEMA`, except for its last table.
+/// The first format with `SCHEMA`, except for the tables after `FORMAT_3_TABLE_COUNT`.
 const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;
 
-/// The first format with the table `backups`.
+const FORMAT_3_TABLE_COUNT: usize = 4;
+
+/// The first format with the tables `backups` and `runs`.
 pub(super) const BACKUP_FORMAT_VERSION: u32 = 6;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
@@ -72,12 +77,13 @@ const MAX_ERASED_PART_COUNT: usize = 256;
 const PROGRESS_STEP_COUNT: i32 = 64;
 
 /// `frame` defines `key` and `data`, which must stay adjacent. `vfs` needs `metadata` to be the first table.
-const SCHEMA: [&str; 5] = [
+const SCHEMA: [&str; 6] = [
     "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE requests (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE chunks (key BLOB NOT NULL UNIQUE, data BLOB NOT NULL) STRICT",
     "CREATE TABLE lookup_keys (key BLOB, id BLOB, PRIMARY KEY (key, id)) STRICT, WITHOUT ROWID",
     "CREATE TABLE backups (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
+    "CREATE TABLE runs (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
 ];
 
 const METADATA_KEY: [u8; 16] = [0; 16];
@@ -186,7 +192,8 @@ fn verify_schema(connection: &Connection) -> StoreResult<()> {
         Err(StoreError::Corrupt(format!("user_version {version} does not match application_id {application_id:#x}")))
     } else if !(MIN_SCHEMA_FORMAT_VERSION.into()..=STORE_FORMAT_VERSION.into()).contains(&version) {
         Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION })
-    } else if schema != SCHEMA && (version >= BACKUP_FORMAT_VERSION.into() || schema != SCHEMA[..SCHEMA.len() - 1]) {
+    } else if schema != SCHEMA && (version >= BACKUP_FORMAT_VERSION.into() || schema != SCHEMA[..FORMAT_3_TABLE_COUNT])
+    {
         Err(StoreError::Corrupt(format!("its schema is not that of format {version}")))
     } else {
         // A damaged header can make the database read-only.
@@ -263,8 +270,9 @@ impl SqliteDatabase {
     }
 
     /// Must precede the first commit to a store of an earlier format.
-    pub fn create_backup_table(&self) -> StoreResult<()> {
-        self.execute_sql(&SCHEMA[SCHEMA.len() - 1].replace("TABLE", "TABLE IF NOT EXISTS"))
+    pub fn create_missing_tables(&self) -> StoreResult<()> {
+        let statements = SCHEMA[FORMAT_3_TABLE_COUNT..].join(";").replace("TABLE", "TABLE IF NOT EXISTS");
+        self.execute_sql(&format!("SAVEPOINT tables; {statements}; RELEASE tables"))
     }
 
     /// No transaction may be open. A salvage trusts the version, so no page of the old format may stay in either file.
@@ -417,6 +425,19 @@ impl SqliteDatabase {
         Ok(values)
     }
 
+    /// `statement` selects (key, data) from the table `requests`.
+    fn query_rows(&self, statement: &str, parameters: impl Params) -> StoreResult<Vec<Row>> {
+        let mut rows = self.query_frames(statement, parameters, decode_row)?;
+        for Row { summary: Summary { id, state, .. }, .. } in &mut rows {
+            if state.run_ids.len() == MAX_ROW_RUN_RANGE_COUNT {
+                let statement = "SELECT key, data FROM runs WHERE key BETWEEN ? AND ?";
+                let ranges = self.query_frames(statement, get_runs_bounds(*id), decode_earlier_runs)?;
+                add_run_ranges(&mut state.run_ids, &ranges.concat());
+            }
+        }
+        Ok(rows)
+    }
+
     /// Calls `visit` with the first index and the bytes of each whole value.
     fn visit_values(
         &self,
@@ -527,6 +548,10 @@ impl SqliteDatabase {
     }
 }
 
+fn get_runs_bounds(id: RequestId) -> [RunsKey; 2] {
+    [u32::MIN, u32::MAX].map(|index| create_runs_key(id, index))
+}
+
 fn create_part_count_error(row: &Row, part_count: u32) -> StoreError {
     StoreError::Corrupt(format!("{} has {part_count} of {} parts", row.summary.id, row.part_count))
 }
@@ -539,13 +564,13 @@ impl Database for SqliteDatabase {
     }
 
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
-        let mut rows = self.query_frames("SELECT key, data FROM requests WHERE key = ?", [id.0], decode_row)?;
+        let mut rows = self.query_rows("SELECT key, data FROM requests WHERE key = ?", [id.0])?;
         Ok(rows.pop().filter(|row| row.summary.id == id))
     }
 
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
         let statement = "SELECT key, data FROM requests WHERE key BETWEEN ? AND ? ORDER BY key";
-        self.query_frames(statement, get_bucket_bounds(bucket), decode_row)
+        self.query_rows(statement, get_bucket_bounds(bucket))
     }
 
     fn verify_part_counts(&mut self, bucket: usize, rows: &[Row]) -> StoreResult<()> {
@@ -601,6 +626,12 @@ impl Database for SqliteDatabase {
     fn write_row(&mut self, row: &Row, previous_keys: &[LookupKey]) -> StoreResult<()> {
         let (Summary { id, state, .. }, data) = (&row.summary, encode_row(row));
         self.execute_statement("INSERT OR REPLACE INTO requests VALUES (?, ?)", params![id.0, data])?;
+        if state.run_ids.len() >= MAX_ROW_RUN_RANGE_COUNT {
+            self.execute_statement("DELETE FROM runs WHERE key BETWEEN ? AND ?", get_runs_bounds(*id))?;
+            for (key, data) in encode_earlier_runs(&row.summary) {
+                self.execute_statement("INSERT INTO runs VALUES (?, ?)", params![key, data])?;
+            }
+        }
         // If damage destroyed this row, a salvage could find an earlier one, and the request would run again.
         if !state.is_erased() && (state.is_cancelling || matches!(state.phase, Phase::Failed(_))) {
             self.pending_backups.insert(*id, data);

@@ -55,7 +55,7 @@ impl Store<SqliteDatabase> {
 
     /// Each field that formats 5 and 6 add has a default, so no row of format 4 or 5 is rewritten.
     pub(super) fn upgrade_format(&mut self, saved_version: u32) -> StoreResult<()> {
-        self.database.create_backup_table()?;
+        self.database.create_missing_tables()?;
         if saved_version == 3 {
             self.upgrade_format_3()?;
         }

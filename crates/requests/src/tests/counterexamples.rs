@@ -275,29 +275,58 @@ fn expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_new
     }
 }
 
-/// See "Limit" in journal/group-retention.md.
+/// Rule 15. The run on the restored disks generates no token, some, or all.
 #[test]
-#[should_panic(expected = "the expiry has erased a retained request")]
-fn known_issue_expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention() {
+fn expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention() {
     let backup = create_interrupted_request();
     let system = backup.run_epoch(&[A, B], Action::RaiseRetention).restore_disks(&backup, A);
-    let read_after_expiry = |system: &System| system.run_epoch(&[B, C], Action::Expire).read_request(&[A, B, C]);
-    assert!(read_after_expiry(&system).is_ok());
-    let answer = read_after_expiry(&system.run_epoch(&[B, C], INTERRUPT));
-    assert!(answer.is_ok(), "the expiry has erased a retained request: {answer:?}");
+    for action in [Action::Read, INTERRUPT, Action::Stream(2), COMPLETE] {
+        let system = system.run_epoch(&[B, C], action).run_epoch(&[B, C], Action::Expire);
+        assert!(system.disks[B].bodies.is_empty());
+        let copied_systems = [(A, B), (B, A)].map(|(source, target)| system.clone().copy_records(source, target, true));
+        for mut system in copied_systems.into_iter().chain([system]) {
+            let answer = system.read_request(&[A, B, C]);
+            assert!(matches!(answer, Ok((RequestStatus::Interrupted { .. }, 0))), "{action:?}: {answer:?}");
+            system.run_epoch(&[A, B], COMPLETE).assert_answer(&[B, C], Ok((COMPLETED, TOKEN_COUNT)));
+        }
+    }
 }
 
-/// See journal/bug-expiry-erases-retained-request.md.
+/// Rule 15.
 #[test]
-#[should_panic(expected = "the expiry has erased the run of the newer disk")]
-fn known_issue_expiry_after_20_resumes_on_restored_disks_erases_no_run_of_the_newer_disk() {
+fn expiry_after_a_run_on_restored_disks_keeps_the_final_state_of_a_request_with_a_raised_retention() {
+    for (newer_action, restored_action, expected) in
+        [(COMPLETE, COMPLETE, (COMPLETED, TOKEN_COUNT)), (Action::Read, Action::Cancel, (CANCELLED, TOKEN_COUNT))]
+    {
+        let backup = create_interrupted_request();
+        let system = backup.run_epoch(&[A, B], newer_action).run_epoch(&[A, B], Action::RaiseRetention);
+        let system = system.restore_disks(&backup, A).run_epoch(&[B, C], Action::Stream(2));
+        let system = system.run_epoch(&[B, C], restored_action).run_epoch(&[B, C], Action::Expire);
+        system.run_epoch(&[A, B, C], Action::Cancel).assert_answer(&[A, B, C], Ok(expected));
+    }
+}
+
+/// Rule 15.
+#[test]
+fn expiry_after_a_run_on_restored_disks_holds_without_a_raised_retention() {
     let backup = create_interrupted_request();
-    let system = backup.sync_run_count(&[A, B], COMPLETE).restore_disks(&backup, A);
-    let read_after_expiry = |resume_count: usize| {
-        let system = (0..resume_count).fold(system.clone(), |system, _| system.run_epoch(&[B, C], INTERRUPT));
-        system.run_epoch(&[B, C], Action::Expire).read_request(&[B, C, A])
-    };
-    assert!(read_after_expiry(4).is_ok());
-    let answer = read_after_expiry(20);
-    assert!(answer.is_ok(), "the expiry has erased the run of the newer disk: {answer:?}");
+    let system = backup.clone().restore_disks(&backup, A).run_epoch(&[B, C], COMPLETE);
+    let system = system.run_epoch(&[B, C], Action::Expire);
+    for system in [system.clone().copy_records(B, A, true), system] {
+        system.assert_answer(&[A, B, C], Err(RequestError::NotFound));
+    }
+}
+
+/// Rule 14.
+#[test]
+fn expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore() {
+    let backup = create_interrupted_request();
+    let system = backup.sync_run_count(&[A, B], COMPLETE);
+    let restored_system = system.clone().restore_disks(&backup, A);
+    for (system, expected) in
+        [(restored_system, Ok((RequestStatus::Running, 0))), (system, Err(RequestError::NotFound))]
+    {
+        let system = (0..20).fold(system, |system, _| system.run_epoch(&[B, C], INTERRUPT));
+        system.run_epoch(&[B, C], Action::Expire).assert_answer(&[B, C, A], expected);
+    }
 }

@@ -25,7 +25,7 @@ const RETENTION_ACTIONS: &[Action] = &[Action::RaiseRetention, Action::LowerRete
 fn compute_fingerprint(system: &System) -> blake3::Hash {
     let states = ALL_NODES.iter().filter_map(|&node| system.get_state(node));
     let versions: BTreeSet<_> = states.clone().map(|state| state.version).collect();
-    let run_ids = states.clone().flat_map(|state| state.run_ids.iter().map(|run| run.1).chain([state.next_run_id]));
+    let run_ids = states.clone().flat_map(|state| state.run_ids.iter().map(|run| run[2]).chain([state.next_run_id]));
     let run_ids: BTreeSet<_> = run_ids.chain([0]).collect();
     let get_run_index = |id: u32| run_ids.range(..id).count() as u32;
     let get_served_counter = |disk: &Disk| {
@@ -52,7 +52,7 @@ fn compute_fingerprint(system: &System) -> blake3::Hash {
             state
                 .run_ids
                 .iter_mut()
-                .map(|run| &mut run.1)
+                .map(|run| &mut run[2])
                 .chain([&mut state.next_run_id])
                 .for_each(|id| *id = get_run_index(*id));
             state

@@ -80,7 +80,7 @@ pub struct History {
     has_stopped: bool,
     /// The retention has elapsed since such a stop.
     is_retention_over: bool,
-    /// A group with a raised retention has served the request, and no lowering or run on restored disks has followed.
+    /// A group with a raised retention has served the request, and no lowering has followed.
     is_retained: bool,
     is_erasure_visible: bool,
     is_deletion_sent: bool,
@@ -440,10 +440,6 @@ impl Epoch<'_> {
                     let is_serving = self.group.machines[0].clients.is_serving();
                     let is_stopped = get_summary(disk).is_some_and(|summary| !summary.state.is_running());
                     self.system.history.has_stopped |= is_new_state && is_serving && is_stopped;
-                    // Those disks have missed the raise, and expire their own run by their retention.
-                    let get_run_count = |disk| get_summary(disk).map(|summary| summary.state.get_run_count());
-                    self.system.history.is_retained &=
-                        !(self.group.may_lack_writes && get_run_count(disk) > get_run_count(previous_disk));
                     self.system.are_restored[node] &= self.group.may_lack_writes;
                     has_changed = true;
                 }

@@ -21,7 +21,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::body::{decode_body, encode_body};
-use super::frame::{Frame, FrameKind, MAX_ROW_BYTE_COUNT, create_expiry_key, parse_expiry_run_count};
+use super::frame::{
+    Frame, FrameKind, MAX_ROW_BYTE_COUNT, RunsKey, create_expiry_key, create_runs_key, parse_expiry_run_count,
+};
 use super::lookup::LookupKey;
 use super::packed::{PackedToken, SavedList, pack_list};
 use super::{Metadata, Row, StoreError, StoreResult};
@@ -29,8 +31,15 @@ use crate::api::{RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{Condition, EpochId, Marker};
 use crate::record::{CrashHistory, Phase, Provenance, State, Summary, Version};
 use crate::retention::PendingExpiry;
+use crate::run_ids::RunRange;
 use crate::tombstone::RequestHeader;
 use crate::usage::{UnixDay, Usage, UsageAccount, UsageCounts};
+
+/// A row holds the latest of `State::run_ids`, since it must fit in `MAX_ROW_BYTE_COUNT`. `encode_earlier_runs` has the rest.
+pub const MAX_ROW_RUN_RANGE_COUNT: usize = 10;
+
+/// A range takes up to 16 bytes.
+const MAX_FRAME_RUN_RANGE_COUNT: usize = MAX_ROW_BYTE_COUNT / 16 - 1;
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
@@ -237,7 +246,9 @@ struct StoredState {
     #[serde(rename = "u", default = "get_default_run_count", skip_serializing_if = "is_default_run_count")]
     run_count: u32,
     #[serde(rename = "i", default, skip_serializing_if = "is_default")]
-    run_ids: Vec<(u32, u32)>,
+    run_ids: Vec<RunRange>,
+    #[serde(rename = "w", default, skip_serializing_if = "is_default")]
+    is_run_unproven: bool,
     #[serde(rename = "j", default, skip_serializing_if = "is_default")]
     next_run_id: u32,
     #[serde(rename = "x", default, skip_serializing_if = "is_default")]
@@ -392,6 +403,24 @@ fn encode_erasure_frame(id: RequestId, state: &State) -> Option<Vec<u8>> {
     Some([&key[..], &Frame { kind, key: &key, payload: &[] }.encode_data()].concat())
 }
 
+/// Returns the ranges that the row omits, and those that it holds.
+fn split_run_ids(state: &State) -> (&[RunRange], &[RunRange]) {
+    state.run_ids.split_at(state.run_ids.len().saturating_sub(MAX_ROW_RUN_RANGE_COUNT))
+}
+
+/// Returns the key and the `data` column of each `FrameKind::Runs` of a record.
+pub fn encode_earlier_runs(Summary { id, state, .. }: &Summary) -> impl Iterator<Item = (RunsKey, Vec<u8>)> {
+    (0..).zip(split_run_ids(state).0.chunks(MAX_FRAME_RUN_RANGE_COUNT)).map(|(index, ranges)| {
+        let key = create_runs_key(*id, index);
+        (key, Frame { kind: FrameKind::Runs, key: &key, payload: &encode_named(&ranges) }.encode_data())
+    })
+}
+
+/// Takes a `FrameKind::Runs`.
+pub fn decode_earlier_runs(frame: Frame) -> StoreResult<Vec<RunRange>> {
+    decode_named(frame.payload, || format!("the runs of {}", frame.get_id()))
+}
+
 /// Returns the `data` column.
 pub fn encode_row(
     Row {
@@ -410,7 +439,7 @@ pub fn encode_row(
     }
     let (account, prompt_token_count) = usage_account.clone().unzip();
     let payload = encode_named(&StoredRow {
-        state: state.clone(),
+        state: State { run_ids: split_run_ids(state).1.to_vec(), ..state.clone() },
         token_count: *token_count,
         ended_at_ms: *ended_at_ms,
         part_count: *part_count,

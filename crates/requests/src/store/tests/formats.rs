@@ -410,7 +410,7 @@ fn completion_of_the_upgrade_leaves_no_retry_hash_in_any_file() {
 }
 
 #[test]
-fn row_with_the_longest_names_and_the_most_run_ids_is_salvaged() {
+fn row_with_the_longest_names_and_many_run_ids_is_salvaged() {
     let (directory, name) = (tempdir().unwrap(), "k".repeat(64));
     let mut request = create_request(1, 9);
     request.idempotency = Some(Idempotency::new(request.owner, b"key", b""));
@@ -419,7 +419,8 @@ fn row_with_the_longest_names_and_the_most_run_ids_is_salvaged() {
     let mut record = create_record(create_id(1), request, Phase::Running(CrashHistory::default()), 0);
     record.state = State {
         run_count: 100_000,
-        run_ids: Vec::from_iter((99_000..).take(crate::record::MAX_RUN_ID_COUNT).map(|count| (count, u32::MAX))),
+        run_ids: Vec::from_iter((99_000..99_200).map(|count| [count, count, u32::MAX - count])),
+        is_run_unproven: true,
         next_run_id: u32::MAX,
         resuming_key: Some(crate::ResumingKey { name, generation: u32::MAX }),
         retry_epoch_counter: u64::MAX,
@@ -432,6 +433,7 @@ fn row_with_the_longest_names_and_the_most_run_ids_is_salvaged() {
     tombstone.state.propose_expiry(u64::MAX);
     for update in [record, tombstone] {
         execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![update.clone()]));
+        assert_eq!(read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap().state, update.state);
         get_files(directory.path()).quarantine_database(true).unwrap();
         assert_eq!(read_one_record(&mut open_worker(directory.path()), 1).unwrap().unwrap().state, update.state);
     }
