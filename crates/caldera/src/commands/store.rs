@@ -50,10 +50,9 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
         config.settings.request_retention_s.map_or(RequestOptions::default().retention, Duration::from_secs);
     directory.read_dir().with_context(|| format!("cannot read {}", directory.display()))?;
     ensure!(has_request_store(&directory), "{} has no request store", directory.display());
-    let is_refused_by_node = |rank| {
-        config.get_data_directory(rank).canonicalize().ok() == directory.canonicalize().ok()
-            && check_data_directory(&config, rank).is_err()
-    };
+    check_store_address(&cluster.load_whole_config()?, &directory)?;
+    let is_refused_by_node =
+        |rank| is_data_directory(&config, rank, &directory) && check_data_directory(&config, rank).is_err();
     let key_file = KeyFile::new(&directory);
     key_file.flag_legacy_list()?;
     // The import would only disable its API keys.
@@ -87,6 +86,26 @@ pub fn run(StoreCommand::Import { directory, yes, cluster }: StoreCommand) -> Re
         "Start the node, and the group merges these {} request(s). The node gets the group's API keys.",
         listings.len()
     );
+    Ok(())
+}
+
+fn is_data_directory(config: &ClusterConfig, rank: usize, directory: &Path) -> bool {
+    config.get_data_directory(rank).canonicalize().ok() == directory.canonicalize().ok()
+}
+
+/// Fails if `directory` belongs to a node without a store. Other machines may use the same path.
+fn check_store_address(whole_config: &ClusterConfig, directory: &Path) -> Result<()> {
+    let is_owner = |&rank: &usize| whole_config.has_node_key(rank) && is_data_directory(whole_config, rank, directory);
+    let owners = Vec::from_iter((0..whole_config.nodes.len()).filter(is_owner).map(|rank| &whole_config.nodes[rank]));
+    if let Some(owner) = owners.first().filter(|_| whole_config.has_several_groups()) {
+        ensure!(
+            owners.iter().any(|node| node.store.is_some()),
+            "{} has no store address, so no group would merge {}; make it the data directory of the stopped node {}, and import it there",
+            owner.name,
+            directory.display(),
+            whole_config.select_store().nodes[0].name
+        );
+    }
     Ok(())
 }
 

@@ -87,3 +87,12 @@ fn model_changes_in_every_group_and_finished_requests_still_replay() {
     fs::rename(site.get_path("new.gguf"), site.get_path("model.gguf")).unwrap();
     site.verify_outputs();
 }
+
+#[test]
+fn import_into_a_node_without_a_store_is_refused_and_names_a_store_node() {
+    let (site, _, _store_port) = install_groups();
+    let directory = site.get_path("data/ws2");
+    copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.5.0/replies"), &directory, &[]);
+    let message = get_text(site.run_on_machine(2, &format!("store import {} --yes", directory.display())), false);
+    assert!(message.contains("ws2 has no store address") && message.contains("ws0"), "{message}");
+}
