@@ -7,7 +7,7 @@ use std::path::Path;
 
 use caldera_system::{is_unreadable_block, overwrite_blocks};
 
-use super::files::{BLOCK_BYTE_COUNT, open_private_file};
+use super::files::{BLOCK_BYTE_COUNT, StoreFiles, open_private_file};
 use super::salvage::SourceFile;
 
 const CHUNK_BYTE_COUNT: u64 = 64 << 10;
@@ -26,7 +26,7 @@ fn write_zeros(file: &SourceFile, range: &Range<u64>) -> io::Result<()> {
 /// The caller must sync the directory.
 pub(super) fn erase_file(path: &Path, record_progress: &dyn Fn()) -> io::Result<()> {
     let file = SourceFile::from(open_private_file(path)?);
-    let (byte_count, mut unwritable_count) = (file.metadata()?.len(), 0);
+    let (byte_count, mut failed_ranges) = (file.metadata()?.len(), Vec::new());
     let offsets = (0..byte_count).step_by(SYNC_BYTE_COUNT as usize);
     let mut ranges = Vec::from_iter(offsets.map(|offset| offset..byte_count.min(offset + SYNC_BYTE_COUNT)));
     while let Some(range) = ranges.pop() {
@@ -37,10 +37,20 @@ pub(super) fn erase_file(path: &Path, record_progress: &dyn Fn()) -> io::Result<
                 let middle = range.start + block_count / 2 * BLOCK_BYTE_COUNT;
                 ranges.extend([range.start..middle, middle..range.end]);
             }
-            Err(error) if is_unreadable_block(&error) && unwritable_count < MAX_UNWRITABLE_BLOCK_COUNT => {
-                unwritable_count += 1;
+            Err(error) if is_unreadable_block(&error) && failed_ranges.len() < MAX_UNWRITABLE_BLOCK_COUNT => {
+                failed_ranges.push(range);
             }
             result => result?,
+        }
+        record_progress();
+    }
+    let mut unwritable_count = 0;
+    for range in failed_ranges {
+        // A block counts as unwritable only if it fails again after the device has written another file.
+        match StoreFiles::new(path.parent().expect("a file has a directory")).sync_probe(BLOCK_BYTE_COUNT) {
+            Err(error) if is_unreadable_block(&error) => return Err(error),
+            // A full disk has no block for that file.
+            _ => unwritable_count += usize::from(write_zeros(&file, &range).is_err()),
         }
         record_progress();
     }

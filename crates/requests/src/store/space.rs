@@ -191,7 +191,12 @@ impl StoreFiles {
 
     /// Fails unless the disk syncs a new file, and can allocate a copy of the store and a few of the largest writes.
     pub(super) fn verify_rebuild_space(&self) -> io::Result<()> {
-        let file = self.probe_allocation(self.get_database_path().metadata()?.len() + 4 * MAX_CALL_BYTE_COUNT)?;
+        self.sync_probe(self.get_database_path().metadata()?.len() + 4 * MAX_CALL_BYTE_COUNT)
+    }
+
+    /// Fails unless the disk allocates a new file of `byte_count` bytes, and syncs its first block.
+    pub(super) fn sync_probe(&self, byte_count: u64) -> io::Result<()> {
+        let file = self.probe_allocation(byte_count)?;
         file.write_all_at(&[0; BLOCK_BYTE_COUNT as usize], 0)?;
         sync_with_progress(&file)
     }

@@ -20,7 +20,7 @@ thread_local! {
     /// Allocations also fail while this file exists.
     pub static QUOTA_BLOCKING_PATH: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
     /// The open file prevents the reuse of its inode number.
-    static UNWRITABLE_RANGE: RefCell<Option<(fs::File, Range<u64>)>> = const { RefCell::new(None) };
+    pub(super) static UNWRITABLE_RANGE: RefCell<Option<(fs::File, Range<u64>)>> = const { RefCell::new(None) };
 }
 
 pub fn check_quota() -> io::Result<()> {
@@ -45,7 +45,7 @@ pub fn check_write(inode: u64, offset: u64, byte_count: usize) -> io::Result<()>
 }
 
 /// Returns the open file.
-fn inject_write_fault(path: &Path, range: Range<u64>) -> fs::File {
+pub(super) fn inject_write_fault(path: &Path, range: Range<u64>) -> fs::File {
     UNWRITABLE_RANGE.set(Some((fs::File::open(path).unwrap(), range)));
     fs::File::open(path).unwrap()
 }
@@ -77,6 +77,23 @@ fn erasure_skips_an_unwritable_block_and_fails_if_the_whole_file_is_unwritable()
     file.read_exact_at(&mut bytes, 0).unwrap();
     assert!((0..byte_count).filter(|&offset| bytes[offset] != 0).eq(12_288..16_384));
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn erasure_overwrites_the_blocks_that_failed_during_a_brief_outage() {
+    let directory = tempdir().unwrap();
+    let (files, byte_count) = (get_files(directory.path()), 1_000_000);
+    fs::write(files.get_image_path(), vec![1; byte_count]).unwrap();
+    let (file, attempt_count) = (inject_write_fault(&files.get_image_path(), 0..u64::MAX), Cell::new(0));
+    let record_progress = || {
+        if attempt_count.replace(attempt_count.get() + 1) == 30 {
+            UNWRITABLE_RANGE.set(None);
+        }
+    };
+    files.remove_image(&record_progress).unwrap();
+    let mut bytes = vec![1; byte_count];
+    file.read_exact_at(&mut bytes, 0).unwrap();
+    assert_eq!(bytes.iter().filter(|&&byte| byte != 0).count(), 0);
 }
 
 #[test]
