@@ -5,9 +5,16 @@
 **Cause.** A directory from before 0.6.0 has no ID, so any was accepted until [the upgrade was complete](upgrade-completion.md).
 
 **Fix.** A `Hello` has the 16 oldest key IDs of its node. If either side has such a directory, and both have keys but none in common, the connection is refused.
+Since one side may have no keys, nodes also compare their stores' first epochs, which no store ever erases. A legacy store that shares none with a peer's is
+refused. Stores from before 0.5.0 have no epochs, so two legacy directories without epochs to compare are also refused if only one has keys.
 
 **Wrong guess.** An [earlier review](bug-wrong-data-directory.md) rejected this comparison, because the site's own disk may have nothing in common with its peers. That refusal loses nothing: `caldera store import` adds the requests.
 
-**Limit.** If one side has no keys, nothing can tell the installations apart.
+**Open.** A directory from before 0.5.0 still joins if neither side has keys, or if one has none and the peer's directory is new or already
+upgraded. Comparing request IDs would tell them apart if the stores have any, and was not tried. The expected failure is
+`known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys`.
 
-**Tests.** `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete`. The test of an absent node gave each directory unrelated keys, and now gives them a common one.
+**Cost.** A legacy node scans its store once more at its start. A site's own directory of 0.4.0 needs the import if its node has been absent since before the first key.
+
+**Tests.** `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete`, `legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys`
+and `legacy_directories_with_a_common_epoch_join_if_only_one_has_keys`. The test of an absent node gave each directory unrelated keys, and now gives them a common one.

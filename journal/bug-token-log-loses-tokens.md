@@ -19,3 +19,7 @@ difference, it opens the file again and rewrites all unsaved runs from memory. M
 
 **Cost.** Seven system calls before each sync of the log, one row lookup for each saved update, and a read of both
 segments for each deletion.
+
+**Later tests.** `sync_of_a_deletion_shares_no_file_description_with_appends` and `failed_commit_after_a_repeated_salvage_loses_no_logged_token`
+cover two fixes that were made by reading. The second showed that a failed commit of the replay also rebuilt an intact store, since the
+salvage's commit was not among the expected digests. It now is.

@@ -5,7 +5,7 @@
 **Symptoms.**
 
 1. A node restarted while the `.partial` of a quarantined file was unreadable. It rejoined, and kept the deleted text.
-2. By reading, a damaged `.partial` let a node import a file of 0.6.0 that deletions had bypassed.
+2. By reading, a damaged `.partial` let a node import a file of 0.6.0 that deletions had bypassed. So did a removed or empty one.
 
 **Cause.** An unreadable or damaged state counted as the default: no due erasure, no age, and no `skips_salvage`.
 
@@ -15,12 +15,16 @@ state still shows `"skips_salvage":false`. Each state follows a salvage, so the 
 
 **Rejected.** Erasing each file whose state is unreadable. It may hold the only copy of a request, and no deletion may have occurred.
 
-**Open.** If the `.partial` of such a file of 0.6.0 is removed or emptied, the file is imported. That is right if 0.6.0 crashed
-before its first save of the state, since the file may be the only copy of every request. By reading, the two cases differ: after
-a bypass, the file's copied frames are overwritten, and the store has a later epoch. A check of that was not tried. The test is
-`known_issue_bypassed_file_of_version_0_6_0_is_not_imported_after_the_removal_of_its_state`.
+A missing or empty state is right only until the file's first merge, and the file may then be the only copy of every request. Every version
+saves the state before its store serves. So such a file is not imported if the store has served since the quarantine. `is_merged` shows
+that, and for a store of 0.6.0, a later epoch counter and an epoch in `requests.epoch` that the store has and the file lacks.
+
+**Wrong guess.** That the two directories are equal. The overwritten frames of copied records differ too, but a file may have had none.
 
 **Tests.** `due_erasure_survives_a_restart_with_an_unreadable_state`, `state_that_stays_unreadable_is_overwritten_with_the_age`
-and `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it`.
+and `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it`,
+`bypassed_file_of_version_0_6_0_is_not_imported_after_the_loss_of_its_state` and
+`file_without_a_state_is_imported_at_the_upgrade_unless_version_0_6_0_has_merged_since_its_quarantine`.
 
-**Cost.** None in speed. A block of an old file that becomes readable is not imported beside a damaged state.
+**Cost.** None in speed. A block of an old file that becomes readable is not imported beside a damaged or lost state.
+Nor is such a file that an operator copies back without its state, which the log reports.

@@ -49,7 +49,8 @@ Two legacy stores still joined an upgraded group. Both were reproduced on two no
 | It has neither a readable header nor a key list | It is not empty, and has neither that file nor `merged-epoch`, which each start since 0.6.0 writes |
 
 A request that 0.6.0 or later accepted, or a merge in format 5, overrides both. A scan of the frames finds these before
-the node connects, and runs only without `requests.epoch` and a conclusive header. That file now stays until the header has
+the node connects, and runs only without a conclusive header, or for format 4 without `requests.epoch`. Beside a store without a
+header, that file counts only if the store has its epoch, since it may be another store's. It now stays until the header has
 format 5, since an ordinary store would otherwise look unmerged after a kill before its first epoch. The recorded store of
 0.6.0 is accepted with and without its header and its `requests.epoch`.
 
@@ -57,7 +58,8 @@ format 5, since an ordinary store would otherwise look unmerged after a kill bef
 epoch begins. And `merged-epoch` cannot show a merge, so the first rule missed a store with both defects.
 
 **Limit.** The evidence is partly beside the store. A store that is copied without it, and has only requests from before
-0.6.0, needs the import. One of these two stores that is copied beside another's `requests.epoch` is accepted.
+0.6.0, needs the import. The first of these stores, with its header, is accepted beside another's `requests.epoch`: 0.6.0 wrote that file
+before the epoch's first write, so a store that has merged can have the same bytes.
 
 ## Migrations for old versions
 
@@ -80,7 +82,7 @@ restart before, and now ran through three, and was cancelled with its own gatewa
 
 | Limit | Why | Behaviour |
 |---|---|---|
-| Until the first full group, a foreign legacy directory is accepted | The site's own have no ID either | The manual says to check them |
+| Until the first full group, a foreign legacy directory is accepted, unless [its keys or epochs differ](bug-foreign-legacy-directory.md) | The site's own have no ID either | The manual says to check them |
 | A call whose choice 0 was erased before 0.6.0 has a free idempotency key | Only choice 0 held the key's hash. That of a later choice derives from a random ID, which a retry does not send | The retry is a new call, as in 0.5.0, and the other choices stay readable |
 | After a rotation, Go and GnuTLS clients need the new `api-ca.crt` if theirs is from before 0.6.0 | With its path length of 0, they accept only a certificate that the old key has signed directly, like the lost machine's | They refuse the connection, and the new file signs the server's certificate directly |
 | After a rotation from a backup that predates one by 0.5.0, nodes refuse their directories | The files equal those of another installation | The error names the file to delete, and the import |

@@ -512,10 +512,8 @@ fn node_names_both_remedies_after_a_rotation_from_an_outdated_backup_of_version_
     assert_eq!(get_status_code(&site, 0, "/v1/requests", &key), 200);
 }
 
-/// See journal/upgrade-completion.md.
 #[test]
-#[should_panic(expected = "the legacy store is accepted")]
-fn known_issue_legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file() {
+fn legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file() {
     let parent_directory = tempfile::tempdir().unwrap();
     let directory = parent_directory.path().join("data");
     copy_fixture("0.5.0/replies", &directory);
@@ -525,20 +523,50 @@ fn known_issue_legacy_store_without_its_header_is_refused_beside_a_foreign_epoch
     assert!(is_unmerged_legacy_store(&directory));
     std::fs::write(directory.join("requests.epoch"), include_bytes!("fixtures/0.6.0/replies/requests.epoch")).unwrap();
     assert!(is_unmerged_legacy_store(&directory), "the legacy store is accepted");
+    std::fs::write(directory.join("merged-epoch"), "5").unwrap();
+    assert!(is_unmerged_legacy_store(&directory), "the legacy store is accepted beside merged-epoch");
 }
 
-/// See journal/bug-foreign-legacy-directory.md.
-#[test]
-#[should_panic(expected = "the foreign directory has joined")]
-fn known_issue_legacy_directory_with_api_keys_is_refused_beside_a_store_without_keys() {
+/// Starts ws0 without API keys on the store of one fixture, and ws1 on that of another. Returns whether they form a group.
+fn can_form_group(fixture_names: [&str; 2], has_key: bool) -> bool {
     let mut site = Site::install(2, "mesh", "");
-    (0..2).for_each(|index| _ = install_legacy_directory(&site, index));
-    std::fs::remove_file(KeyFile::new(&site.get_path("data/ws0")).get_path()).unwrap();
+    std::fs::create_dir_all(site.get_path("data")).unwrap();
+    for (index, fixture_name) in fixture_names.into_iter().enumerate() {
+        let directory = site.get_path(&format!("data/ws{index}"));
+        copy_fixture(fixture_name, &directory);
+        let key_file = KeyFile::new(&directory);
+        let _ = std::fs::remove_file(key_file.get_path());
+        (has_key && index == 1).then(|| key_file.update(|keys| keys.create_key("trial", None)).unwrap());
+    }
     (0..2).for_each(|index| site.start_node(index));
     let is_refused = || {
         let status = site.run_on_machine(0, "status --name ws0").stdout;
         String::from_utf8(status).unwrap().contains("store import")
     };
     wait_until(TIMEOUT, "ws1 serves or is refused", || site.is_healthy(1) || is_refused());
-    assert!(is_refused(), "the foreign directory has joined");
+    site.is_healthy(1)
+}
+
+#[test]
+fn legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys() {
+    for (fixture_names, has_key) in [
+        (["0.6.0/replies", "0.5.0/replies"], true),
+        (["0.5.0/replies", "0.6.0/replies"], false),
+        (["0.4.0/replies", "0.5.0/replies"], true),
+    ] {
+        assert!(!can_form_group(fixture_names, has_key), "{fixture_names:?} with has_key {has_key}");
+    }
+}
+
+/// The first node was absent when the first key was created.
+#[test]
+fn legacy_directories_with_a_common_epoch_join_if_only_one_has_keys() {
+    assert!(can_form_group(["0.5.0/replies"; 2], true));
+}
+
+/// See journal/bug-foreign-legacy-directory.md.
+#[test]
+#[should_panic(expected = "the foreign directory has joined")]
+fn known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys() {
+    assert!(!can_form_group(["0.4.0/replies", "0.5.0/replies"], false), "the foreign directory has joined");
 }

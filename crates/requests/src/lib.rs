@@ -38,7 +38,9 @@ pub use memory_limits::CallMemoryLimits;
 pub use options::RequestOptions;
 pub use service::{RelayEnd, RelayLink, RequestService};
 pub use store::StoreError;
-pub use store::finalization::{MERGED_EPOCH_FILE_NAME, flag_legacy_directory, is_unmerged_legacy_store};
+pub use store::finalization::{
+    MERGED_EPOCH_FILE_NAME, flag_legacy_directory, is_unmerged_legacy_store, scan_root_epochs,
+};
 pub use store::import::{OfflineStore, has_request_store, import_store};
 pub use store::sqlite::check_store_format;
 pub use store::worker::repair_store;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use caldera_requests::is_unmerged_legacy_store;
+use caldera_requests::{is_unmerged_legacy_store, scan_root_epochs};
 use caldera_system::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +46,12 @@ pub enum UpgradeState {
     /// See `is_unmerged_legacy_store`. `refusal` has the paths of that node's machine.
     Legacy {
         refusal: String,
+        root_epoch_ids: Vec<u64>,
     },
-    Incomplete,
+    /// See `RequestService::list_root_epochs`.
+    Incomplete {
+        root_epoch_ids: Vec<u64>,
+    },
     Complete,
 }
 
@@ -56,8 +60,22 @@ impl UpgradeState {
         let (name, directory) = (&config.nodes[rank].name, config.get_data_directory(rank));
         let config_path = config.get_path();
         match is_unmerged_legacy_store(&directory) {
-            true => Self::Legacy { refusal: describe_legacy_directory(name, &directory, &config_path) },
+            true => Self::Legacy {
+                refusal: describe_legacy_directory(name, &directory, &config_path),
+                root_epoch_ids: scan_root_epochs(&directory),
+            },
             false => Self::Unknown,
+        }
+    }
+
+    fn is_legacy(&self) -> bool {
+        matches!(self, Self::Legacy { .. })
+    }
+
+    fn get_root_epoch_ids(&self) -> &[u64] {
+        match self {
+            Self::Legacy { root_epoch_ids, .. } | Self::Incomplete { root_epoch_ids } => root_epoch_ids,
+            Self::Unknown | Self::Complete => &[],
         }
     }
 }
@@ -74,54 +92,75 @@ impl Membership {
     fn try_admission(&self) -> bool {
         let mut state = self.lock_state();
         let get_upgrade_state = |node: NodeId| state.reports[node].as_ref().map(|report| &report.upgrade_state);
-        if !matches!(get_upgrade_state(self.rank), Some(UpgradeState::Legacy { .. })) {
+        let Some(UpgradeState::Legacy { root_epoch_ids, .. }) = get_upgrade_state(self.rank).cloned() else {
             return true;
-        }
-        let accepts_legacy_store =
-            |node| matches!(get_upgrade_state(node), Some(UpgradeState::Legacy { .. } | UpgradeState::Incomplete));
+        };
+        let accepts_legacy_store = |node| {
+            matches!(get_upgrade_state(node), Some(UpgradeState::Legacy { .. } | UpgradeState::Incomplete { .. }))
+        };
         let is_admitted = state.epoch.is_some() && state.formation.get_members().iter().all(accepts_legacy_store);
         if is_admitted {
-            self.get_own_report(&mut state).upgrade_state = UpgradeState::Incomplete;
+            self.get_own_report(&mut state).upgrade_state = UpgradeState::Incomplete { root_epoch_ids };
         }
         is_admitted
     }
 
     pub(super) fn update_upgrade_state(&self, state: &mut State) {
         let upgrade_state = &mut self.get_own_report(state).upgrade_state;
-        if matches!(upgrade_state, UpgradeState::Unknown | UpgradeState::Incomplete)
+        if matches!(upgrade_state, UpgradeState::Unknown | UpgradeState::Incomplete { .. })
             && let Some(requests) = self.local.get_requests()
         {
-            *upgrade_state =
-                if requests.is_upgrade_complete() { UpgradeState::Complete } else { UpgradeState::Incomplete };
+            *upgrade_state = match requests.is_upgrade_complete() {
+                true => UpgradeState::Complete,
+                false => UpgradeState::Incomplete { root_epoch_ids: requests.list_root_epochs() },
+            };
         }
     }
 
     /// Returns the reason to refuse the sender of `hello`, if it or this node has a legacy directory, and their API keys differ.
-    /// Such a directory has no ID, so before the upgrade is complete, only its keys show its installation.
+    /// Such a directory has no ID, so before the upgrade is complete, only its keys and epochs show its installation.
     pub(super) fn check_key_origin(&self, hello: &Hello) -> Result<(), String> {
-        let is_legacy = |state: &UpgradeState| matches!(state, UpgradeState::Legacy { .. });
-        let (own_ids, peer_ids) = (&self.oldest_key_ids, &hello.oldest_key_ids);
-        let are_unrelated =
-            !(own_ids.is_empty() || peer_ids.is_empty() || own_ids.iter().any(|id| peer_ids.contains(id)));
-        if are_unrelated
-            && (is_legacy(&hello.upgrade_state)
-                || is_legacy(&self.get_own_report(&mut self.lock_state()).upgrade_state))
-        {
-            return Err(format!(
-                "{} and {} have no API key in common, so one of them may have another installation's data directory from \
-                 before version 0.6.0; stop that node, and then empty its directory, or run `caldera store import` on it",
-                self.config.nodes[self.rank].name, hello.name
-            ));
-        }
-        Ok(())
+        let own_state = self.get_own_report(&mut self.lock_state()).upgrade_state.clone();
+        let (own_ids, peer_ids, peer_state) = (&self.oldest_key_ids, &hello.oldest_key_ids, &hello.upgrade_state);
+        let are_unrelated = match have_common_id(own_ids, peer_ids) {
+            Some(has_common_key) => !has_common_key && (own_state.is_legacy() || peer_state.is_legacy()),
+            // A store from before version 0.5.0 has no epochs to compare. A new node is not legacy, and lacks keys too.
+            None => {
+                own_ids.is_empty() != peer_ids.is_empty()
+                    && own_state.is_legacy()
+                    && peer_state.is_legacy()
+                    && have_common_id(own_state.get_root_epoch_ids(), peer_state.get_root_epoch_ids()).is_none()
+            }
+        };
+        if are_unrelated { Err(self.describe_unrelated_peer(&hello.name, "API key")) } else { Ok(()) }
+    }
+
+    fn describe_unrelated_peer(&self, peer_name: &str, evidence: &str) -> String {
+        format!(
+            "{} and {peer_name} have no {evidence} in common, so one of them may have another installation's data directory from \
+             before version 0.6.0; stop that node, and then empty its directory, or run `caldera store import` on it",
+            self.config.nodes[self.rank].name
+        )
     }
 
     /// Returns the reason to refuse a peer with `peer_state`.
     pub(super) fn check_upgrade_state(&self, state: &mut State, peer_state: &UpgradeState) -> Result<(), String> {
         match (&self.get_own_report(state).upgrade_state, peer_state) {
-            (UpgradeState::Legacy { refusal }, UpgradeState::Complete)
-            | (UpgradeState::Complete, UpgradeState::Legacy { refusal }) => Err(refusal.clone()),
+            (UpgradeState::Legacy { refusal, .. }, UpgradeState::Complete)
+            | (UpgradeState::Complete, UpgradeState::Legacy { refusal, .. }) => Err(refusal.clone()),
+            (own_state, _)
+                if (own_state.is_legacy() || peer_state.is_legacy())
+                    && have_common_id(own_state.get_root_epoch_ids(), peer_state.get_root_epoch_ids())
+                        == Some(false) =>
+            {
+                Err(self.describe_unrelated_peer("a peer", "epoch"))
+            }
             _ => Ok(()),
         }
     }
+}
+
+/// Returns `None` if either list is empty.
+fn have_common_id(own_ids: &[u64], peer_ids: &[u64]) -> Option<bool> {
+    (!own_ids.is_empty() && !peer_ids.is_empty()).then(|| own_ids.iter().any(|id| peer_ids.contains(id)))
 }

@@ -271,6 +271,8 @@ impl RequestService {
         let worker = StoreWorker::open(files.clone(), Arc::clone(&store_counters))?;
         let ((jobs, job_receiver), (space_checks, space_check_receiver)) = (mpsc::channel(), mpsc::channel());
         worker.token_log.reserve_segments();
+        // This allocates the reserve, which a later start on a full disk needs even if no submission has preceded it.
+        files.is_nearly_full(store_counters.reusable_byte_count.load(Ordering::Relaxed))?;
         let (token_log_wakeups, wakeup_receiver) = mpsc::channel();
         let mut node = RequestNode::new(settings);
         if worker.has_unmerged_loss() {
@@ -359,6 +361,11 @@ impl RequestService {
     /// Returns whether this node must refuse a peer for which `is_unmerged_legacy_store` holds.
     pub fn is_upgrade_complete(&self) -> bool {
         self.shared.store_counters.is_upgrade_complete.load(Ordering::Relaxed)
+    }
+
+    /// Returns the IDs of the store's first epochs, which show its installation. Only valid until `is_upgrade_complete`.
+    pub fn list_root_epochs(&self) -> Vec<u64> {
+        self.shared.store_counters.root_epoch_ids.lock().unwrap_or_else(std::sync::PoisonError::into_inner).clone()
     }
 
     pub fn get_last_epoch_counter(&self) -> u64 {

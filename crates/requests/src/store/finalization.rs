@@ -4,16 +4,19 @@
 //! has selected. It may also be another installation's. The first full epoch saves `Marker::UpgradeComplete`, and a node
 //! with that marker refuses a peer whose legacy store has completed no merge.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
 use super::files::{DamagedFileReader, OBSOLETE_EPOCH_FILE_NAME, StoreFiles, get_wal_path, open_private_file};
 use super::frame::{Frame, FrameKind, scan_frames};
-use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, read_format_versions};
+use super::markers::list_root_epochs;
+use super::salvage::SourceFile;
+use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
 use super::stored::{decode_metadata, decode_row};
 use super::{Database, Store, StoreResult, hash_id};
-use crate::marker::{Marker, UPGRADE_MARKER_ID};
+use crate::marker::{EpochId, Marker, UPGRADE_MARKER_ID};
 use crate::record::Phase;
 
 /// An empty file. Unlike a value in the store, it is known before the node sends its API keys, and survives an image.
@@ -34,6 +37,13 @@ pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
     StoreFiles::new(directory).has_legacy_content() || directory.join(LEGACY_FLAG_NAME).exists()
 }
 
+/// Returns what `RequestService::list_root_epochs` would, from a scan of the store in `directory`. That is nothing for format 2
+/// or earlier, or after an I/O error.
+pub fn scan_root_epochs(directory: &Path) -> Vec<u64> {
+    let origin = StoreOrigin::scan_files(&StoreFiles::new(directory).get_database_path()).unwrap_or_default();
+    list_root_epochs(&origin.parent_ids)
+}
+
 /// Takes a `directory` that has another file from before version 0.6.0. Makes `is_unmerged_legacy_store` true, unless the
 /// header of its store shows that a later version has used it. The header may be damaged, or the store missing.
 pub fn flag_legacy_directory(directory: &Path) -> io::Result<()> {
@@ -50,6 +60,10 @@ struct StoreOrigin {
     has_upgrade_marker: bool,
     /// It has a request that version 0.6.0 or later accepted, `Marker::UpgradeComplete`, or `Metadata::is_merged`.
     has_later_merge: bool,
+    /// The highest in any copy of the metadata.
+    epoch_counter: u64,
+    /// By epoch, from each `Marker::Epoch`.
+    parent_ids: BTreeMap<EpochId, Vec<EpochId>>,
 }
 
 impl StoreOrigin {
@@ -57,7 +71,7 @@ impl StoreOrigin {
         let has_content = database_path.metadata()?.len() > PAGE_BYTE_COUNT as u64;
         let mut origin = Self { has_content, ..Self::default() };
         for path in [database_path, &get_wal_path(database_path)].into_iter().filter(|path| path.exists()) {
-            let file = File::open(path)?;
+            let file = SourceFile::from(File::open(path)?);
             let reader = DamagedFileReader::new(&file, file.metadata()?.len());
             scan_frames(reader, &|| {}, |frame, _| origin.add_frame(frame))?;
         }
@@ -67,13 +81,18 @@ impl StoreOrigin {
     fn add_frame(&mut self, frame: Frame) {
         if frame.kind == FrameKind::Metadata {
             self.has_metadata = true;
-            self.has_later_merge |= decode_metadata(frame.payload).is_ok_and(|metadata| metadata.is_merged);
+            let metadata = decode_metadata(frame.payload).unwrap_or_default();
+            self.has_later_merge |= metadata.is_merged;
+            self.epoch_counter = self.epoch_counter.max(metadata.epoch_counter);
         } else if !frame.kind.is_part() {
             self.has_content = true;
             self.has_upgrade_marker |= frame.get_id() == UPGRADE_MARKER_ID;
-            self.has_later_merge |= decode_row(frame).map(|row| row.summary.state).is_ok_and(|state| {
-                state.released_count.is_some() || state.phase == Phase::Marker(Marker::UpgradeComplete)
-            });
+            let Ok(state) = decode_row(frame).map(|row| row.summary.state) else { return };
+            self.has_later_merge |=
+                state.released_count.is_some() || state.phase == Phase::Marker(Marker::UpgradeComplete);
+            if let Phase::Marker(Marker::Epoch { id, parent_ids }) = state.phase {
+                self.parent_ids.insert(id, parent_ids);
+            }
         }
     }
 
@@ -99,13 +118,23 @@ impl StoreFiles {
             || StoreOrigin::scan_files(&self.get_database_path()).ok().filter(|origin| !origin.has_later_merge);
         match self.read_header_version() {
             Some(..=MAX_LEGACY_FORMAT_VERSION) => true,
-            _ if has_file(OBSOLETE_EPOCH_FILE_NAME) => false,
-            Some(UNFLAGGED_FORMAT_VERSION) => scan_unmerged_store().is_some_and(|origin| origin.is_upgraded_store()),
+            Some(UNFLAGGED_FORMAT_VERSION) if !has_file(OBSOLETE_EPOCH_FILE_NAME) => {
+                scan_unmerged_store().is_some_and(|origin| origin.is_upgraded_store())
+            }
             Some(_) => false,
-            None => scan_unmerged_store().is_some_and(|origin| {
-                origin.is_upgraded_store() || origin.has_content && !has_file(MERGED_EPOCH_FILE_NAME)
+            None => scan_unmerged_store().is_some_and(|origin| match self.read_obsolete_epoch_file() {
+                // The files beside the store may be those of another one.
+                Some(epoch_id) => origin.has_content && !origin.parent_ids.contains_key(&epoch_id),
+                None => origin.is_upgraded_store() || origin.has_content && !has_file(MERGED_EPOCH_FILE_NAME),
             }),
         }
+    }
+
+    /// Returns the epoch of the latest merge that version 0.6.0 completed, unless the file is missing or damaged.
+    fn read_obsolete_epoch_file(&self) -> Option<EpochId> {
+        let bytes = fs::read(self.directory.join(OBSOLETE_EPOCH_FILE_NAME)).ok()?;
+        let id = u64::from_le_bytes(*bytes.first_chunk()?);
+        (bytes == [id, !id].map(u64::to_le_bytes).concat()).then_some(id)
     }
 
     /// `has_legacy_content` needs that file until the database file itself has the header of the new format.
@@ -129,6 +158,20 @@ impl StoreFiles {
         match fs::remove_file(self.directory.join(LEGACY_FLAG_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| self.sync_directory()),
+        }
+    }
+}
+
+impl Store<SqliteDatabase> {
+    /// Returns whether this store has served since the database at `path` was quarantined. That must not be the file of a
+    /// torn commit, which leaves the store in place.
+    pub(super) fn has_served_since_quarantine(&self, path: &Path) -> io::Result<bool> {
+        // Version 0.6.0 saved no `is_merged`.
+        match self.database.files.read_obsolete_epoch_file().filter(|&id| self.index.markers.has_epoch(id)) {
+            Some(epoch_id) if !self.metadata.is_merged => StoreOrigin::scan_files(path).map(|origin| {
+                !origin.parent_ids.contains_key(&epoch_id) && origin.epoch_counter < self.metadata.epoch_counter
+            }),
+            _ => Ok(self.metadata.is_merged),
         }
     }
 }

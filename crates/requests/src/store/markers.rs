@@ -27,7 +27,23 @@ pub(super) struct MarkerIndex {
     pub retentions: NodeRetentions,
 }
 
+/// Bounds a node's report.
+const MAX_ROOT_EPOCH_COUNT: usize = 16;
+
+/// Takes the parents by epoch, and returns the epochs without one. Two stores that have ever merged have one in common.
+pub(super) fn list_root_epochs(parent_ids: &BTreeMap<EpochId, Vec<EpochId>>) -> Vec<EpochId> {
+    parent_ids.iter().filter(|(_, ids)| ids.is_empty()).map(|(&id, _)| id).take(MAX_ROOT_EPOCH_COUNT).collect()
+}
+
 impl MarkerIndex {
+    pub fn has_epoch(&self, id: EpochId) -> bool {
+        self.parent_ids.contains_key(&id)
+    }
+
+    pub fn list_root_epochs(&self) -> Vec<EpochId> {
+        list_root_epochs(&self.parent_ids)
+    }
+
     pub fn add_marker(&mut self, record_id: RequestId, version: Version, marker: &Marker) {
         match marker {
             Marker::Epoch { id, parent_ids } => drop(self.parent_ids.insert(*id, parent_ids.clone())),

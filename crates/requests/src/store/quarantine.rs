@@ -28,6 +28,7 @@ use super::files::{
 };
 use super::salvage::{SalvageReport, SourceFile, erase_frames, is_any_block_readable, salvage_records};
 use super::sqlite::{SqliteDatabase, read_format_versions};
+use super::torn_commit::may_hold_torn_commits;
 use super::{Database, Store, StoreError, StoreResult};
 use crate::api::RequestId;
 use crate::record::Update;
@@ -139,9 +140,31 @@ impl QuarantinedFile {
             unchecked_ids: BTreeSet::new(),
             erasure_failed_at: None,
         };
+        if file.has_lost_state(store)? {
+            tracing::error!(
+                file = %file.path.display(),
+                "not importing a quarantined file whose .partial is missing or empty, since deletions may have bypassed it"
+            );
+            (file.state.skips_salvage, file.state.is_merged, file.is_state_loaded) = (true, true, true);
+            // The next merge saves it too.
+            let _ = file.save_state();
+        }
         file.salvage_records(store, record_progress)?;
         // A read error may have begun at the end of the salvage.
         Ok(Self { state_updated_at: Instant::now(), ..file })
+    }
+
+    /// Returns whether a state that may have had `skips_salvage` was removed or emptied. Every version saves the state of
+    /// a kept file before its store serves.
+    fn has_lost_state(&self, store: &Store<SqliteDatabase>) -> io::Result<bool> {
+        let has_state = match get_partial_state_path(&self.path).metadata() {
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+            Ok(metadata) => metadata.len() > 0,
+        };
+        Ok(!has_state
+            && may_skip_salvage(&self.path)
+            && !may_hold_torn_commits(&self.path)?
+            && store.has_served_since_quarantine(&self.path)?)
     }
 
     fn load_state(&mut self) -> io::Result<()> {

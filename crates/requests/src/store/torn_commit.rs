@@ -20,6 +20,11 @@ use super::wal::{FRAME_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, f
 /// The schema and the metadata, by which a salvage recognizes the format. They have no client text.
 const PREFIX_BYTE_COUNT: usize = (METADATA_PAGE_INDEX + 1) * PAGE_BYTE_COUNT;
 
+/// Returns false if the quarantined database at `path` has more than the pages that `quarantine_torn_commits` copies.
+pub(super) fn may_hold_torn_commits(path: &Path) -> io::Result<bool> {
+    Ok(path.metadata()?.len() <= PREFIX_BYTE_COUNT as u64)
+}
+
 fn get_frame_offset(frame_index: usize) -> u64 {
     (HEADER_BYTE_COUNT + frame_index * FRAME_BYTE_COUNT) as u64
 }

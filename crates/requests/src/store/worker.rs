@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use super::files::{StoreFiles, get_wal_path};
@@ -17,6 +17,7 @@ use super::verification::Verification;
 use super::{
     Database, IMAGE_PART_BYTE_COUNT, ImageCommand, Metadata, Store, StoreCommand, StoreError, StoreReply, StoreResult,
 };
+use crate::marker::EpochId;
 
 /// A crash sets the store's clock back by at most this time, which delays the expiry of its requests.
 const CLOCK_SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -48,6 +49,8 @@ pub(crate) struct StoreCounters {
     pub reusable_byte_count: AtomicU64,
     /// The store has `Marker::UpgradeComplete`.
     pub is_upgrade_complete: AtomicBool,
+    /// `MarkerIndex::list_root_epochs`, until the upgrade is complete.
+    pub root_epoch_ids: Mutex<Vec<EpochId>>,
 }
 
 impl StoreCounters {
@@ -374,6 +377,10 @@ impl StoreWorker {
         if !self.may_have_hidden_records() {
             self.token_log.erase_kept_runs()?;
         }
+        if !store.index.markers.is_upgrade_complete {
+            let root_epoch_ids = store.index.markers.list_root_epochs();
+            *self.counters.root_epoch_ids.lock().unwrap_or_else(PoisonError::into_inner) = root_epoch_ids;
+        }
         self.counters.is_upgrade_complete.store(store.index.markers.is_upgrade_complete, Ordering::Relaxed);
         self.store = Some(store);
         if std::mem::take(&mut self.has_recovered_records) { Err(StoreError::RecordsRecovered) } else { Ok(replies) }
@@ -390,6 +397,8 @@ impl StoreWorker {
         let had_recovered_records = std::mem::replace(&mut self.has_recovered_records, true);
         self.expected_digests.clear();
         self.quarantine.salvage_recovered_files(store, record_progress)?;
+        // If the next commit fails, the reopened store must not count as corrupt.
+        self.commit_store(store)?;
         replay_runs(self.token_log.list_kept_runs(), store)?;
         self.commit_store(store)?;
         self.has_recovered_records = had_recovered_records || store.compute_digest() != previous_digest;

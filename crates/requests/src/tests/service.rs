@@ -539,3 +539,11 @@ async fn node_outside_the_group_copies_requests_and_deletions_while_the_group_se
     assert!(services[2].get_request(OWNER, ids[19]).await.unwrap().tokens == compute_reference(&create_request(19, 3)));
     epoch.end_epoch().await;
 }
+
+/// A later start on a full disk needs it.
+#[tokio::test]
+async fn start_allocates_the_reserve_without_a_submission() {
+    let directories = create_directories(1);
+    let _services = open_services(&directories);
+    assert_eq!(directories[0].path().join("requests.reserve").metadata().unwrap().len(), 8 << 20);
+}

@@ -303,12 +303,16 @@ fn age_of_a_kept_file_survives_a_restart() {
     }
 }
 
+fn set_format_4(path: &Path) {
+    let statements = format!("PRAGMA user_version = 4; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 4);
+    rusqlite::Connection::open(path).unwrap().execute_batch(&statements).unwrap();
+}
+
 /// Returns the path of the state of a file with request 1, which version 0.6.0 has marked with `skips_salvage`.
 fn write_skipped_file(directory: &Path) -> std::path::PathBuf {
     execute_command(&mut open_worker(directory), StoreCommand::Write(vec![create_canary_record(1, 3)]));
     let path = get_files(directory).quarantine_database(true).unwrap();
-    let statements = format!("PRAGMA user_version = 4; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 4);
-    rusqlite::Connection::open(&path).unwrap().execute_batch(&statements).unwrap();
+    set_format_4(&path);
     let state = r#"{"age":{"secs":61,"nanos":5},"skips_salvage":true,"is_merged":true,"is_superseded":false}"#;
     fs::write(files::get_partial_state_path(&path), format!("{state:128}")).unwrap();
     files::get_partial_state_path(&path)
@@ -487,14 +491,40 @@ fn damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_t
     }
 }
 
-/// See journal/bug-unreadable-state-forgets-erasure.md.
 #[test]
-#[should_panic(expected = "the bypassed file was imported")]
-fn known_issue_bypassed_file_of_version_0_6_0_is_not_imported_after_the_removal_of_its_state() {
-    let directory = tempdir().unwrap();
-    let state_path = write_skipped_file(directory.path());
-    let has_record = || read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_some();
-    assert!(!has_record());
-    fs::remove_file(state_path).unwrap();
-    assert!(!has_record(), "the bypassed file was imported");
+fn bypassed_file_of_version_0_6_0_is_not_imported_after_the_loss_of_its_state() {
+    for is_emptied in [false, true] {
+        let directory = tempdir().unwrap();
+        let state_path = write_skipped_file(directory.path());
+        execute_command(&mut open_merged_worker(directory.path()), StoreCommand::SetMerged);
+        if is_emptied { fs::write(state_path, "") } else { fs::remove_file(state_path) }.unwrap();
+        for _ in 0..2 {
+            let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap();
+            assert!(record.is_none(), "the bypassed file was imported with is_emptied {is_emptied}");
+        }
+    }
+}
+
+/// The file has epoch 7, and the store has epochs 7 and 8, which a catch-up could have copied before any merge.
+#[test]
+fn file_without_a_state_is_imported_at_the_upgrade_unless_version_0_6_0_has_merged_since_its_quarantine() {
+    let write_epoch = |directory: &Path, id: u64| {
+        let marker = crate::marker::Marker::Epoch { id, parent_ids: Vec::new() }.into_update();
+        let commands = [StoreCommand::BeginEpoch { counter: id }, StoreCommand::Write(vec![marker])];
+        open_worker(directory).execute_batch(&commands).unwrap();
+    };
+    for (merged_epoch_id, is_imported) in [(7, true), (8, false)] {
+        let directory = tempdir().unwrap();
+        write_epoch(directory.path(), 7);
+        let state_path = write_skipped_file(directory.path());
+        [7, 8].into_iter().for_each(|id| write_epoch(directory.path(), id));
+        set_format_4(&get_files(directory.path()).get_database_path());
+        let epoch_bytes = [merged_epoch_id, !merged_epoch_id].map(u64::to_le_bytes).concat();
+        fs::write(directory.path().join(files::OBSOLETE_EPOCH_FILE_NAME), epoch_bytes).unwrap();
+        fs::remove_file(state_path).unwrap();
+        for _ in 0..2 {
+            let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap();
+            assert_eq!(record.is_some(), is_imported, "merged_epoch_id {merged_epoch_id}");
+        }
+    }
 }

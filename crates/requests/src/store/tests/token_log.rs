@@ -121,6 +121,30 @@ fn transient_read_error_in_the_store_loses_no_logged_token() {
     assert!(read_used_segments(directory.path()).is_empty());
 }
 
+/// The unwritable frame of the write-ahead log moves through the commit of the salvage and that of the replay.
+#[test]
+fn failed_commit_after_a_repeated_salvage_loses_no_logged_token() {
+    let run_case = |frame_index: usize| {
+        let directory = tempdir().unwrap();
+        let fault = hide_logged_requests(directory.path());
+        let mut worker = open_worker(directory.path());
+        assert_eq!(count_tokens(&mut worker, [0, 1]), [0, 0]);
+        let wal_path = files::get_wal_path(&get_files(directory.path()).get_database_path());
+        let offset = wal_path.metadata().unwrap().len() + (frame_index * wal::FRAME_BYTE_COUNT) as u64;
+        write_faults::inject_write_fault(&wal_path, offset..offset + 1);
+        drop(fault);
+        wait_until("the salvage is repeated", || worker.execute_batch(&[StoreCommand::MaintainQuarantine]).is_err());
+        write_faults::UNWRITABLE_RANGE.set(None);
+        // It may report the recovered records.
+        let _ = worker.execute_batch(&[]);
+        assert_eq!(count_tokens(&mut worker, [0, 1]), [5, 9], "frame_index {frame_index}");
+        let quarantined_paths = get_files(directory.path()).list_quarantined_databases().unwrap();
+        assert_eq!(quarantined_paths.len(), 1, "the store was rebuilt with frame_index {frame_index}");
+    };
+    // Each case waits for a retry of the read.
+    std::thread::scope(|scope| (0..12).for_each(|frame_index| drop(scope.spawn(move || run_case(frame_index)))));
+}
+
 #[test]
 fn runs_of_hidden_requests_are_erased_with_the_quarantined_file() {
     let directory = tempdir().unwrap();

@@ -206,3 +206,19 @@ impl Segment {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Seek, SeekFrom};
+
+    use super::*;
+
+    /// An open file description holds both the offset and the write errors that it has reported.
+    #[test]
+    fn sync_of_a_deletion_shares_no_file_description_with_appends() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let segment = Segment::open(file.path().to_owned()).unwrap();
+        segment.reopen_file().unwrap().unwrap().seek(SeekFrom::Start(1)).unwrap();
+        assert_eq!(segment.file.unwrap().stream_position().unwrap(), 0);
+    }
+}
