@@ -17,8 +17,8 @@ Those entries have since been corrected.
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
-| The same, after more than 16 runs | Open | [A row keeps 16 run IDs](bug-expiry-erases-retained-request.md). Runs that an earlier release saved have no ID, which nothing can recover |
-| Restored disks that missed a raised retention expire a request that a newer disk retains | Open | Fixed if the newer disk has run it too (`expiry_of_a_run_on_restored_disks_erases_no_run_of_the_newer_disk`). For the rest, [the argument](group-retention.md#limit) is correct, but excludes only one join |
+| The same, after more than 16 runs | Fixed | `expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore`. Runs that an earlier release saved have no ID, which nothing can recover |
+| Restored disks that missed a raised retention expire a request that a newer disk retains | Fixed | `expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention`. A full group on such disks [equals one whose retention was lowered](group-retention.md#a-run-on-restored-disks) |
 | An expiry that one node synced erases a request that the others retain after a raise | Fixed | `return_of_a_node_with_a_partial_expiry_changes_no_answer_after_a_raise` |
 | Any expiry erases a quarantined file with the only copy of another request | Fixed | `expiry_erases_only_its_own_request_in_a_file_with_the_only_copy_of_another` |
 | Any deletion erases that file, once a sector has been unreadable for 60 s | Impossible | [The sector may hold the deleted text](damaged-files.md), so keeping it means confirming no deletion |
@@ -26,11 +26,11 @@ Those entries have since been corrected.
 | After a failover on stale disks, a retry whose key only the absent node knows is a second request | Impossible | [A new key looks the same](bug-failover-on-stale-stores.md), so the alternative refuses every keyed call |
 | Disks that were all restored from one backup serve without later writes | Impossible | [They equal the disks after a power failure](bug-merge-changes-final-output.md), which must serve |
 | One lost disk and a model change lose delivered tokens, with three or more members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes` |
-| The same, with two members | Proof fails | [It](bug-lost-disk-loses-delivered-tokens.md) shows a cost, not an impossibility. Waiting for both logs ends the loss, and a stalled disk already stops streams at the release limit, at most 256 tokens later. That was not tried. For one member it holds |
+| The same, with two members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes`. One member has no second disk |
 | A node with a touched or damaged model file makes the others replace their slices | Fixed | `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` |
 | Overwriting the only source's file changes the model | Impossible | [That is also how an operator changes it](bug-returning-node-replaces-model.md), so only `model_sha256` identifies a bad copy |
-| A failed commit after a repeated salvage erases logged tokens | Fixed, no test | `recover_records` repeats the replay, by reading |
-| A deletion's sync consumes the write error of a token run | Fixed, no test | The deletion syncs through its own file description, by reading |
+| A failed commit after a repeated salvage erases logged tokens | Fixed | `failed_commit_after_a_repeated_salvage_loses_no_logged_token` |
+| A deletion's sync consumes the write error of a token run | Fixed | `sync_of_a_deletion_shares_no_file_description_with_appends`, which injects no write error |
 | A completion that 0.6.0 or earlier saved loses to a cancellation or failure on restored disks | Impossible | [It has the bytes of an unconfirmed one](run-counts.md#limits-without-a-fix). Its tokens stay |
 
 ## Wrong answers
@@ -67,11 +67,12 @@ Those entries have since been corrected.
 | Limit | Verdict | Evidence |
 |---|---|---|
 | During an upgrade, another installation's old directory adds its keys and requests | Fixed | `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete` |
-| The same, if one side has no keys | Open | [No automatic check can tell](bug-foreign-legacy-directory.md), which holds. A confirmation by the operator was not tried |
-| An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Open | [Stated](upgrade-completion.md#stores-whose-header-hides-their-origin) without an argument |
+| The same, if one side has no keys | Fixed | `legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys` |
+| The same, for a directory from before 0.5.0 | Open | [It has no epochs to compare](bug-foreign-legacy-directory.md), and is refused only beside another legacy directory if exactly one has keys |
+| An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Fixed | `legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file`. With its header, one that 0.6.0 opened [has the bytes of a merged one](upgrade-completion.md#stores-whose-header-hides-their-origin) |
 | A deletion by label misses an expired request that restored disks have run | Proof fails | [It](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, its own fourth option works if the submission saves a private key. That was rejected for its size, and not tried |
 | A damaged `.partial` lets a node import a file of 0.6.0 that deletions have bypassed | Fixed | `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it` |
-| The same, if the `.partial` is removed or empty | Proof fails | [Its two directories](bug-unreadable-state-forgets-erasure.md) are not equal. Before a deletion could bypass the file, 0.6.0 had merged, overwritten the file's copied frames, and saved a later epoch in the store. It saved the state of an unreadable file before all three |
+| The same, if the `.partial` is removed or empty | Fixed | `bypassed_file_of_version_0_6_0_is_not_imported_after_the_loss_of_its_state` |
 | A restart beside an unreadable `.partial` forgets a due erasure | Fixed | `due_erasure_survives_a_restart_with_an_unreadable_state` |
 | Text expires late if the only store's clock is destroyed | Fixed | `no_destroyed_block_of_the_only_store_delays_an_expiry`. The proof for the loss of both copies holds |
 | One key can fill every disk | Fixed | [Owners and keys have shares](bug-one-owner-locks-out-others.md): `users_of_one_gateway_leave_scarce_disk_space_to_other_keys` |
