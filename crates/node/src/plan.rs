@@ -11,8 +11,8 @@ use caldera_cluster::ClusterConfig;
 use caldera_cluster::Settings;
 use caldera_cluster::resources::get_available_memory;
 use caldera_engine::{DraftModelOptions, MAX_STEP_ROW_COUNT, Numerics, RankOptions, SchedulerOptions};
-use caldera_kernels::{Kernels, KvType};
-use caldera_model::{Partition, RankWeights};
+use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT};
+use caldera_model::{Partition, RankWeights, get_kv_shape};
 use caldera_system::{CpuTopology, WaitPolicy};
 use caldera_text::TextModel;
 
@@ -95,6 +95,22 @@ ByteSize(self.request_byte_count as u64)
         Self::with_memory_planner(config, rank, self.models.clone(), self.default_memory_limit, |demand, _| {
             demand.plan_memory()
         })
+    }
+
+    /// Returns the tokens that the KV memory of any `rank` holds, or `None` if that rank cannot load. Without a
+    /// `memory_limit`, it assumes the memory of this machine.
+    pub(crate) fn predict_kv_token_capacity(&self, config: &ClusterConfig, rank: usize) -> Option<usize> {
+        let mut capacity = None;
+        // The rest of the plan can fail, since it has the cores and kernels of another machine.
+        let _ = Self::with_memory_planner(config, rank, self.models.clone(), self.default_memory_limit, |demand, _| {
+            let memory = demand.plan_memory()?;
+            // A rank without heads counts its pages as if it had one.
+            let min_byte_count = get_kv_shape(demand.checkpoint.get_config(), demand.kv_type, 1).get_page_byte_count();
+            let page_byte_count = min_byte_count.max(PAGE_TOKEN_COUNT * memory.kv_token_byte_count);
+            capacity = Some(memory.kv_byte_count / page_byte_count * PAGE_TOKEN_COUNT);
+            Ok(memory)
+        });
+        capacity
     }
 
     /// Like `with_models`, but if a predicted peak does not fit, it builds and returns the tokenizer, and plans with the measured

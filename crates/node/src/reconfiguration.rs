@@ -120,6 +120,8 @@ impl SetupSwitcher {
             let has_standby_copies = prepared.setup.plan.rank_options.has_standby_copies;
             change.report_new_rank(has_standby_copies, monitor.get_statistics().kv_page_count);
         }
+        let (current, config) = (self.get_setup(), config.clone());
+        change.report_reduced_capacities(spawn_blocking(move || current.list_reduced_capacities(&config)).await?);
         let identity = prepared.setup.list_identity();
         *self.lock_prepared() = Some(prepared);
         Ok(identity)

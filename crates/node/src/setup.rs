@@ -135,6 +135,17 @@ impl Setup {
         Ok((Self { config, plan: Arc::new(plan), text_model, content_hash: self.content_hash }, needs_new_rank))
     }
 
+    /// See `StagedChange::report_reduced_capacities`. It blocks.
+    pub fn list_reduced_capacities(&self, config: &ClusterConfig) -> Vec<(usize, usize)> {
+        let find_reduction = |rank: usize| {
+            let old_rank = self.config.find_node(&(&config.nodes[rank]).into());
+            let old_capacity = old_rank.and_then(|rank| self.plan.predict_kv_token_capacity(&self.config, rank));
+            let capacity = self.plan.predict_kv_token_capacity(config, rank)?;
+            old_capacity.is_none_or(|old_capacity| capacity < old_capacity).then_some((rank, capacity))
+        };
+        (0..config.nodes.len()).filter_map(find_reduction).collect()
+    }
+
     fn check_second_rank(&self, plan: &NodePlan) -> Result<()> {
         const ADVICE: &str = "edit the cluster file on each node and restart them instead";
         ensure!(

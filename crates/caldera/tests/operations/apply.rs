@@ -515,6 +515,23 @@ fn kv_memory_that_is_too_small_for_a_running_request_is_refused() {
 }
 
 #[test]
+fn kv_memory_of_an_absent_node_that_is_too_small_for_a_running_request_is_refused() {
+    let mut site = start_site(3, 1);
+    let set_kv_memory = |site: &Site, mib_count| {
+        let kv_memory = Some(caldera_cluster::ByteSize::mib(mib_count));
+        edit_site_config(site, |config| config.nodes[2].settings.kv_memory = kv_memory);
+    };
+    site.stop_node(2, Signal::KILL);
+    crate::failover::wait_until_reduced(&site, 2);
+    let mut stream = site.open_stream(1, 100, 4000);
+    stream.read_tokens(5).unwrap();
+    set_kv_memory(&site, 1);
+    assert_apply(&site, false, "tokens, and ws2 would have KV memory for");
+    set_kv_memory(&site, 32);
+    assert_apply(&site, true, "serves with configuration 1");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn applied_service_cores_replace_a_single_core() {
     let cores = caldera_system::SystemThread::CURRENT.list_allowed_cores();

@@ -112,7 +112,10 @@ impl Leader {
         let Operation::Submit(first_request, later_choices) = call.call.operation.clone() else {
             return self.send_reply(&call, Err(RequestError::NotFound));
         };
-        if self.awaits_owner_group(&first_request) {
+        let mut requests = std::iter::once(&first_request).chain(later_choices.iter().map(|(_, request)| request));
+        if self.awaits_owner_group(&first_request)
+            || requests.any(|request| self.compute_max_length(request) > self.max_request_length)
+        {
             return self.groups.absences.held_submissions.push(call);
         }
         if self.is_subject_to_drain(&call.call) {

@@ -119,6 +119,8 @@ pub(crate) struct Leader {
     /// Applies to the calls of every node, in addition to their own `Admission`.
     pub is_draining: bool,
     pub revocation_probe: Option<RevocationProbe>,
+    /// See `RequestService::limit_request_length`.
+    max_request_length: usize,
     /// Their retention counts, although they are in no epoch of the store.
     pub storeless_node_names: Vec<String>,
     resources: GroupResources,
@@ -188,6 +190,7 @@ impl Leader {
             now,
             is_draining: false,
             revocation_probe: None,
+            max_request_length: usize::MAX,
             storeless_node_names: Vec::new(),
             resources: GroupResources::default(),
             delayed_interruptions: BTreeMap::new(),

@@ -10,7 +10,7 @@ use caldera_engine::Refusal;
 use super::Leader;
 use super::entry::Entry;
 use super::groups::LOCAL_SESSION_ID;
-use crate::api::{RequestError, RequestId};
+use crate::api::{NewRequest, RequestError, RequestId};
 use crate::record::Phase;
 
 impl Leader {
@@ -25,14 +25,23 @@ impl Leader {
             .or_else(|| entry.shortage_refusal.clone())
     }
 
-    /// See `RequestService::find_max_running_length`.
-    pub fn find_max_running_length(&self) -> usize {
-        let get_length_limit = |entry: &Entry| {
-            let request = &entry.body.request;
-            request.max_token_count.map_or(usize::MAX, |count| request.prompt.len() + count as usize)
-        };
-        let length = self.entries.values().filter(|entry| entry.state.is_running()).map(get_length_limit).max();
-        length.unwrap_or(0).min(self.groups.get_kv_token_capacity())
+    /// Returns the most tokens, with its prompt, that its own limit and the KV memory allow `request`.
+    pub(super) fn compute_max_length(&self, request: &NewRequest) -> usize {
+        let length = request.max_token_count.map_or(usize::MAX, |count| request.prompt.len() + count as usize);
+        length.min(self.groups.get_kv_token_capacity())
+    }
+
+    /// See `RequestService::limit_request_length`.
+    pub fn limit_request_length(&mut self, epoch_counter: u64, max_length: usize) -> Result<(), usize> {
+        let entries = self.entries.values().filter(|entry| entry.state.is_running());
+        let length = entries.map(|entry| self.compute_max_length(&entry.body.request)).max().unwrap_or(0);
+        if length > max_length {
+            return Err(length);
+        }
+        if self.epoch.counter == epoch_counter {
+            self.max_request_length = max_length;
+        }
+        Ok(())
     }
 
     /// Returns whether the group lacks the memory for the lost tokens of an interrupted request that is being cancelled.

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::RequestService;
 use super::open_call::OpenCall;
 use crate::api::*;
-use crate::leader::{CANCEL_REPLY_TIMEOUT, Leader};
+use crate::leader::CANCEL_REPLY_TIMEOUT;
 use crate::listing::{RequestFilter, RequestListing};
 use crate::message::Operation;
 use crate::store::{StoreCommand, StoreReply};
@@ -30,10 +30,12 @@ impl RequestService {
         self.shared.update_node(|node| node.set_revocation_probe(Arc::new(is_revoked)));
     }
 
-    /// Returns the most tokens, with its prompt, that its own limit and the KV memory allow a running request. It is 0
-    /// on a follower.
-    pub fn find_max_running_length(&self) -> usize {
-        self.shared.lock_node().node.get_leader().map_or(0, Leader::find_max_running_length)
+    /// If this node leads the epoch `epoch_counter`, submissions that can exceed `max_length` tokens wait for the next
+    /// epoch, so the caller must end this one. If a running request can exceed it, nothing changes, and the error has that length.
+    pub fn limit_request_length(&self, epoch_counter: u64, max_length: usize) -> Result<(), usize> {
+        self.shared.update_node(|node| {
+            node.get_leader_mut().map_or(Ok(()), |leader| leader.limit_request_length(epoch_counter, max_length))
+        })
     }
 
     /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.

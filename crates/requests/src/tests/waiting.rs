@@ -261,3 +261,24 @@ fn cancellation_after_the_end_of_a_drain_generates_its_lost_tokens_only_once_the
         assert!(status == RequestStatus::Failed(RequestError::Cancelled) && tokens.starts_with(&delivered_tokens));
     }
 }
+
+#[test]
+fn submission_that_exceeds_the_kv_memory_of_a_committing_change_is_not_admitted() {
+    let mut group = Group::start(2);
+    let limit_length = |group: &mut Group, max_length| {
+        let counter = group.machines[0].store.get_epoch_counter();
+        group.update_node(0, |node| node.get_leader_mut().unwrap().limit_request_length(counter, max_length))
+    };
+    let create_long_request = |token_count| NewRequest { prompt: vec![1; 10], ..create_request(1, token_count) };
+    group.submit_request(1, create_long_request(30)).unwrap();
+    assert_eq!(limit_length(&mut group, 39), Err(40));
+    group.submit_request(1, create_long_request(40)).unwrap();
+    assert_eq!(limit_length(&mut group, 50), Ok(()));
+    group.submit_request(1, create_long_request(40)).unwrap();
+    let call = group.start_submission(1, create_long_request(41)).unwrap();
+    group.run_steps(100);
+    assert!(group.poll_reply(call).is_none());
+    group.form_epoch();
+    assert_eq!(get_status(&mut group, super::create_id(4)), Err(RequestError::NotFound));
+    group.submit_request(1, create_long_request(41)).unwrap();
+}

@@ -206,21 +206,8 @@ impl<'a> Change<'a> {
     /// Returns the counter of the epoch in which the change can be committed. It may have changed during the preparation.
     /// `sessions` is the result of `prepare_nodes`.
     pub async fn check_epoch(&self, sessions: &mut [ConfigurationSession]) -> Result<u64> {
-        let (name, kv_token_capacity) = self.find_min_kv_capacity(sessions).await?;
         let state = sessions[0].get_state().await?;
         let (_, members) = state.group.context("the group is changing its epoch")?;
-        ensure!(
-            state.max_running_length == 0 || kv_token_capacity.is_some(),
-            "{name} runs with another kv_memory or memory_limit, so its KV memory for the running requests is unknown; run \
-             `caldera init`, install its bundle again and restart it, or run `caldera drain` first"
-        );
-        let kv_token_capacity = kv_token_capacity.unwrap_or(0);
-        ensure!(
-            state.max_running_length <= kv_token_capacity,
-            "a running request can reach {} tokens, and {name} would have KV memory for {kv_token_capacity}; raise \
-             kv_memory or memory_limit, or run `caldera drain` first",
-            state.max_running_length
-        );
         ensure!(self.may_lack_writes || !state.may_lack_writes, "the group has restarted; repeat the command");
         self.check_fenced_stores(members, state.may_lack_writes).map(|()| state.epoch_counter)
     }
@@ -230,10 +217,13 @@ impl<'a> Change<'a> {
         Vec::from_iter([self.leader].into_iter().chain(self.members.without(self.leader)))
     }
 
-    /// Returns the name and the capacity in tokens of the loaded node of `new` that will have the least KV memory. The
-    /// capacity is `None` for a new node that has loaded with other limits, since only members prepare for a change.
-    async fn find_min_kv_capacity(&self, sessions: &mut [ConfigurationSession]) -> Result<(&str, Option<usize>)> {
+    /// Returns the name and the capacity in tokens of the node of `new` that will have the least KV memory. The capacity
+    /// is `None` for a new node that has loaded with other limits, since only members prepare for a change. For an
+    /// absent or unloaded node, it is a member's prediction.
+    pub async fn find_min_kv_capacity(&self, sessions: &mut [ConfigurationSession]) -> Result<(&str, Option<usize>)> {
         let member_states = try_join_all(sessions.iter_mut().map(ConfigurationSession::get_state)).await?;
+        let mut predictions = member_states.iter().map(|state| &state.reduced_kv_token_capacities);
+        let predictions = predictions.find(|capacities| !capacities.is_empty()).cloned().unwrap_or_default();
         let kept_states = (self.list_member_ranks().into_iter().zip(member_states))
             .filter_map(|(rank, state)| Some((self.new.find_node(&(&self.old.nodes[rank]).into())?, state)));
         let new_states = get_new_node_states(self.credentials, &self.old, self.new).await;
@@ -245,8 +235,10 @@ impl<'a> Change<'a> {
             let limits = ClusterConfig::parse(&state.running_text).ok().and_then(|running| get_limits(&running, rank));
             (rank, (limits == get_limits(self.new, rank)).then_some(state.kv_token_capacity))
         });
-        let capacities = kept_states.map(|(rank, state)| (rank, Some(state.kv_token_capacity))).chain(new_capacities);
-        let capacities = capacities.map(|(rank, capacity)| (self.new.nodes[rank].name.as_str(), capacity));
+        let mut capacities =
+            BTreeMap::from_iter(predictions.into_iter().map(|(rank, capacity)| (rank, Some(capacity))));
+        capacities.extend(kept_states.map(|(rank, state)| (rank, Some(state.kv_token_capacity))).chain(new_capacities));
+        let capacities = capacities.into_iter().map(|(rank, capacity)| (self.new.nodes[rank].name.as_str(), capacity));
         capacities.min_by_key(|&(_, capacity)| capacity).context("no member of the group remains")
     }
 

@@ -89,8 +89,12 @@ pub async fn run(
     }
     ensure!(yes || ask_for_confirmation()?, REFUSAL);
     let mut sessions = change.prepare_nodes(&mut absent_nodes).await.context(REFUSAL)?;
+    let (name, kv_token_capacity) = change.find_min_kv_capacity(&mut sessions).await.context(REFUSAL)?;
     let epoch_counter = change.check_epoch(&mut sessions).await.context(REFUSAL)?;
-    let commit_result = match sessions[0].commit_change(epoch_counter).await {
+    let commit_result = match sessions[0].commit_change(epoch_counter, kv_token_capacity.unwrap_or(0)).await {
+        Ok(CommitReply::RequestTooLong(length)) => {
+            bail!("{REFUSAL}: {}", describe_kv_shortage(name, kv_token_capacity, length))
+        }
         Ok(CommitReply::Refused(cause)) => bail!("{REFUSAL}: {cause}"),
         result => result.map(drop),
     };
@@ -102,6 +106,20 @@ pub async fn run(
         println!("warning: {} has not joined yet; see `caldera status`", new.join_names(expected_members - members));
     }
     Ok(())
+}
+
+/// Takes the result of `Change::find_min_kv_capacity`, and the greatest `length` that a running request can reach.
+fn describe_kv_shortage(name: &str, kv_token_capacity: Option<usize>, length: usize) -> String {
+    match kv_token_capacity {
+        Some(capacity) => format!(
+            "a running request can reach {length} tokens, and {name} would have KV memory for {capacity}; raise kv_memory or \
+             memory_limit, or run `caldera drain` first"
+        ),
+        None => format!(
+            "{name} runs with another kv_memory or memory_limit, so its KV memory for the running requests is unknown; run \
+             `caldera init`, install its bundle again and restart it, or run `caldera drain` first"
+        ),
+    }
 }
 
 /// Call it when the members run `new`. If that is an --output with bundles, they then have its cluster authority.

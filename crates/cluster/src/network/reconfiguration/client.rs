@@ -52,9 +52,9 @@ impl ConfigurationSession {
         self.send_request(ConfigurationRequest::GetPreparation).await
     }
 
-    /// After an error, the change may still take effect.
-    pub async fn commit_change(&mut self, epoch_counter: u64) -> Result<CommitReply> {
-        self.send_request(ConfigurationRequest::Commit { epoch_counter }).await
+    /// `kv_token_capacity` is the least of any node after the change. After an error, the change may still take effect.
+    pub async fn commit_change(&mut self, epoch_counter: u64, kv_token_capacity: usize) -> Result<CommitReply> {
+        self.send_request(ConfigurationRequest::Commit { epoch_counter, kv_token_capacity }).await
     }
 
     pub(super) async fn send_request<T: DeserializeOwned>(&mut self, request: ConfigurationRequest) -> Result<T> {

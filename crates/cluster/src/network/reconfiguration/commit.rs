@@ -63,11 +63,22 @@ impl Membership {
     }
 
     /// After an error, the change may be pending on some members.
-    pub(super) async fn commit_change(&self, epoch_counter: u64, record: &ConfigurationRecord) -> Result<CommitReply> {
+    pub(super) async fn commit_change(
+        &self,
+        epoch_counter: u64,
+        record: &ConfigurationRecord,
+        kv_token_capacity: usize,
+    ) -> Result<CommitReply> {
         let epoch = self.find_led_epoch().filter(|epoch| epoch.counter == epoch_counter && !epoch.has_pending_change);
         let Some(epoch) = epoch else { return Ok(CommitReply::Refused("the group has changed its epoch".to_owned())) };
         if let Err(error) = check_stores(&self.config, &record.parse_config()?, epoch.members) {
             return Ok(CommitReply::Refused(format!("{error:#}")));
+        }
+        let context_length = self.local.get_context_length().unwrap_or(usize::MAX);
+        if let Some(requests) = self.local.get_requests().filter(|_| kv_token_capacity < context_length)
+            && let Err(length) = requests.limit_request_length(epoch.counter, kv_token_capacity)
+        {
+            return Ok(CommitReply::RequestTooLong(length.min(context_length)));
         }
         self.write_change(&epoch, record).await.map(|()| CommitReply::Committed)
     }

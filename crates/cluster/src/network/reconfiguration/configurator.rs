@@ -51,6 +51,7 @@ pub struct StagedChange {
     identity: OnceLock<Result<Vec<(String, String)>, String>>,
     /// If the change needs one.
     new_rank: OnceLock<PreparedRank>,
+    reduced_capacities: OnceLock<Vec<(usize, usize)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +74,12 @@ impl StagedChange {
     /// Must precede `finish_preparation` if the node has loaded a new rank.
     pub fn report_new_rank(&self, has_standby_copies: bool, kv_page_count: usize) {
         self.new_rank.get_or_init(|| PreparedRank { has_standby_copies, kv_page_count });
+    }
+
+    /// Takes the new rank and the predicted KV capacity in tokens of each node that the change adds or leaves with less.
+    /// Must precede `finish_preparation`.
+    pub fn report_reduced_capacities(&self, capacities: Vec<(usize, usize)>) {
+        self.reduced_capacities.get_or_init(|| capacities);
     }
 
     pub(super) fn get_preparation(&self) -> Result<Preparation> {
@@ -267,6 +274,7 @@ impl Configurator {
             config: staged_config,
             identity: OnceLock::new(),
             new_rank: OnceLock::new(),
+            reduced_capacities: OnceLock::new(),
         });
         self.staged.send_replace(Some(Arc::clone(&change)));
         Ok(change)
@@ -275,6 +283,10 @@ impl Configurator {
     /// Returns `None` unless a new rank is prepared.
     pub(super) fn get_prepared_rank(&self) -> Option<PreparedRank> {
         self.staged.borrow().as_ref()?.new_rank.get().copied()
+    }
+
+    pub(super) fn list_reduced_capacities(&self) -> Vec<(usize, usize)> {
+        self.staged.borrow().as_ref().and_then(|change| change.reduced_capacities.get().cloned()).unwrap_or_default()
     }
 
     pub(super) fn is_staged(&self, record: &ConfigurationRecord) -> bool {

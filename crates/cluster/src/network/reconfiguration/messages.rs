@@ -17,7 +17,7 @@ pub enum ConfigurationRequest {
     /// Answered with the `Preparation` of the staged change.
     GetPreparation,
     /// The leader makes both writes of the staged change, if it still leads that epoch. Answered with a `CommitReply`.
-    Commit { epoch_counter: u64 },
+    Commit { epoch_counter: u64, kv_token_capacity: usize },
     /// The first write. `None` withdraws it.
     SetPending { epoch_id: u64, record: Option<ConfigurationRecord> },
     /// Answered with the pending `ConfigurationRecord`.
@@ -47,6 +47,8 @@ pub enum CommitReply {
     Committed,
     /// With the cause. No node has saved the change.
     Refused(String),
+    /// Like `Refused`: a running request can reach this many tokens, which exceed `kv_token_capacity`.
+    RequestTooLong(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,8 +84,8 @@ pub struct ConfigurationState {
     pub has_standby_copies: bool,
     /// The tokens that the node's KV memory holds, after the staged change if that is prepared. 0 while the node loads.
     pub kv_token_capacity: usize,
-    /// `RequestService::find_max_running_length`, within the model's context.
-    pub max_running_length: usize,
+    /// See `StagedChange::report_reduced_capacities`.
+    pub reduced_kv_token_capacities: Vec<(NodeId, usize)>,
     /// The node cannot load until it gets the model from its peers.
     pub needs_slices: bool,
     /// The leader and the members of the epoch in which the node serves.

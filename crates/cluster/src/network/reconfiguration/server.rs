@@ -63,8 +63,9 @@ pub async fn answer_configuration_requests(membership: &Arc<Membership>, mut str
             ConfigurationRequest::GetPreparation => {
                 write_answer(stream, staged.and_then(|change| change.get_preparation())).await?
             }
-            ConfigurationRequest::Commit { epoch_counter } => {
-                write_answer(stream, membership.commit_change(epoch_counter, &staged?.record).await).await?
+            ConfigurationRequest::Commit { epoch_counter, kv_token_capacity } => {
+                let reply = membership.commit_change(epoch_counter, &staged?.record, kv_token_capacity).await;
+                write_answer(stream, reply).await?
             }
             ConfigurationRequest::SetPending { epoch_id, record } => {
                 write_answer(stream, membership.set_pending_change(epoch_id, record).await).await?
@@ -103,8 +104,7 @@ impl Membership {
         let (record, file_text) = (configurator.saved.borrow().record.clone(), configurator.file.format_text()?);
         let saved_epoch_counter = configurator.served_epoch_file.get_counter();
         let new_rank = configurator.get_prepared_rank();
-        let max_running_length = self.local.get_requests().map_or(0, |requests| requests.find_max_running_length());
-        let max_running_length = max_running_length.min(self.local.get_context_length().unwrap_or(usize::MAX));
+        let reduced_kv_token_capacities = configurator.list_reduced_capacities();
         let resolve_config = move || {
             configurator.resolve_config().map(|(config, rank)| (compute_certificate_digest(&config, rank), config))
         };
@@ -132,7 +132,7 @@ impl Membership {
             is_loaded: formation.get_own_announcement().stage != Stage::Loading,
             has_standby_copies: new_rank.map_or(!report.covered_absences.is_empty(), |rank| rank.has_standby_copies),
             kv_token_capacity: PAGE_TOKEN_COUNT * new_rank.map_or(kv_page_count, |rank| rank.kv_page_count),
-            max_running_length,
+            reduced_kv_token_capacities,
             needs_slices: report.slices.is_some_and(|slices| !slices.is_source && slices.problem.is_some()),
             group: leader.map(|leader| (leader, formation.get_members())),
             epoch_counter: formation.get_own_announcement().last_epoch_counter,
