@@ -16,8 +16,8 @@ has no earlier binary, so one binary plays both releases there, and the Rust tes
 The first runs found three defects of the harness. A node now rewrites its cluster file at `apply`, so a second change had `[api]` twice,
 and a restart with the original text counted as an edit, which a node that had missed a change refused. The upgrade's schema failed on a forbidden number.
 
-**Open.** In 1 of 4 runs of `combined` on a busy machine, `apply` beside a cut cable formed a group without one end of that cable, which
-answered 503 for 1.5 s. A 503 during maintenance remains a speed limit, as before.
+In 1 of 4 runs of `combined` on a busy machine, `apply` beside a cut cable
+[formed a group without one end of that cable](bug-apply-omits-end-of-cut-cable.md). A 503 during maintenance remains a speed limit, as before.
 
 **Still only reported** in CI: the gaps of 300 ms, 1 s and 3 s, which depend on the machine's speed.
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::messages::{Announcement, ChannelId, ChannelKind, EndCause, Epoch};
 use super::readmission::{STABLE_MEMBERSHIP_NS, compute_backoff_ns};
+use super::reconfiguration::SWITCH_CABLE_TIMEOUT_NS;
 use super::{Formation, GroupRules, LINK_SUSPICION_NS, OVERDUE_NS, SILENCE_TIMEOUT_NS, Stage};
 
 /// A cable returns after it has been free of faults for this long. Each further failure doubles the time.
@@ -216,10 +217,11 @@ impl Formation {
             self.last_disabled_peers = NodeSet::EMPTY;
         }
         let is_switching = self.is_switching_configuration(now_ns);
+        let connect_deadline_ns = now_ns + if is_switching { SWITCH_CABLE_TIMEOUT_NS } else { SILENCE_TIMEOUT_NS };
         for peer in self.rules.get_neighbors(self.node) {
             let control = self.get_channel(ChannelId::for_control(peer));
             let is_overdue = control.map(|channel| now_ns.saturating_sub(channel.received_ns) > OVERDUE_NS);
-            let (is_connected, connect_deadline_ns) = (self.is_cable_connected(peer), now_ns + SILENCE_TIMEOUT_NS);
+            let is_connected = self.is_cable_connected(peer);
             let is_serving = self.own.stage == Stage::Serving && self.is_channel_needed(ChannelId::for_cable(peer));
             let history = self.cable_histories.entry(peer).or_default();
             // A cable that fails together with the control channel shows a fault of a node.
@@ -227,7 +229,7 @@ impl Formation {
                 None => *history = CableHistory { connect_deadline_ns, ..CableHistory::default() },
                 Some(true) if is_connected => history.connect_deadline_ns = connect_deadline_ns,
                 Some(_) if self.pause.end == now_ns => history.connect_deadline_ns = connect_deadline_ns,
-                Some(_) => {}
+                Some(_) => history.connect_deadline_ns = history.connect_deadline_ns.min(connect_deadline_ns),
             }
             // A new configuration does not wait for a cable that the previous one had disabled.
             if is_switching && self.last_disabled_peers.contains(peer) {

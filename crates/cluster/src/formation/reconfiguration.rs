@@ -6,10 +6,14 @@
 
 use caldera_system::{NodeId, NodeSet};
 
-use super::{EndCause, EndReason, Formation};
+use super::{EndCause, EndReason, Formation, HEARTBEAT_INTERVAL_NS};
 
 /// The members adopt a change within milliseconds of each other. A group without the last would cost another epoch.
 const ADOPTION_TIMEOUT_NS: u64 = 500_000_000;
+/// During a switch, a cable is disabled if it has not connected this long after the control channel.
+pub(super) const SWITCH_CABLE_TIMEOUT_NS: u64 = 400_000_000;
+/// A member that has adopted the change may still wait for a cable, and notices its timeout at a tick.
+const CONNECTION_TIMEOUT_NS: u64 = ADOPTION_TIMEOUT_NS + SWITCH_CABLE_TIMEOUT_NS + HEARTBEAT_INTERVAL_NS;
 
 impl Formation {
     /// Takes the counter with which this node has saved a pending change, or is about to.
@@ -50,8 +54,11 @@ impl Formation {
     }
 
     pub(super) fn has_awaited_nodes(&self, members: NodeSet, now_ns: u64) -> bool {
-        let is_waiting = self.is_switching_configuration(now_ns) && now_ns < self.last_end_ns + ADOPTION_TIMEOUT_NS;
-        !is_waiting || self.last_members.is_subset(members)
+        let is_awaited = |node: NodeId| {
+            let is_available = self.get_announcement(node).is_some_and(|node| node.is_available);
+            now_ns < self.last_end_ns + if is_available { CONNECTION_TIMEOUT_NS } else { ADOPTION_TIMEOUT_NS }
+        };
+        !self.is_switching_configuration(now_ns) || !(self.last_members - members).iter().any(is_awaited)
     }
 
     /// Returns whether the nodes are adopting a change, and so refuse each other for a moment.

@@ -311,6 +311,29 @@ fn new_configuration_does_not_wait_for_a_disabled_cable() {
     }
 }
 
+#[test]
+fn new_configuration_leaves_out_no_end_of_a_cable_that_has_just_been_cut() {
+    for seed in 0..50 {
+        let mut simulation = Simulation::start_tolerant_group(seed);
+        let connection = simulation.world.connections.iter().position(|link| link.kind == ChannelKind::Cable).unwrap();
+        let cut_side = |side| Fault { kind: FaultKind::Cut { connection, side }, start_ms: 1000, end_ms: u64::MAX / 2 };
+        simulation.faults.extend([0, 1].map(cut_side));
+        simulation.run_until(1100);
+        let all_nodes = simulation.world.get_all_nodes();
+        for rank in all_nodes {
+            simulation.world.apply_event(Event::Fail { rank });
+            let previous = simulation.world.processes[rank].clone();
+            simulation.world.continue_process(rank, &previous, |nodes| nodes);
+        }
+        // Calls are held for 1,500 ms.
+        let first_members = (1100..2300).step_by(10).find_map(|time_ms| {
+            simulation.run_until(time_ms);
+            simulation.world.find_serving_members()
+        });
+        assert_eq!(first_members, Some(all_nodes), "seed {seed}");
+    }
+}
+
 /// All cables of node 2 have been repaired, and their ends announce them as recovering until they serve.
 #[test]
 fn epoch_that_needs_recovering_cables_outlasts_its_formation() {
