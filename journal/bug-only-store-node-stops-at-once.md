@@ -8,6 +8,6 @@
 
 **Fix.** The only store node finishes its streams while another group computes.
 
-**Cost.** When the whole cluster stops, that node waits until the other groups have stopped.
+**Cost.** When the whole cluster stops, that node must [ask the other groups](bug-stopping-cluster-waits.md).
 
 **Test.** `only_store_node_finishes_its_stream_after_sigterm` in `crates/caldera/tests/operations/group_maintenance.rs`.

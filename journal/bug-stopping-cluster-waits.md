@@ -1,10 +1,15 @@
-# Two small faults of a store's stop, still open
+# SIGTERM for all nodes waited for the stop timeout
 
-**Found by** a model that tested the fixes for several groups. Neither loses a request, and neither has a test or an attempted fix yet.
+**Found by** a model that tested the fixes for several groups.
 
-**SIGTERM for every node waits for the stop timeout** if there is one store node and a stream is open. That node now waits while another group computes,
-so that its own stop ends no stream, and does not learn that the other group is stopping too. Before that change, all nodes stopped in about 3 s,
-but the stop of the store node alone ended every stream, which was worse.
+**Symptom.** With one store node and an open stream, no node with a stream stopped before `--stop-timeout-s`.
 
-**`/health` gives 503 for some milliseconds after a handover of the store.** By reading, the list of groups is empty until the first one's
-session is ready, while submissions are held and succeed.
+**Cause.** [The only store node waits](bug-only-store-node-stops-at-once.md) while another group computes. That group's nodes wait
+while the store can continue their streams, and neither side learned that the other was stopping too.
+
+**Fix.** Once its own group is stopping, the only store node asks the members of the other groups five times a second. It stops when
+all confirm that their groups are stopping. The others follow after 3 s without a store.
+
+**Cost.** One more kind of connection between nodes, only during such a stop.
+
+**Test.** `only_store_node_does_not_finish_its_stream_if_all_nodes_are_stopping`.

@@ -1,5 +1,6 @@
 //! Restarts and faults of single nodes in a cluster of several groups.
 
+use std::collections::VecDeque;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc;
 
@@ -7,7 +8,7 @@ use caldera_cluster::{GroupState, PortReservation};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::site::{TIMEOUT, get_text, wait_until};
+use crate::site::{TIMEOUT, create_key, get_status_code, get_text, wait_until};
 use crate::store_nodes::GroupSite;
 
 pub fn start_cluster(group_count: usize, group_size: usize, store_indexes: &[usize]) -> GroupSite {
@@ -247,6 +248,85 @@ fn only_store_node_finishes_its_stream_after_sigterm() {
         stream.read_tokens(2).unwrap();
         cluster.site.send_signal(0, Signal::TERM);
         cluster.site.finish_stream(stream);
+    }
+}
+
+#[test]
+fn only_store_node_does_not_finish_its_stream_if_all_nodes_are_stopping() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    for index in 0..4 {
+        // A stream would take minutes.
+        cluster.site.edit_config(index, |config| config.settings.link_latency_us = Some(5000.0));
+        cluster.site.start_node_with_options(index, " --stop-timeout-s 300");
+    }
+    cluster.site.wait_until_serving();
+    let mut streams = [0, 1, 2, 3].map(|index| cluster.site.open_stream(index, 5, 4000));
+    streams.iter_mut().for_each(|stream| stream.read_tokens(2).unwrap());
+    (0..4).for_each(|index| cluster.site.send_signal(index, Signal::TERM));
+    wait_until(TIMEOUT, "all nodes have exited", || {
+        cluster.site.processes.iter_mut().flatten().all(|process| process.try_wait().unwrap().is_some())
+    });
+}
+
+#[test]
+fn other_nodes_stay_healthy_while_a_store_node_hands_over() {
+    let mut cluster = GroupSite::install(4, 1, &[0, 1, 2]);
+    cluster.site.start_node_with_options(0, " --stop-timeout-s 300");
+    cluster.start_nodes(&[1, 2, 3]);
+    cluster.wait_for_whole_store(3);
+    let site = &cluster.site;
+    std::thread::scope(|scope| {
+        let handover = scope.spawn(|| {
+            site.send_signal(0, Signal::TERM);
+            wait_until(TIMEOUT, "the store serves without ws0", || {
+                (1..4).all(|index| site.get_status(index).store.unwrap().unreached_nodes == ["ws0"])
+            });
+        });
+        for index in (1..4).cycle().take_while(|_| !handover.is_finished()) {
+            assert!(site.is_healthy(index), "ws{index} is not healthy");
+        }
+    });
+}
+
+#[test]
+fn revoked_key_gets_no_further_tokens_from_a_node_whose_key_queries_fail() {
+    let mut cluster = GroupSite::install(2, 2, &[0]);
+    let (proxy_address, connections) = start_proxy(cluster.site.load_config(0).nodes[0].store.unwrap());
+    cluster.site.edit_config(3, |config| config.nodes[0].store_dial = Some(proxy_address));
+    // The stream would take minutes.
+    (0..4).for_each(|index| cluster.site.edit_config(index, |config| config.settings.link_latency_us = Some(5000.0)));
+    cluster.start_nodes(&[0, 1, 2, 3]);
+    cluster.site.wait_until_serving();
+    // With a second key, the revocation cancels no request.
+    let (site, key) = (&cluster.site, create_key(&cluster.site, 0, "alice"));
+    let old_key: Value = serde_json::from_slice(&site.run_on_machine(0, "keys list --json").stdout).unwrap();
+    create_key(site, 0, "alice");
+    let wait_for_relay = || wait_until(TIMEOUT, "ws3 relays", || get_status_code(site, 3, "/v1/requests", &key) == 200);
+    // ws3 has two connections, and replaces each that is cut. Only a new relay is logged.
+    let count_relays = || read_log(&cluster, 3).matches("relays its calls through").count();
+    let mut dialers = VecDeque::new();
+    wait_until(TIMEOUT, "the latest connection carries the key queries", || {
+        wait_for_relay();
+        dialers.extend(connections.try_iter());
+        let relay_count = count_relays();
+        let _ = dialers.pop_front().unwrap().shutdown(Shutdown::Both);
+        if dialers.len() > 1 {
+            return false;
+        }
+        dialers.push_back(connections.recv_timeout(TIMEOUT).unwrap());
+        wait_for_relay();
+        count_relays() == relay_count
+    });
+    let send_body =
+        |body: &Value| site.http.post(site.get_url(3, "/v1/completions")).bearer_auth(&key).json(body).send().unwrap();
+    let mut stream = site.submit_stream(5, 4000, send_body);
+    stream.read_tokens(2).unwrap();
+    cut_proxy(connections);
+    let _ = dialers.pop_back().unwrap().shutdown(Shutdown::Both);
+    get_text(site.run_on_machine(0, &format!("keys revoke {}", old_key["id"].as_str().unwrap())), true);
+    let start = std::time::Instant::now();
+    while stream.read_tokens(stream.token_ids.len() + 1).is_ok() {
+        assert!(start.elapsed() < TIMEOUT, "the stream of the revoked key continues");
     }
 }
 

@@ -190,6 +190,7 @@ async fn handle_connection(
         Purpose::DrainNode { is_draining } => {
             write_message(&mut stream, &membership.set_node_draining(is_draining)).await?
         }
+        Purpose::QueryStop => write_message(&mut stream, &membership.are_all_nodes_stopping()).await?,
         Purpose::GetConfirmedApiKeys => {
             write_message(&mut stream, &membership.get_confirmed_api_key_digest().await).await?
         }
@@ -250,7 +251,9 @@ fn validate_hello(membership: &Membership, address: SocketAddr, peer_rank: usize
         Purpose::GetStatus | Purpose::SetDraining(_) | Purpose::Diagnose | Purpose::SavedRequests | Purpose::Usage => {
             return Ok(());
         }
-        Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore => return Ok(()),
+        Purpose::GrantWaiver(_) | Purpose::GetConfirmedApiKeys | Purpose::CopyStore | Purpose::QueryStop => {
+            return Ok(());
+        }
         Purpose::Slices | Purpose::Configuration | Purpose::Relay | Purpose::DrainNode { .. } => return Ok(()),
         Purpose::StoreRelay | Purpose::QueryApiKeys | Purpose::GroupSession | Purpose::ListErased => return Ok(()),
         Purpose::Channel(kind) => kind,

@@ -21,6 +21,7 @@ const RESTART_TIMEOUT_NS: u64 = 5_000_000_000;
 /// A stopping node keeps its open responses for this long without a group, unless a node is about to return.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STOP_QUERY_INTERVAL: Duration = Duration::from_millis(200);
 const STOP_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -117,7 +118,14 @@ impl Membership {
     pub async fn prepare_stop(self: &Arc<Self>, stop_timeout: Duration) {
         let (start, mut membership) = (Instant::now(), self.get_current());
         if let Some(store) = self.get_store_membership() {
-            tokio::join!(self.wait_for_stop(start, stop_timeout), store.wait_for_stop(start, stop_timeout));
+            let stops = async {
+                tokio::join!(self.wait_for_stop(start, stop_timeout), store.wait_for_stop(start, stop_timeout))
+            };
+            tokio::select! {
+                biased;
+                _ = stops => {}
+                () = self.wait_until_all_groups_stop(), if store.get_peer_count() == 0 => {}
+            }
             return;
         }
         loop {
@@ -130,7 +138,15 @@ impl Membership {
         }
     }
 
-    fn are_all_nodes_stopping(&self) -> bool {
+    /// The only store node finishes its streams for as long as any group can continue them.
+    async fn wait_until_all_groups_stop(&self) {
+        let client = self.get_store_client().expect("a node with a separate store has a store client");
+        while !(self.are_all_nodes_stopping() && client.are_other_groups_stopping().await) {
+            sleep(STOP_QUERY_INTERVAL).await;
+        }
+    }
+
+    pub(super) fn are_all_nodes_stopping(&self) -> bool {
         let formation = &self.lock_state().formation;
         let announcements =
             Vec::from_iter((0..self.config.nodes.len()).filter_map(|node| formation.get_announcement(node)));
@@ -148,12 +164,9 @@ impl Membership {
             // With several groups, the streams of a group that stops continue in the others, unless the store stops.
             let is_group_stopping = self.are_all_nodes_stopping();
             let is_store_stopping = store_client.as_ref().is_none_or(|client| {
-                // The only store node decides by itself when the store stops.
-                let is_needed = |store: &Self| store.get_peer_count() == 0 && client.is_other_group_computing();
-                client
-                    .store_membership
-                    .as_deref()
-                    .is_some_and(|store| store.are_all_nodes_stopping() && !is_needed(store))
+                // The only store node stops with `wait_until_all_groups_stop`.
+                let store = client.store_membership.as_deref();
+                store.is_some_and(|store| store.get_peer_count() > 0 && store.are_all_nodes_stopping())
             });
             if is_group_stopping && is_store_stopping {
                 return;

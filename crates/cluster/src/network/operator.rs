@@ -110,6 +110,10 @@ impl OperatorClient {
         self.send_request(rank, Purpose::GetStatus, STATUS_TIMEOUT).await
     }
 
+    pub(super) async fn is_group_stopping(&self, rank: usize) -> Result<bool> {
+        self.send_request(rank, Purpose::QueryStop, STATUS_TIMEOUT).await
+    }
+
     /// Returns the status from this machine's node, or else from the first other node that answers.
     pub async fn get_any_status(&self) -> Result<ClusterStatus> {
         let own_error = match self.get_status(self.rank).await {

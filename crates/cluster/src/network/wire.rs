@@ -54,6 +54,8 @@ pub enum Purpose {
     DrainNode {
         is_draining: bool,
     },
+    /// Answered with whether the node and all its connected peers are stopping.
+    QueryStop,
     /// Answered with a `Diagnosis`.
     Diagnose,
     /// Continues as `saved_requests` defines.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use caldera_grammar::limit_compiler_memory;
-use caldera_requests::{Admission, CallMemoryLimits, RequestError, RequestId, RequestSnapshot};
+use caldera_requests::{Admission, CallMemoryLimits, MAX_HOLD_DURATION, RequestError, RequestId, RequestSnapshot};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
@@ -35,6 +35,7 @@ use crate::submission::tokenize::{count_input_tokens, describe_tokenizer, detoke
 use crate::submission::workers::{FairWorkerPool, OwnerGuard, Priority, WorkerPool};
 use crate::{GroupView, KeyRing, NodeMode, ServerOptions, Services};
 
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub const HEALTH_PATH: &str = "/health";
 /// With two, one very large prompt does not hold up every other document.
 const LOW_PRIORITY_THREAD_COUNT: usize = 2;
@@ -330,20 +331,31 @@ async fn get_cluster_status(State(state): SharedState) -> impl IntoResponse {
     })
 }
 
+fn check_health(state: &ServerState) -> Result<(), RequestError> {
+    state.check_readiness(false)?;
+    // A proxy should prefer the members to a node that forwards.
+    let is_forwarding = state.group.get_node_mode() == NodeMode::Forwarding;
+    let has_no_group = state.group.get_store_client().is_some_and(|client| client.get_members().groups.is_empty());
+    if is_forwarding || has_no_group { Err(RequestError::Unavailable) } else { Ok(()) }
+}
+
 /// Names what is missing only to a caller who may read `/v1/cluster`.
 async fn get_health(State(state): SharedState, caller: Option<Extension<Caller>>) -> Result<Json<Value>, ApiError> {
     let is_authenticated = caller.is_some();
-    // A proxy should prefer the members to a node that forwards.
-    let is_forwarding = state.group.get_node_mode() == NodeMode::Forwarding;
-    let readiness =
-        state.check_readiness(false).and(if is_forwarding { Err(RequestError::Unavailable) } else { Ok(()) });
+    let (store_client, start) = (state.group.get_store_client(), Instant::now());
+    // Calls wait while the store's next epoch gets its first group, so this one does too.
+    let readiness = loop {
+        let readiness = check_health(&state);
+        let is_held = store_client.as_ref().is_some_and(|client| client.has_recent_planned_end());
+        if readiness != Err(RequestError::Unavailable) || !is_held || start.elapsed() >= MAX_HOLD_DURATION {
+            break readiness;
+        }
+        tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+    };
     readiness.map_err(ApiError::from).map_err(|error| match caller.and_then(|_| state.group.get_status().problem) {
         Some(message) => ApiError { message, ..error },
         None => error,
     })?;
-    if state.group.get_store_client().is_some_and(|client| client.get_members().groups.is_empty()) {
-        return Err(RequestError::Unavailable.into());
-    }
     // Not part of `check_readiness`, since a retry with an idempotency key needs no disk space.
     if let Some(node_name) = state.group.find_full_node() {
         let node_name = if is_authenticated { node_name } else { "(hidden without a key)".to_owned() };

@@ -9,7 +9,8 @@ use anyhow::{Result, bail, ensure};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{RECONNECT_INTERVAL, StoreAdmission, StoreClient};
 use crate::network::membership::Membership;
@@ -102,9 +103,29 @@ impl StoreClient {
     }
 
     pub fn may_miss_api_keys(&self) -> bool {
-        self.key_rounds
-            .queried_at
-            .borrow()
-            .is_none_or(|queried_at| queried_at.elapsed() > CALL_TIMEOUT + QUERY_INTERVAL)
+        self.get_key_expiry().is_none_or(|expiry| Instant::now() >= expiry)
+    }
+
+    fn get_key_expiry(&self) -> Option<Instant> {
+        self.key_rounds.queried_at.borrow().map(|queried_at| queried_at + CALL_TIMEOUT + QUERY_INTERVAL)
+    }
+
+    /// Returns when `may_miss_api_keys` is false.
+    pub(super) async fn wait_for_key_answer(&self) {
+        let mut rounds = self.key_rounds.queried_at.subscribe();
+        while self.may_miss_api_keys() {
+            let _ = rounds.changed().await;
+        }
+    }
+
+    /// Returns when `may_miss_api_keys` is true.
+    pub(super) async fn wait_for_key_expiry(&self) -> Elapsed {
+        loop {
+            let expiry = self.get_key_expiry().unwrap_or_else(Instant::now);
+            let Err(elapsed) = timeout_at(expiry, std::future::pending::<Infallible>()).await;
+            if self.may_miss_api_keys() {
+                return elapsed;
+            }
+        }
     }
 }

@@ -179,11 +179,17 @@ impl StoreClient {
         }
     }
 
-    /// Carries the calls of a node without a store through a member of the store's epoch.
+    /// Carries the calls of a node without a store through a member of the store's epoch. It does so only while the node
+    /// learns of revocations, which must end its open calls.
     pub async fn relay_calls(&self, requests: &RequestService) -> Infallible {
         let mut unsaved_nodes = Some(StoreNodes::from_config(&self.store_config));
         loop {
-            let (index, stream) = self.wait_for_store_connection(Purpose::StoreRelay, None, RECONNECT_INTERVAL).await;
+            self.wait_for_key_answer().await;
+            let (index, stream) = tokio::select! {
+                biased;
+                _ = self.wait_for_key_expiry() => continue,
+                connection = self.wait_for_store_connection(Purpose::StoreRelay, None, RECONNECT_INTERVAL) => connection,
+            };
             tracing::info!("this node relays its calls through {}", self.store_config.nodes[index].name);
             // If a later cluster file gives this node a store, that store must not pass for a first one.
             if let Some(nodes) = unsaved_nodes.take() {
@@ -191,6 +197,8 @@ impl StoreClient {
                 spawn_blocking(move || nodes.save_file(&directory));
             }
             let error = tokio::select! {
+                biased;
+                elapsed = self.wait_for_key_expiry() => elapsed.into(),
                 Err(error) = run_session(stream, |link| requests.relay_calls(link)) => error,
                 () = self.wait_for_epoch_end(index), if self.replaces_paused_leader() => RelayEnd::EpochChanged.into(),
             };

@@ -34,10 +34,6 @@ impl StoreClient {
         self.is_connected() && !self.get_members().groups.is_empty()
     }
 
-    pub(in crate::network) fn is_other_group_computing(&self) -> bool {
-        self.get_members().groups.iter().any(|group| group.name != self.group.config.nodes[0].get_group_name())
-    }
-
     pub fn has_faulty_memory(&self) -> bool {
         let state = &mut self.group.lock_state();
         self.group.get_own_report(state).statistics.as_ref().is_some_and(|statistics| statistics.memory.fault.is_some())

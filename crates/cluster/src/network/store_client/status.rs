@@ -59,6 +59,16 @@ impl StoreClient {
         select_ok(nodes.map(|(rank, _)| Box::pin(check_node(rank)))).await.is_ok()
     }
 
+    /// Returns whether each member of each other group that computes confirms that its group is stopping.
+    pub(in crate::network) async fn are_other_groups_stopping(&self) -> bool {
+        let (client, group_name) = (self.create_operator_client(), self.group.config.nodes[0].get_group_name());
+        let groups = self.get_members().groups.into_iter().filter(|group| group.name != group_name);
+        let ranks =
+            Vec::from_iter(groups.flat_map(|group| group.node_names).flat_map(|name| self.cluster.get_rank(&name)));
+        let answers = join_all(ranks.into_iter().map(|rank| client.is_group_stopping(rank))).await;
+        answers.into_iter().all(|answer| answer.unwrap_or(false))
+    }
+
     fn create_operator_client(&self) -> OperatorClient {
         OperatorClient::with_credentials((*self.cluster).clone(), self.group.credentials.clone())
     }
