@@ -26,8 +26,7 @@ revocation succeeds.
 
 **Cost.** After a power failure that one node does not survive, no key reads the metrics or the cluster page until
 `caldera failover`. `CalderaScrapeFailed` and `CalderaGroupDown` fire then, and `caldera status` uses the node's
-certificate instead of a key. `/health` must not wait, so it still adds the one-line cause to its 503 for a key in the
-node's own list.
+certificate instead of a key. `/health` must not wait, so it [omits the cause](bug-health-names-cause-to-revoked-key.md) then.
 
 **Rejected.** Keys in the request store would get its confirmed writes, but authentication must work before the store
 opens, and while it is damaged. Failing every revocation by owner in a reduced group would close the second bug, and
@@ -91,6 +90,6 @@ To give up on the file, delete it and restart the node.
 
 A node that is in no group answers 503 to every key, also for the status and the metrics, unless its peers confirm its
 list within 1 s. That takes all nodes, or two that have served since they started. `/health` does not wait, and names
-the cause of an outage to a monitoring key in the node's own list. `caldera status` needs no key. On loopback, an empty
+no cause of an outage until then. `caldera status` needs no key. On loopback, an empty
 node requires a key from its first contact with a peer that has keys. If it reaches none within 1 s of its start, it
 equals a new node, and shows its own status, models and metrics without a key.

@@ -58,10 +58,10 @@ async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap
     let are_keys_stale = access.keys.is_stale();
     let caller = access.authenticate(headers);
     if route == HEALTH_PATH || is_public_page(route) {
-        // A health check never waits. A key only adds the cause to its 503.
+        // A health check never waits. A key only adds the cause to its 503, unless it may have been revoked.
         return Ok(caller.ok().filter(|caller| match caller.0 {
             None => access.keys.is_on_store_node() || route != HEALTH_PATH,
-            Some(_) => caller.get_limits().is_monitoring_only || !access.keys.is_isolated(),
+            Some(_) => !access.keys.is_isolated(),
         }));
     }
     let needs_no_key = matches!(caller, Ok(Caller(None)));
