@@ -21,12 +21,17 @@ retry by this helper gets the additional chunks, also for an older request, and 
 
 **Cost.** A program that reads `token_index` through this helper must skip those chunks.
 
-**Tests.** `python_stream_helper_gets_an_opening_chunk_for_each_later_choice`, and
-`test_python_sdk_lists_each_log_probability_once`, which runs the SDK. Both failed without the fix.
+**Test.** `test_python_sdk_lists_each_log_probability_once` runs the SDK, and failed without the fix.
 
-## Detailed rules
+## Behind a gateway
 
-The stream helpers of OpenAI's SDKs list the log-probabilities of a choice's first chunk twice: in Node.js for every
-choice, and in Python for each after the first. For these helpers alone, such a choice of a chat with `logprobs` starts
-with an empty chunk. Caldera recognizes them by their `X-Stainless-*` headers, which a gateway must
-forward.
+A model that checked the stated limits found that the helpers still repeated a log-probability if a gateway dropped their `X-Stainless-*`
+headers, as LiteLLM does. Each choice of a chat with `logprobs` now starts with a chunk without a token, for every client. A flag in the
+saved request selects that form, so requests of 0.7.0 keep the rule above.
+
+**Wrong guess.** The first version left the role in the first token's chunk. LiteLLM drops an empty chunk without a role, so the role moved.
+
+**Cost.** Every program that reads `logprobs` or `token_index` from such a stream must skip that chunk.
+
+**Tests.** `each_choice_with_log_probabilities_has_an_opening_chunk_without_the_sdk_headers` and
+`test_litellm_starts_a_chat_with_a_chunk_without_log_probabilities`.

@@ -30,6 +30,7 @@ class StreamChecker:
         self.last_indexes: dict[str, int] = {}
         self.finished_ids: set[str] = set()
         self.failed_ids: set[str] = set()
+        self.started_ids: set[str] = set()
         self.text = ""
         self.has_usage = False
         self.is_done = False
@@ -96,13 +97,23 @@ class StreamChecker:
             is_repeated = self.sequence_number in (None, data["sequence_number"])
             self.check_rule(Rule.WRONG_SEQUENCE_NUMBER, is_repeated, "after", self.sequence_number, data)
 
+    def take_opening_chunk(self, request: Request, choice: Json) -> bool:
+        """Returns whether `choice` is the chunk without a token that starts a chat with log-probabilities."""
+        is_first = request.request_id not in self.started_ids and self.start_index == -1
+        self.started_ids.add(request.request_id)
+        is_opening = is_first and self.submission.body.get("logprobs") is True and not is_final_event(choice)
+        if is_opening:
+            has_only_role = choice["delta"] == {"role": "assistant", "content": ""} and not choice["logprobs"]
+            self.check_rule(Rule.REVISED_EVENT, has_only_role, "the opening chunk is", choice)
+        return is_opening
+
     def check_output_event(self, event: Event) -> None:
         data, call = event.data, self.call
         choice = list_choices(data)[0]
         request = self.observations.observe_request(choice.get("request_id", call.request_id), call)
         if self.has_choices:
             request.choice_index, request.first_choice_id = choice["index"], data["id"]
-            has_token = not is_final_event(choice)
+            has_token = not self.take_opening_chunk(request, choice) and not is_final_event(choice)
             self.check_rule(Rule.WRONG_TOKEN_INDEX, ("token_index" in choice) == has_token, data)
         if "sequence_number" in data:
             is_next = self.sequence_number in (None, data["sequence_number"] - 1)

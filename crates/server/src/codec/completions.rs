@@ -187,11 +187,9 @@ pub struct CompletionCodec {
 impl CompletionCodec {
     pub fn new(request: Arc<RequestView>, resume_point: ResumePoint) -> Self {
         let choice_index = request.presentation.choice.map_or(0, |choice| choice.index);
-        Self {
-            request,
-            last_delivered_index: resume_point.token_index,
-            needs_opening_chunk: resume_point.min_opening_choice_index.is_some_and(|index| choice_index >= index),
-        }
+        let needs_opening_chunk = request.presentation.has_opening_chunk
+            || resume_point.min_opening_choice_index.is_some_and(|index| choice_index >= index);
+        Self { request, last_delivered_index: resume_point.token_index, needs_opening_chunk }
     }
 }
 
@@ -206,15 +204,20 @@ impl Codec for CompletionCodec {
             return Vec::new();
         }
         self.last_delivered_index = token_index;
-        let choice = Choice {
+        let mut choice = Choice {
             token_index,
             token_id: Some(token.token.id),
             ..Choice::new(&self.request, std::slice::from_ref(token))
         };
-        // The role stays in the token's chunk alone, because the Python helper concatenates the strings of all deltas.
         let has_role = choice.delta.as_ref().is_some_and(|delta| delta.role.is_some());
-        let opening = (self.needs_opening_chunk && has_role && choice.logprobs.is_some())
+        let mut opening = (self.needs_opening_chunk && has_role && choice.logprobs.is_some())
             .then(|| Choice::new(&self.request, &[]));
+        // LiteLLM drops an empty chunk without the role, and the Python helper concatenates a role that comes twice.
+        if self.request.presentation.has_opening_chunk
+            && let Some(opening_delta) = opening.as_mut().and_then(|opening| opening.delta.as_mut())
+        {
+            opening_delta.role = choice.delta.as_mut().and_then(|delta| delta.role.take());
+        }
         let encode_chunk = |choice| SseEvent::from_data(&Completion::new(&self.request, true, vec![choice]));
         opening.into_iter().chain([choice]).map(encode_chunk).collect()
     }

@@ -47,6 +47,9 @@ pub struct Presentation {
     /// Error events have the form of `ApiError::prevent_resubmission`. Requests from before 0.8.0 replay without it.
     #[serde(default)]
     pub prevents_resubmission: bool,
+    /// A chat with log-probabilities starts with a chunk that has only the role, for every client. False before version 0.8.0.
+    #[serde(default)]
+    pub has_opening_chunk: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tool_aliases: ToolAliases,
 }

@@ -242,6 +242,7 @@ pub fn prepare_call(
         max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
         omits_reasoning: parsed.omits_reasoning,
         prevents_resubmission: true,
+        has_opening_chunk: true,
         response_settings,
         tool_aliases,
     };

@@ -126,48 +126,22 @@ async fn item_that_the_limit_cuts_is_incomplete_in_its_last_event() {
     }
 }
 
-/// The stream helper of OpenAI's Node.js SDK counts the log-probabilities of a choice's first chunk twice.
+/// The stream helpers of OpenAI's SDKs count the log-probabilities of a choice's first chunk twice.
 #[tokio::test]
-async fn only_the_javascript_stream_helper_gets_an_opening_chunk() {
+async fn each_choice_with_log_probabilities_has_an_opening_chunk_without_the_sdk_headers() {
     let server = TestServer::start(Setup::new(&["a"])).await;
-    let (language, helper) = (("x-stainless-lang", "js"), ("x-stainless-helper-method", "stream"));
-    for (headers, has_opening) in [
-        (&[][..], false),
-        (&[language], false),
-        (&[(language.0, "python"), helper], false),
-        (&[language, helper], true),
-    ] {
-        let request = server.post(CHAT, json!({"logprobs": true, "stream": true}));
-        let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
-        let mut events = EventStream::open(request).await.read_to_end().await;
-        if has_opening {
-            let delta = json!({"content": ""});
-            let expected = json!([{"index": 0, "delta": delta, "logprobs": null, "finish_reason": null}]);
-            assert_eq!(events.remove(0)["choices"], expected);
-        }
-        let choice = &events[0]["choices"][0];
+    let request = server.post(CHAT, json!({"logprobs": true, "stream": true, "n": 3}));
+    let events = EventStream::open(request).await.read_to_end().await;
+    for index in 0..3 {
+        let mut choices = events.iter().map(|event| &event["choices"][0]).filter(|choice| choice["index"] == index);
+        let opening = choices.next().unwrap();
+        assert_eq!(opening["delta"], json!({"role": "assistant", "content": ""}));
+        assert!(opening["logprobs"].is_null() && opening["token_index"].is_null());
+        let choice = choices.next().unwrap();
         assert_eq!(
             json!([choice["delta"]["role"], choice["logprobs"]["content"][0]["token"], choice["token_index"]]),
-            json!(["assistant", "a", 0])
+            json!([null, "a", 0])
         );
-    }
-}
-
-/// The stream helper of OpenAI's Python SDK counts the log-probabilities of a later choice's first chunk twice.
-#[tokio::test]
-async fn python_stream_helper_gets_an_opening_chunk_for_each_later_choice() {
-    let server = TestServer::start(Setup::new(&["a"])).await;
-    for (is_helper, expected) in [(false, [false; 3]), (true, [false, true, true])] {
-        let mut request = server.post(CHAT, json!({"logprobs": true, "stream": true, "n": 3}));
-        if is_helper {
-            request = request.header("x-stainless-helper-method", "chat.completions.stream");
-        }
-        let events = EventStream::open(request.header("x-stainless-lang", "python")).await.read_to_end().await;
-        let has_opening = [0, 1, 2].map(|index| {
-            let mut choices = events.iter().map(|event| &event["choices"][0]);
-            choices.find(|choice| choice["index"] == index).unwrap()["logprobs"].is_null()
-        });
-        assert_eq!(has_opening, expected);
     }
 }
 
@@ -370,15 +344,4 @@ async fn deepseek_v3_calls_return_to_the_prompt_unchanged() {
     fetch_json(server.post_exactly(CHAT, json!({"messages": [reply, second, first]})), 200).await;
     let prompt = Vec::from_iter(server.get_last_generation().prompt.iter().map(|&token_id| token_id as u8));
     assert_eq!(String::from_utf8(prompt).unwrap(), pieces.concat() + "01");
-}
-
-/// See journal/bug-python-helper-repeats-log-probability.md.
-#[tokio::test]
-#[should_panic(expected = "a stream helper would repeat these log-probabilities")]
-async fn known_issue_first_chunk_has_no_log_probability_without_the_sdk_headers() {
-    let server = TestServer::start(Setup::new(&["a"])).await;
-    let request = server.post(CHAT, json!({"logprobs": true, "stream": true}));
-    let events = EventStream::open(request).await.read_to_end().await;
-    let logprobs = &events[0]["choices"][0]["logprobs"];
-    assert!(logprobs.is_null(), "a stream helper would repeat these log-probabilities: {logprobs}");
 }
