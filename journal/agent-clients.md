@@ -21,8 +21,8 @@ failing, and Claude Code's cache missing from the system message on.
   results". With the tool silently absent, a model would invent them, and the caller would take them for real.
 - **A tool of an unknown type is omitted, unless it has a schema.** Providers add dated types often, so a list would go
   stale. A schema marks a function with a misspelled type, which still gets 400.
-- **A custom tool is a function with one string,** since no chat template has free-text calls. Enforcing its Lark grammar
-  inside a JSON string would need an escaped copy of the grammar, and was not tried.
+- **A custom tool is a function with one string,** since no chat template has free-text calls. Its grammar
+  [validates the input](bug-custom-input-violates-grammar.md), and masks nothing.
 - **A loaded tool is defined in the tool result that refers to it.** Appending it to the template's list would still
   invalidate the conversation, which follows that list. No real model's use of such a definition was measured.
 - **A later system message joins the adjacent input** if the template would refuse, omit or move it. A user turn of its

@@ -40,4 +40,4 @@ With 0.7.0, three of those had a duration such as `P15000000000000D`. The client
 models under numeric bounds, so two tests that used them had to change. The API
 histories' schema now has strings in place of numbers, since no request of a history may fail.
 
-[Notations that JSON lacks](bug-foreign-number-is-cut.md) needed a second fix.
+[Notations that JSON lacks](bug-foreign-number-is-cut.md) needed a second fix, and [strings](bug-schema-changes-strings.md) a third, which now covers durations.

@@ -45,6 +45,41 @@ CASES: list[tuple[str, str, dict[str, Any], list[Any], list[Any]]] = [
         ["PT2H", "P3D", "PT1H30M", "P2W"],
         ["PT1.5H", "PT2.25S", "PT1H5S", "-P1D"],
     ),
+    (
+        "The publication number is {}.",
+        "publication",
+        {"type": "string", "pattern": "^EP[0-9]{7}$"},
+        ["EP1234567", "EP3001442", "EP0815339", "EP2750018"],
+        ["EP123456789", "US7654321", "EP30014", "EP2750018B1"],
+    ),
+    (
+        "The host is {}",
+        "host",
+        {"type": "string", "format": "hostname"},
+        ["example.com", "mail.example.org", "ws1", "docket-2.example"],
+        ["example.com.", "my_host.example", "example.com:8080", "*.example.org"],
+    ),
+    (
+        "The filing date is {}.",
+        "date",
+        {"type": "string", "format": "date"},
+        ["2024-03-04", "1999-12-31", "2020-02-29", "2011-07-15"],
+        ["2023-02-30", "2024-03", "2024-13-01", "2024-03-04T10:00"],
+    ),
+    (
+        "The country is {}.",
+        "country",
+        {"type": "string", "minLength": 4, "maxLength": 7},
+        ["Peru", "France", "Germany", "Japan"],
+        ["UK", "USA", "Switzerland", "Netherlands"],
+    ),
+    (
+        "The status is {}.",
+        "status",
+        {"enum": ["granted", "pending", "lapsed", "withdrawn"]},
+        ["granted", "pending", "lapsed", "withdrawn"],
+        ["Granted", "refused", "granted in part", "expired"],
+    ),
 ]
 
 
@@ -74,9 +109,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", default="http://127.0.0.1:8080")
     parser.add_argument("--seed-count", type=int, default=4)
+    parser.add_argument("--key", action="append", help="run only the cases with this key")
     arguments = parser.parse_args()
     with ThreadPoolExecutor(8) as executor:
         for sentence, key, schema, *value_lists in CASES:
+            if arguments.key and key not in arguments.key:
+                continue
             for label, values in zip(["valid", "invalid"], value_lists, strict=True):
                 futures = [
                     executor.submit(request_value, arguments.url, sentence.format(value), key, schema, value, seed)

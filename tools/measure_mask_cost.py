@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 CLAIM_ELEMENT = {
     "type": "object",
     "properties": {
-        "element": {"type": "string", "maxLength": 80},
+        "element": {"type": "string"},
         "column": {"type": "integer", "minimum": 1, "maximum": 99},
         "status": {"enum": ["disclosed", "implied", "absent"]},
     },

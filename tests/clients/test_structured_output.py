@@ -13,8 +13,11 @@ import pydantic
 import pytest
 from local_group import BINARY, MODEL, Group, start_group, wait_until
 
-# Otherwise the small model invents a duration or a price that the schema forbids, which fails the reply.
-PROMPT = 'Describe a short train trip from Paris to Lyon as JSON. Its "duration" is "PT2H", and its "price" is 45.5.'
+# Otherwise the small model invents a value that the schema forbids, which fails the reply.
+PROMPT = (
+    'Describe a short train trip from Paris to Lyon as JSON. Each "arrival" is "2026-05-04T10:00:00Z". '
+    'Its "duration" is "PT2H", its "code" is "TG123", and its "price" is 45.5.'
+)
 MESSAGES: list[Any] = [{"role": "user", "content": PROMPT}]
 REQUEST: dict[str, Any] = {"model": "caldera", "messages": MESSAGES, "max_tokens": 600}
 # The grammar counts a repeated key twice, and this schema has only one key.
@@ -97,7 +100,8 @@ def test_anthropic_sdk_parses_a_stream_across_a_crash(group: Group) -> None:
 
 def test_invalid_reply_is_an_error_before_and_after_a_crash(group: Group, tmp_path: Path) -> None:
     response_format = {"type": "json_schema", "json_schema": {"name": "value", "schema": UNSATISFIABLE_SCHEMA}}
-    body: dict[str, Any] = REQUEST | {"response_format": response_format, "temperature": 0}
+    messages = [{"role": "user", "content": 'Return JSON with the key "private_key_name" and the value 1.'}]
+    body: dict[str, Any] = REQUEST | {"messages": messages, "response_format": response_format, "temperature": 0}
     outputs = []
     for has_crash in (False, True):
         token_ids: list[int] = []
@@ -112,7 +116,7 @@ def test_invalid_reply_is_an_error_before_and_after_a_crash(group: Group, tmp_pa
         assert (error["code"], error["last_delivered_index"]) == ("constraint_failed", len(token_ids) - 1)
         assert "private_key_name" not in error["message"]
         outputs.append(token_ids)
-    assert outputs[0] == outputs[1]
+    assert outputs[0] == outputs[1] and len(outputs[0]) > 8
     assert_equals_reference({"body": body, "token_ids": outputs[0], "error": "constraint_failed"}, tmp_path)
     wait_until(group.is_serving, "the group serves")
     client = anthropic.Anthropic(base_url=group.get_url(1), api_key="none", max_retries=0)

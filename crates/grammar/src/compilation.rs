@@ -124,9 +124,7 @@ fn compile_on_thread(input: &GrammarInput) -> io::Result<SchemaResult<CompiledGr
     let compile = || {
         let (source, token_count, argument_table) = build_grammar(input)?;
         // The cost of a compilation does not depend on the vocabulary, so single bytes and one stop token suffice.
-        let mut words = Vec::from_iter((0..u8::MAX).map(|byte| vec![byte]));
-        words.resize(token_count.max(256), Vec::new());
-        let factory = MaskFactory::from_words(words, &[255])?;
+        let factory = MaskFactory::from_bytes(token_count)?;
         let lexer_byte_count = validate_grammar(&factory, &source).map_err(|_| TOO_COMPLEX)?;
         let schemas = ReplySchemas::compile(input)?;
         // The compiled grammar has its own copy of the lexer's expressions, and tables for its rules.

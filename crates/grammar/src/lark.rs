@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::json::write_json_value;
 use crate::numbers::{GRAMMAR_COMMENT, NumberSet, format_number_terminal};
+use crate::open_strings::{QUOTED_LEXEME_NAME, UNQUOTED_LEXEME_NAME};
 use crate::schema::SchemaResult;
 use crate::terminals::{Terminal, Terminals};
 use crate::tool_calls::write_tool_reply;
@@ -98,6 +99,13 @@ impl GrammarWriter<'_> {
         self.terminals.write_definitions(terminal, &mut self.source)
     }
 
+    /// Returns a rule for `terminal`, whose JSON strings no substitute may change.
+    pub fn write_restricted_string(&mut self, terminal: Terminal) -> String {
+        let name = self.write_terminal(terminal);
+        // Only with a temperature, which no mask depends on, does a greedy lexeme get the name of its capture.
+        self.add_definition("rule", &format!(r#"[capture="{QUOTED_LEXEME_NAME}",temperature=1]"#), &name)
+    }
+
     /// Returns the name of the terminal for the union of `sets`.
     pub fn write_number(&mut self, sets: Vec<NumberSet>) -> String {
         if let Some(name) = self.number_terminal_names.get(&sets) {
@@ -118,8 +126,17 @@ impl GrammarWriter<'_> {
     /// Returns a rule for the terminal `prefix` up to and including the first of `markers`. The decoder treats a special
     /// token that spells a marker, or the `DSML_TOKEN` in it, like that text, so the rule accepts both.
     pub fn add_marked_rule(&mut self, prefix: &str, markers: &[&'static str]) -> String {
+        self.add_marked_definition("[lazy]", prefix, markers)
+    }
+
+    /// Like `add_marked_rule`, for a `prefix` that no substitute may change.
+    pub fn add_restricted_text(&mut self, prefix: &str, markers: &[&'static str]) -> String {
+        self.add_marked_definition(&format!(r#"[capture="{UNQUOTED_LEXEME_NAME}",lazy]"#), prefix, markers)
+    }
+
+    fn add_marked_definition(&mut self, attributes: &str, prefix: &str, markers: &[&'static str]) -> String {
         let mut expression =
-            self.add_definition("rule", "[lazy]", &format!("{prefix} {}", quote_alternatives(markers)));
+            self.add_definition("rule", attributes, &format!("{prefix} {}", quote_alternatives(markers)));
         for marker in markers {
             if let Some(token_id) = self.find_special_token(marker) {
                 expression += &format!(" | {prefix} <[{token_id}]>");

@@ -1,14 +1,14 @@
-//! Keeps substitutes out of a number or a duration that the model has begun. See journal/bug-schema-splices-values.md.
+//! Keeps substitutes out of a number or a restricted string that the model has begun. See journal/bug-schema-splices-values.md.
 
 use caldera_sampling::{Fallback, InvalidTokens, TokenMask, TokenSet};
 use llguidance::toktrie::SimpleVob;
 
 use crate::durations::{allows_duration_after, is_duration_byte};
 use crate::recognizer::ValueRecognizer;
+use crate::terminators::contains_bytes;
 use crate::vocabulary::MaskFactory;
 
 /// What the reply ends with.
-#[derive(Clone, Copy, PartialEq)]
 pub enum OpenValue {
     /// It has at least one digit.
     Number,
@@ -16,17 +16,18 @@ pub enum OpenValue {
     Item,
     /// A number and one of `GROUP_SEPARATORS`.
     SeparatedNumber,
-    Duration,
+    /// A restricted string, with the tokens that end it.
+    String(SimpleVob),
 }
 
 /// They end a number in JSON, but not in `1,500` or `1 1/2`.
 pub const GROUP_SEPARATORS: [u8; 2] = *b", ";
-/// As in `2/3`, `0x1F`, `12:30`, `2^10`, `1_000` and `1½`. The last three are spaces that separate groups of digits.
-const OPERATORS: [&str; 21] = [
-    "/", "x", "X", "b", ":", "^", "*", "**", "_", "'", "×", "⁄", "’", "¼", "½", "¾", "²", "³", "\u{a0}", "\u{2009}",
-    "\u{202f}",
-];
-const MULTIPLIERS: [&str; 8] = ["k", "m", "b", "bn", "thousand", "million", "billion", "trillion"];
+/// As in `2/3`, `0x1F`, `12:30`, `2^10` and `1_000`. The last three are spaces that separate groups of digits.
+const OPERATORS: [&str; 15] =
+    ["/", "x", "X", "b", ":", "^", "*", "**", "_", "'", "×", "’", "\u{a0}", "\u{2009}", "\u{202f}"];
+/// Dashes of ranges, the fraction slash, superscripts, minus signs, tildes, decimal separators, and the multipliers of Chinese.
+const NUMERIC_SYMBOLS: &str = "‐‑‒–—⁄⁺⁻⁰−∼〜～－·٫．十百千万萬亿億";
+const MULTIPLIERS: [&str; 10] = ["k", "m", "b", "bn", "dozen", "hundred", "thousand", "million", "billion", "trillion"];
 /// The first is that of JSON.
 const MINUS_SIGNS: [&str; 3] = ["-", "−", "–"];
 
@@ -38,7 +39,22 @@ pub fn continues_foreign_number(token: &[u8]) -> bool {
     };
     matches!(token, [separator, b'0'..=b'9', ..] if GROUP_SEPARATORS.contains(separator))
         || OPERATORS.iter().any(starts_operand)
+        || !token.first().is_some_and(u8::is_ascii_digit) && continues_separated_number(word)
         || word != b"m" && MULTIPLIERS.iter().any(|multiplier| word.eq_ignore_ascii_case(multiplier.as_bytes()))
+}
+
+/// Returns whether `token` continues a number also after a space, as in `1 500`, `1 ⅓`, `2 / 3` and `3 – 5`.
+pub fn continues_separated_number(token: &[u8]) -> bool {
+    let Some(chunk) = token.utf8_chunks().next() else { return false };
+    match chunk.valid().chars().next() {
+        Some('/' | '-') => token.get(1).is_none_or(u8::is_ascii_digit),
+        Some(character) => character.is_numeric() || NUMERIC_SYMBOLS.contains(character),
+        // A rare character is split after two bytes, which name its block. That of `⅓` has only numbers.
+        None => {
+            matches!(token, [0xe0..=0xef, _])
+                && [NUMERIC_SYMBOLS, "⅓"].iter().any(|text| contains_bytes(text.as_bytes(), token))
+        }
+    }
 }
 
 /// Returns the bytes before the minus sign, if `token` can be the start of a negative number or duration.
@@ -69,10 +85,10 @@ pub fn list_negations(factory: &MaskFactory, recognizer: &mut ValueRecognizer, a
     factory.negation_token_ids.iter().copied().filter(is_negation).collect()
 }
 
-/// Returns the mask after a masked one of `GROUP_SEPARATORS` that follows a number. A digit fails the request. Any other token
+/// Returns the mask after a masked one of `GROUP_SEPARATORS` that follows a number. A digit or a numeric symbol fails the request. Any other token
 /// shows that the number has ended, so its substitute is released.
 pub fn create_masked_separator_mask(factory: &MaskFactory) -> Option<TokenMask> {
-    let digits = factory.convert_to_model_tokens(factory.digit_tokens.clone())?;
+    let digits = factory.convert_to_model_tokens(factory.separated_number_tokens.clone())?;
     Some(TokenMask {
         allowed: TokenSet::default(),
         // `Lookahead` discards the selection from these.
@@ -102,19 +118,16 @@ pub fn protect_value(
     let has_model_token = |tokens: &SimpleVob| factory.convert_to_model_tokens(tokens.clone()).is_some();
     let mut substitutes = substitutes.filter(has_model_token).unwrap_or_else(|| allowed.clone());
     let mut invalid = invalid.unwrap_or_else(|| factory.get_trie().alloc_token_set());
-    match value {
+    match &value {
         Some(OpenValue::Number | OpenValue::Item) => {
             substitutes.sub(&factory.number_continuation_tokens);
             invalid.or(&factory.foreign_number_tokens);
-            if value == Some(OpenValue::Item) {
+            if matches!(value, Some(OpenValue::Item)) {
                 invalid.sub(&factory.comma_tokens);
             }
         }
-        Some(OpenValue::SeparatedNumber) => invalid.or(&factory.digit_tokens),
-        Some(OpenValue::Duration) => {
-            substitutes.sub(&factory.duration_continuation_tokens);
-            invalid.or(&factory.duration_continuation_tokens);
-        }
+        Some(OpenValue::SeparatedNumber) => invalid.or(&factory.separated_number_tokens),
+        Some(OpenValue::String(closing_tokens)) => substitutes.and(closing_tokens),
         None => {}
     }
     match has_model_token(&substitutes) {

@@ -15,8 +15,8 @@ use llguidance::toktrie::{InferenceCapabilities, SimpleVob, TokTrie};
 use llguidance::{Logger, TokenParser};
 
 use crate::call_ends::CallEndTokens;
-use crate::durations::is_duration_open;
 use crate::numbers::{NumberRules, OpenNumber};
+use crate::open_strings::{OpenString, StringLexemes, StringTokens};
 use crate::open_values::{
     GROUP_SEPARATORS, OpenValue, create_masked_separator_mask, list_invalid_tokens, list_negations, protect_value,
 };
@@ -26,7 +26,7 @@ use crate::terminators::TagSuffix;
 use crate::vocabulary::MaskFactory;
 
 /// Bounds the Earley items of a reply. Unlike the lexer's work, their number depends only on the tokens.
-const MAX_ITEM_COUNT: usize = 8_000_000;
+pub const MAX_ITEM_COUNT: usize = 8_000_000;
 /// A parser is replaced when its masks have added this much to the lexer's caches.
 pub const MAX_CACHE_BYTE_COUNT: usize = 32 << 20;
 
@@ -58,7 +58,7 @@ pub fn validate_grammar(factory: &MaskFactory, grammar: &str) -> Result<usize, S
 pub struct MaskOptions {
     /// A number that is still tentative at the limit of `Lookahead` fails, since a substitute could replace a valid value.
     pub fails_undecided_numbers: bool,
-    /// No substitute continues or replaces a number or a duration that the model has begun. The request fails instead.
+    /// No substitute continues or replaces a number or a restricted string that the model has begun. The request fails instead.
     pub preserves_values: bool,
     /// `Some` if the grammar ends unquoted strings at the terminators of these tags.
     pub argument_tags: Option<ArgumentTags>,
@@ -117,9 +117,8 @@ struct Position {
     /// Differs from the reply's count, since the parser reads a tag in place of a number.
     parser_token_count: usize,
     number: Option<OpenNumber>,
-    /// Only with `MaskOptions::preserves_values`.
-    is_in_duration: bool,
-    /// Only with that option: the last token is one of `GROUP_SEPARATORS`, and follows a valid number.
+    string: Option<OpenString>,
+    /// Only with `MaskOptions::preserves_values`: the last token is one of `GROUP_SEPARATORS`, and follows a valid number.
     is_after_separator: bool,
     /// That separator is masked and tentative, so the parser has not read it.
     is_after_masked_separator: bool,
@@ -129,6 +128,7 @@ struct ParserState {
     parser: TokenParser,
     /// `None` for a grammar of release 0.5.0 or earlier, whose masks are those of llguidance.
     number_rules: Option<NumberRules>,
+    string_lexemes: Option<StringLexemes>,
     consumed_token_ids: Vec<u32>,
     /// Before each of those tokens, and after the last.
     positions: Vec<Position>,
@@ -166,6 +166,7 @@ impl ParserState {
             limits,
         )?;
         let mut state = Self {
+            string_lexemes: StringLexemes::from_lexer(parser.parser.grammar().lexer_spec()),
             parser,
             number_rules,
             consumed_token_ids: Vec::new(),
@@ -199,9 +200,8 @@ impl ParserState {
                 return Ok(false);
             }
             self.refill_fuel(factory);
-            let (token, was_in_duration) = (factory.get_trie().token(token_id), self.get_position().is_in_duration);
-            let is_in_duration = options.preserves_values
-                && self.probe_position(|recognizer| is_duration_open(recognizer, was_in_duration, token)) == Some(true);
+            let token = factory.get_trie().token(token_id);
+            let string = self.find_string_after(token);
             let is_after_separator = options.preserves_values
                 && matches!(token, [byte] if GROUP_SEPARATORS.contains(byte))
                 && self.ends_with_valid_number();
@@ -221,7 +221,7 @@ impl ParserState {
                 item_count,
                 parser_token_count: self.parser.num_tokens(),
                 number,
-                is_in_duration,
+                string,
                 is_after_separator,
                 is_after_masked_separator,
             });
@@ -239,10 +239,16 @@ impl ParserState {
         number.is_some_and(|(rules, number)| rules.format_tag(number).is_some())
     }
 
-    /// Calls `probe` at the end of the consumed tokens. Returns `None` for a grammar without `number_rules`.
-    fn probe_position<T>(&mut self, probe: impl FnOnce(&mut ValueRecognizer) -> T) -> Option<T> {
-        let (rules, number) = (self.number_rules.as_ref()?, self.get_position().number.clone());
-        Some(self.parser.parser.with_recognizer(|parser| probe(&mut ValueRecognizer::new(parser, rules, number))))
+    /// Returns the restricted string that is open after `token`, which follows the consumed tokens.
+    fn find_string_after(&mut self, token: &[u8]) -> Option<OpenString> {
+        let (rules, lexemes) = (self.number_rules.as_ref()?, self.string_lexemes.as_ref()?);
+        let Position { number, string, .. } = self.get_position().clone();
+        // A special token is never a part of a string.
+        token.first().filter(|&&byte| byte != TokTrie::SPECIAL_TOKEN_MARKER)?;
+        let scan_token = |parser: &mut ParserRecognizer| {
+            lexemes.scan_token(&mut ValueRecognizer::new(parser, rules, number), string, token)
+        };
+        self.parser.parser.with_recognizer(scan_token).string
     }
 
     /// Returns whether the tentative tokens that end the reply add only a fraction of zeros to a valid integer.
@@ -386,19 +392,27 @@ impl ParserState {
         }
         let tentative = factory.convert_to_model_tokens(tentative);
         if options.preserves_values {
-            let &Position { is_in_duration, is_after_separator, .. } = self.get_position();
-            let value = match &number {
-                Some(_) if is_in_array => Some(OpenValue::Item),
-                Some(number) => number.has_digit().then_some(OpenValue::Number),
-                None if is_after_separator => Some(OpenValue::SeparatedNumber),
-                None => is_in_duration.then_some(OpenValue::Duration),
-            };
+            let &Position { string, is_after_separator, .. } = self.get_position();
+            let mut closing_tokens = None;
             self.parser.parser.with_recognizer(|parser| {
                 let recognizer = &mut ValueRecognizer::new(parser, rules, number.clone());
                 for token_id in list_negations(factory, recognizer, &allowed) {
                     invalid.get_or_insert_with(|| factory.get_trie().alloc_token_set()).allow_token(token_id);
                 }
+                if let Some(lexemes) = &self.string_lexemes
+                    && let Some(StringTokens { invalid: tokens, closing }) =
+                        lexemes.classify_tokens(factory, recognizer, string, &allowed)
+                {
+                    invalid.get_or_insert_with(|| factory.get_trie().alloc_token_set()).or(&tokens);
+                    closing_tokens = closing;
+                }
             });
+            let value = match &number {
+                Some(_) if is_in_array => Some(OpenValue::Item),
+                Some(number) => number.has_digit().then_some(OpenValue::Number),
+                None if is_after_separator => Some(OpenValue::SeparatedNumber),
+                None => closing_tokens.map(OpenValue::String),
+            };
             if value.is_some() || invalid.is_some() {
                 self.check_limits()?;
                 let (substitutes, invalid) = protect_value(factory, value, &allowed, substitutes, invalid);

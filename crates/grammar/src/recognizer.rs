@@ -2,6 +2,7 @@
 //! must not replace a masked token.
 
 use llguidance::earley::ParserRecognizer;
+use llguidance::earley::regexvec::LexemeSet;
 use llguidance::toktrie::{Recognizer, TokTrie};
 
 use crate::numbers::{NumberRules, OpenNumber, TAG_START, is_number_byte, is_number_start};
@@ -105,6 +106,11 @@ impl<'a, 'p> ValueRecognizer<'a, 'p> {
         let result = is_free_text(self) && self.probe_parser(b"<", |recognizer| !is_free_text(recognizer));
         self.trie_finished();
         result
+    }
+
+    /// Returns whether the parser's open lexeme can still become one of `lexemes`.
+    pub fn may_match_lexeme(&self, lexemes: &LexemeSet) -> bool {
+        self.parser.lexer().possible_lexemes(self.parser.lexer_state()).iter().any(|lexeme| lexemes.contains(lexeme))
     }
 
     /// Keeps the bytes before the first one that the parser rejects.

@@ -7,9 +7,9 @@ use llguidance::ParserFactory;
 use llguidance::api::ParserLimits;
 use llguidance::toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTrie};
 
-use crate::durations::may_continue_duration;
 use crate::numbers::is_number_byte;
-use crate::open_values::{continues_foreign_number, find_negation_prefix};
+use crate::open_strings::may_delimit_string;
+use crate::open_values::{continues_foreign_number, continues_separated_number, find_negation_prefix};
 use crate::recognizer::needs_value_check;
 use crate::terminators::{may_overlap_tag, spans_end_tag};
 
@@ -28,12 +28,12 @@ pub struct MaskFactory {
     pub number_continuation_tokens: SimpleVob,
     /// The tokens that start with a comma.
     pub comma_tokens: SimpleVob,
-    /// The tokens that start with a digit.
-    pub digit_tokens: SimpleVob,
+    /// The tokens for which `continues_separated_number` holds.
+    pub separated_number_tokens: SimpleVob,
     /// The tokens for which `continues_foreign_number` holds.
     pub foreign_number_tokens: SimpleVob,
-    /// The tokens for which `may_continue_duration` holds.
-    pub duration_continuation_tokens: SimpleVob,
+    /// The tokens for which `may_delimit_string` holds.
+    pub string_delimiter_token_ids: Vec<u32>,
     /// The tokens that have a `find_negation_prefix`.
     pub negation_token_ids: Vec<u32>,
     /// The special tokens, and those that start with `<` after any whitespace.
@@ -79,9 +79,9 @@ impl MaskFactory {
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
         let comma_tokens = select_tokens(|word| word.starts_with(b","));
-        let digit_tokens = select_tokens(|word| word.first().is_some_and(u8::is_ascii_digit));
+        let separated_number_tokens = select_tokens(continues_separated_number);
         let foreign_number_tokens = select_tokens(continues_foreign_number);
-        let duration_continuation_tokens = select_tokens(may_continue_duration);
+        let string_delimiter_token_ids = select_tokens(may_delimit_string).to_list();
         let negation_token_ids = select_tokens(|word| find_negation_prefix(word).is_some()).to_list();
         // Without a canonical tokenizer, llguidance forces no tokenization, so a mask depends on the token table alone.
         let environment: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(stop_token_ids)));
@@ -108,15 +108,22 @@ impl MaskFactory {
             point_tokens,
             number_continuation_tokens,
             comma_tokens,
-            digit_tokens,
+            separated_number_tokens,
             foreign_number_tokens,
-            duration_continuation_tokens,
+            string_delimiter_token_ids,
             negation_token_ids,
             markup_tokens,
             tag_token_ids,
             closing_brace_token_ids,
             has_token_spanning_end_tag: words.iter().any(|word| spans_end_tag(word)),
         })
+    }
+
+    /// Returns a factory with a token for each byte of UTF-8, one stop token, and at least `token_count` IDs.
+    pub fn from_bytes(token_count: usize) -> Result<Self, String> {
+        let mut words = Vec::from_iter((0..u8::MAX).map(|byte| vec![byte]));
+        words.resize(token_count.max(256), Vec::new());
+        Self::from_words(words, &[255])
     }
 
     pub fn get_trie(&self) -> &TokTrie {

@@ -184,7 +184,9 @@ fn waiting_grammars_stay_within_the_memory_limit_of_the_leader() {
     let schema = json!({"type": "object", "required": Vec::from_iter(properties.keys()), "properties": properties});
     let format = json!({"type": "json_schema", "json_schema": {"name": "claims", "schema": schema}});
     let messages = json!([{"role": "user", "content": "List the claims."}]);
-    let body = json!({"messages": messages, "response_format": format, "n": 8, "stream": true});
+    // With this bias for `a`, the generated model writes no token that the schema forbids in a string, so no request fails.
+    let body =
+        json!({"messages": messages, "response_format": format, "n": 8, "stream": true, "logit_bias": {"102": 100}});
     assert_waiting_requests_fit(ByteSize::mib(180), "/v1/chat/completions", body, 2);
 }
 

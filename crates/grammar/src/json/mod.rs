@@ -103,9 +103,12 @@ impl CompiledSchema {
 
     fn format_shapes(&mut self, writer: &mut GrammarWriter, shapes: &[Shape]) -> SchemaResult<String> {
         let (mut scalars, mut numbers, mut alternatives) = (Vec::new(), Vec::new(), Vec::new());
-        let mut constants = Vec::new();
+        let (mut constants, mut restricted_strings) = (Vec::new(), Vec::new());
         for shape in shapes {
             match &shape.structure {
+                Structure::Scalar(terminal) if shape.json_type == JsonType::String && shape.is_restricted => {
+                    restricted_strings.push(*terminal)
+                }
                 Structure::Scalar(terminal) => scalars.push(*terminal),
                 Structure::Number(ranges) => numbers.extend(ranges.iter().cloned().map(NumberSet::Range)),
                 Structure::ConstantString(text) => constants.push(text.as_str()),
@@ -119,6 +122,10 @@ impl CompiledSchema {
         if !scalars.is_empty() {
             let terminal = writer.terminals.add_union(scalars);
             alternatives.push(writer.write_terminal(terminal));
+        }
+        if !restricted_strings.is_empty() {
+            let terminal = writer.terminals.add_union(restricted_strings);
+            alternatives.push(writer.write_restricted_string(terminal));
         }
         if !numbers.is_empty() {
             alternatives.push(writer.write_number(numbers));
@@ -150,7 +157,11 @@ impl CompiledSchema {
         let [start, colon, comma, end] = [r"\{ ", " : ", " , ", r" \}"].map(|regex| write_punctuation(writer, regex));
         let mut format_member = |writer: &mut GrammarWriter, key, value| {
             let value = self.get_rule_name(writer, value)?;
-            Some(format!("{} {colon} {value}", writer.write_terminal(key)))
+            let key = match pattern_members.iter().any(|&(pattern_key, _)| pattern_key == key) {
+                true => writer.write_restricted_string(key),
+                false => writer.write_terminal(key),
+            };
+            Some(format!("{key} {colon} {value}"))
         };
         let unnamed_members = pattern_members.iter().chain(additional_member);
         let unnamed_members =

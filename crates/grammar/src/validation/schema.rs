@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError};
 
 use jsonschema::{Draft, Keyword, PatternOptions, PatternSyntax, ValidationError, Validator};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::json::{NormalizedSchema, add_matching_string, normalize_schema};
+use crate::numbers::is_number_byte;
 use crate::schema::{SchemaResult, TOO_COMPLEX};
 use crate::terminals::{Terminal, Terminals};
 
@@ -56,24 +58,44 @@ impl SchemaValidator {
 
 /// The caller has limited the nesting depth.
 fn parse_json(json: &str) -> Option<Value> {
-    let mut deserializer = serde_json::Deserializer::from_str(json);
+    let json = clamp_numbers(json);
+    let mut deserializer = serde_json::Deserializer::from_str(&json);
     deserializer.disable_recursion_limit();
     Value::deserialize(&mut deserializer).ok().filter(|_| deserializer.end().is_ok())
 }
 
-fn measure_nesting_depth(json: &str) -> usize {
-    let (mut bytes, mut is_in_string, mut depth, mut max_depth) = (json.bytes(), false, 0_usize, 0);
-    while let Some(byte) = bytes.next() {
-        match (byte, is_in_string) {
-            (b'\\', true) => _ = bytes.next(),
-            (b'"', _) => is_in_string = !is_in_string,
-            (b'[' | b'{', false) => depth += 1,
-            (b']' | b'}', false) => depth = depth.saturating_sub(1),
-            _ => {}
+/// Returns each byte of `json` that is outside its strings, with its offset.
+fn list_unquoted_bytes(json: &str) -> impl Iterator<Item = (usize, u8)> {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    json.bytes().enumerate().filter(move |&(_, byte)| {
+        is_in_string ^= byte == b'"' && !is_escaped;
+        is_escaped = is_in_string && byte == b'\\' && !is_escaped;
+        !is_in_string
+    })
+}
+
+/// Replaces each number beyond the range of binary64, which the parser refuses, with the nearest one in that range.
+fn clamp_numbers(json: &str) -> String {
+    let (mut clamped, mut copied_length, mut number_end) = (String::new(), 0, 0);
+    for (offset, byte) in list_unquoted_bytes(json) {
+        if byte.is_ascii_digit() && offset >= number_end {
+            number_end = offset + json[offset..].bytes().take_while(|&byte| is_number_byte(byte)).count();
+            let magnitude = &json[offset..number_end];
+            if magnitude.parse() == Ok(f64::INFINITY) && serde_json::from_str::<IgnoredAny>(magnitude).is_ok() {
+                clamped += &format!("{}{:e}", &json[copied_length..offset], f64::MAX);
+                copied_length = number_end;
+            }
         }
-        max_depth = max_depth.max(depth);
     }
-    max_depth
+    clamped + &json[copied_length..]
+}
+
+fn measure_nesting_depth(json: &str) -> usize {
+    let update_depth = |depth: &mut usize, (_, byte)| {
+        *depth = (*depth + usize::from(b"[{".contains(&byte))).saturating_sub(usize::from(b"]}".contains(&byte)));
+        Some(*depth)
+    };
+    list_unquoted_bytes(json).scan(0, update_depth).max().unwrap_or(0)
 }
 
 fn build_validator(schema: &NormalizedSchema, patterns: SharedPatterns) -> Option<Validator> {

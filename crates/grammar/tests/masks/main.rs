@@ -1,5 +1,6 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
+mod input_grammars;
 mod patterns;
 mod prefixes;
 mod properties;
@@ -98,6 +99,20 @@ enum WalkError {
 
 fn encode_bytes(text: &str) -> Vec<u32> {
     text.bytes().map(u32::from).collect()
+}
+
+/// Reads a number beyond the range of binary64, which `serde_json` refuses, as the nearest one in that range.
+fn parse_clamped_json(json: &str) -> Option<Value> {
+    let error = match json.parse::<Value>() {
+        Ok(value) => return Some(value),
+        Err(error) => Some(error).filter(|error| error.to_string().starts_with("number out of range"))?,
+    };
+    let line_offset: usize = json.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
+    let (head, tail) = json.split_at(line_offset + error.column() - 1);
+    let is_in_number = |character: char| character.is_ascii_digit() || "+-.eE".contains(character);
+    let prefix = head.trim_end_matches(is_in_number);
+    let limit = if json[prefix.len()..].starts_with('-') { f64::MIN } else { f64::MAX };
+    parse_clamped_json(&format!("{prefix}{limit:e}{}", tail.trim_start_matches(is_in_number)))
 }
 
 fn compute_mask(constraint: &Constraint, generated: &[u32]) -> Result<Option<TokenSet>, MaskError> {
@@ -242,7 +257,9 @@ impl Fixture {
             let delta = decoder.push(token_id, self.text_model.get_stop_token_ids().contains(&token_id));
             reply.text += &delta.text;
             reply.reasoning += &delta.reasoning;
-            reply.calls.extend(delta.tool_calls.into_iter().map(|call| (call.name, call.arguments.parse().unwrap())));
+            reply.calls.extend(
+                delta.tool_calls.into_iter().map(|call| (call.name, parse_clamped_json(&call.arguments).unwrap())),
+            );
         }
         Reply { token_ids, ..reply }
     }
@@ -389,6 +406,7 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
                 tool_choice: tool_choice.clone(),
                 forbids_parallel_calls,
                 reasoning_budget: None,
+                ..OutputRules::default()
             };
             let chat = create_chat_options(Some(format), seed);
             let (definition, chat) = fixture.define_chat(&rules, &tools, &chat).unwrap();

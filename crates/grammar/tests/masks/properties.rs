@@ -177,8 +177,11 @@ fn a_random_walk_through_the_masks_ends_valid_or_fails() {
         let Ok((definition, chat)) = fixture.define_chat(&rules, &tools, &chat) else { continue };
         match fixture.try_sample_reply(&definition, &chat, seed) {
             Ok(Reply { text, mut calls, token_ids, .. }) => {
-                let value =
-                    if format.is_some() { calls.pop().map(|(_, arguments)| arguments) } else { text.parse().ok() };
+                let value = if format.is_some() {
+                    calls.pop().map(|(_, arguments)| arguments)
+                } else {
+                    parse_clamped_json(&text)
+                };
                 assert!(
                     value.is_some_and(|value| is_valid(&schema, &value)),
                     "{schema}: {}",

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use caldera_text::DecodingVersion;
 
+use super::spellings::{Encoder, StrictCall, format_call};
 use super::*;
 
 /// What the model selects if its intended byte is masked, most likely first. The harmful choices lead.
@@ -189,7 +190,7 @@ fn no_substitute_changes_a_value_that_the_model_has_begun() {
         (json!({"minimum": 0, "maximum": 1}), "7.5 25"),
         (json!({"enum": [1, 2, 3]}), "7 12 1.5"),
         (json!({"multipleOf": 0.01}), "33.333"),
-        (duration.clone(), r#""PT1.5H" "PT1,5H" "PT1H5S" "P1W2D" "PT90" "-P1D" "P1Dx""#),
+        (duration.clone(), r#""PT1.5H" "PT1,5H" "PT1H5S" "P1W2D" "PT90" "-P1D" "P1Dx" "P1D.""#),
         (json!({"anyOf": [duration, {"enum": ["PENDING"]}]}), r#""PT2.25S""#),
     ] {
         for text in texts.split(' ') {
@@ -209,8 +210,7 @@ fn a_substitute_may_drop_what_changes_no_value_or_replace_what_begins_none() {
         (json!({"type": "number"}), "4.5%", "4.5"),
         (json!({"type": "number", "minimum": 0}), "-0.0", "-0.0"),
         (json!({"enum": [3]}), "x", "3"),
-        (duration.clone(), r#""PT1H30M""#, r#""PT1H30M""#),
-        (duration, r#""P1D."#, r#""P1D""#),
+        (duration, r#""PT1H30M""#, r#""PT1H30M""#),
         (json!({"enum": ["PDF"]}), r#""PxF""#, r#""PDF""#),
     ] {
         assert_eq!(generate_item(&schema, intended), expected, "{schema}: {intended}");
@@ -316,11 +316,103 @@ fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
     }
 }
 
+/// (keywords, a valid string, invalid ones).
+fn list_restricted_strings() -> [(Value, &'static str, &'static [&'static str]); 6] {
+    [
+        (json!({"pattern": "^AB-[0-9]{3}$"}), "AB-123", &["AB-12345", "AB-1", "AB 123", "CD-123", ""]),
+        (json!({"pattern": r#"^a"\\[0-9]$"#}), r#"a"\1"#, &[r#"a"\x"#, r#"a"\12"#]),
+        (json!({"format": "hostname"}), "example.com", &["example.com.", "my_host", "*.example.com"]),
+        (json!({"format": "date"}), "2024-02-29", &["2023-02-29", "2024-02", "12/31/1999"]),
+        (json!({"maxLength": 2}), "é1", &["Germany"]),
+        (json!({"minLength": 3}), "USA", &["UK", ""]),
+    ]
+}
+
 #[test]
-#[should_panic(expected = "a substitute has changed the string")]
-fn known_issue_no_substitute_changes_a_string_that_the_model_has_begun() {
+fn no_substitute_changes_a_string_that_the_model_has_begun() {
+    for (mut schema, valid_text, invalid_texts) in list_restricted_strings() {
+        schema["type"] = "string".into();
+        for schema in [json!({"anyOf": [schema, {"type": "null"}]}), schema] {
+            assert_eq!(generate_item(&schema, &json!(valid_text).to_string()), json!(valid_text).to_string());
+            for text in invalid_texts {
+                let result = try_generate_item(&schema, &json!(text).to_string(), DecodingVersion::default());
+                assert_eq!(result, Err(MaskError::Failed), "{schema}: {text}");
+            }
+        }
+    }
     let schema = json!({"type": "string", "pattern": "^AB-[0-9]{3}$"});
-    assert_eq!(generate_item(&schema, r#""AB-123""#), r#""AB-123""#);
-    let result = try_generate_item(&schema, r#""AB-12345""#, DecodingVersion::default());
-    assert_eq!(result, Err(MaskError::Failed), "a substitute has changed the string");
+    assert_eq!(generate_saved_item(&schema, r#""AB-12x""#), r#""AB-129""#);
+}
+
+#[test]
+fn no_substitute_changes_a_string_argument_that_the_model_has_begun() {
+    let fixture = Fixture::new();
+    for (mut schema, valid_text, invalid_texts) in list_restricted_strings() {
+        schema["type"] = "string".into();
+        let parameters = json!({"properties": {"id": schema}, "required": ["id"], "additionalProperties": false});
+        for format in [ToolCallFormat::Hermes, ToolCallFormat::Dsml] {
+            let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &parameters).unwrap();
+            for (text, seed) in invalid_texts.iter().chain([&valid_text]).flat_map(|text| [(text, 0), (text, 1)]) {
+                let reply = format_call(format, Encoder::JavaScript, &json!({"id": text}), &parameters);
+                let token_ids = fixture.encode_randomly(&reply, &mut ChaCha8Rng::seed_from_u64(seed));
+                match *text == valid_text {
+                    true => assert!(fixture.is_reply_unchanged(&call.constraint, &token_ids), "{reply}"),
+                    false => {
+                        assert!(fixture.generate_until_substitute(&call.constraint, &token_ids).is_err(), "{reply}")
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_masked_token_fails_the_reply_only_if_its_forbidden_byte_is_in_a_restricted_string() {
+    let pieces = [" \"-", "\",", ".\",", "\"\"", "!\"}", "x"];
+    let fixture = Fixture::with_pieces(&pieces, &[]);
+    let code = json!({"type": "string", "pattern": "^[0-9.]+$"});
+    let properties = json!({"type": "object", "properties": {"a": code}, "additionalProperties": false});
+    let keys = json!({"type": "object", "patternProperties": {"^[0-9]+$": {}}, "additionalProperties": false});
+    let constant = json!({"type": "object", "properties": {"a": {"anyOf": [code, {"const": "none"}]}}});
+    // (schema, text, piece, the start of its substitute or `None` for a failure).
+    for (schema, text, piece, expected_start) in [
+        (&properties, r#"{"a":"#, " \"-", None),
+        (&properties, r#"{"a":"#, "\"\"", None),
+        (&properties, r#"{"a":"#, "x", Some("")),
+        (&properties, r#"{"a":"1"#, "\",", Some("\"")),
+        (&properties, r#"{"a":"1"#, ".\",", Some("\"")),
+        (&properties, r#"{"a":"1"#, "!\"}", None),
+        (&properties, r#"{"a":"1""#, "x", Some("")),
+        (&keys, r#"{"1"#, "x", None),
+        (&constant, r#"{"a":"no"#, "x", Some("n")),
+    ] {
+        let piece_id = PLAIN_FIRST_PIECE_ID + pieces.iter().position(|&other| other == piece).unwrap() as u32;
+        let constraint = fixture.compiler.start_constraint(&fixture.define_content(schema).unwrap());
+        let result = fixture.generate_until_substitute(&constraint, &[encode_bytes(text), vec![piece_id]].concat());
+        let substitute = result.ok().map(|token_ids| fixture.spell_tokens(&token_ids[text.len()..]));
+        assert_eq!(substitute.is_some(), expected_start.is_some(), "{text} and {piece}");
+        assert!(
+            substitute.zip(expected_start).is_none_or(|(text, start)| text.starts_with(start)),
+            "{text} and {piece}"
+        );
+    }
+}
+
+#[test]
+fn a_range_or_a_numeric_symbol_after_a_number_fails_the_reply() {
+    let failing_pieces = ["–", " –", " -", "⁶", "⁻", "⅓", " hundred", "万"].map(str::as_bytes);
+    let split_pieces = ["⁶", "⅓"].map(|symbol| &symbol.as_bytes()[..2]);
+    let unit_pieces = ["°", " µ", "元", "//"].map(str::as_bytes);
+    let pieces = [&failing_pieces[..], &split_pieces, &unit_pieces].concat();
+    let text_model = Arc::new(TextModel::from_special_vocabulary(&pieces, &[], None));
+    let fixture = Fixture { compiler: GrammarCompiler::new(Arc::clone(&text_model)), text_model };
+    let definition = fixture.define_content(&json!({"properties": {"a": {"type": "number"}}})).unwrap();
+    let has_failed = |token_ids: &[u32]| {
+        let intended = [&encode_bytes(r#"{"a":3"#), token_ids].concat();
+        fixture.generate_until_substitute(&fixture.compiler.start_constraint(&definition), &intended).is_err()
+    };
+    for (piece_id, piece) in (PLAIN_FIRST_PIECE_ID..).zip(&pieces) {
+        assert_eq!(has_failed(&[piece_id]), !unit_pieces.contains(piece), "{}", piece.escape_ascii());
+    }
+    assert!(has_failed(&encode_bytes(" /4")) && has_failed(&encode_bytes(" -4")));
 }

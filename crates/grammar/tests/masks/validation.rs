@@ -22,7 +22,6 @@ fn invalid_content_that_the_grammar_allows_fails_after_its_last_token() {
         (json!({"minProperties": 2}), r#"{"a":1,"a":2}"#, r#"{"a":1,"b":2}"#),
         (json!({"minProperties": 2, "properties": {"a": true}}), r#"{"a":1,"a":2}"#, r#"{"b":1,"a":2}"#),
         (json!({"format": "time"}), r#""10:30:60+01:00""#, r#""00:59:60+01:00""#),
-        (json!({"items": {"type": "number"}}), "[1e999]", "[1e308]"),
         // As binary64, which most clients use, these numbers are no multiples.
         (json!({"items": {"multipleOf": 15}}), "[123456789012345678901230]", "[12345678901234567890]"),
         (json!({"items": {"multipleOf": 15}}), "[15e31]", "[15e20]"),
@@ -271,10 +270,27 @@ fn a_reply_may_end_with_whitespace_after_its_last_call() {
 }
 
 #[test]
-#[should_panic(expected = "a valid reply fails")]
-fn known_issue_number_beyond_binary64_is_a_valid_reply() {
+fn number_beyond_binary64_is_a_valid_reply() {
     let fixture = Fixture::new();
-    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"type": "array"})).unwrap());
-    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("[1e99]")));
-    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("[1e999]")), "a valid reply fails");
+    for (items, text) in [
+        (json!({}), format!(r#"[1e999,-1.5E+999,{},{{"a":1e999}}]"#, "9".repeat(400))),
+        (json!({"type": "number", "minimum": 1}), "[1e999]".into()),
+        (json!({"type": "number", "maximum": -1}), "[-1e999]".into()),
+        (json!({"const": "\"1e999"}), r#"["\"1e999"]"#.into()),
+    ] {
+        let definition = fixture.define_content(&json!({"type": "array", "items": items})).unwrap();
+        assert!(
+            fixture.is_reply_unchanged(&fixture.compiler.start_constraint(&definition), &encode_bytes(&text)),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a valid reply fails")]
+fn known_issue_multiple_that_binary64_rounds_is_a_valid_reply() {
+    let fixture = Fixture::new();
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"multipleOf": 15})).unwrap());
+    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("1234567890")));
+    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("123456789012345678901230")), "a valid reply fails");
 }

@@ -43,7 +43,7 @@ pub enum DecodingVersion {
     V3,
     /// From version 0.8.0. A call is malformed if it repeats a key, has members beside its arguments, has a Python escape
     /// in a JSON string, runs into the next call, or starts inside a malformed one.
-    /// Under a grammar, no substitute changes a number or a duration.
+    /// Under a grammar, no substitute changes a number or a restricted string.
     #[default]
     V4,
 }
