@@ -21,3 +21,15 @@
 **Cost.** Programs that test for those statuses or parse a late error must change. With a LiteLLM `timeout` below 55 minutes, a longer call without `stream` now times out. After 55 minutes, LiteLLM's own clients still retry.
 
 **Test.** `crates/server/tests/http/final_errors.rs`, and `test_litellm_repeats_no_cancelled_or_deleted_call`.
+
+## After 55 minutes
+
+Two ways to delay the status further were tried with a mock server. LiteLLM 1.116.0 delivered a final 410 after each, for chats, completions, Responses and Messages.
+Neither was built into the server, so this bug is open and not impossible.
+
+| Way | Obstacle |
+|---|---|
+| `102 Processing` at intervals, which restarts LiteLLM's read timeout | hyper's server cannot send an interim response |
+| A 307 to the same path with the request's ID, which joins the saved request | A chat from LiteLLM has the headers of OpenAI's SDK, which follows no redirect with a client's own `httpx.Client`. Those callers would lose a result that they get today. httpx also stops after 20 redirects |
+
+`known_issue_litellm_gets_the_status_of_a_deletion_after_an_hour` shows it.

@@ -41,3 +41,22 @@ call with exactly 16 labels.
 
 A hook inside LiteLLM was tried too. It forwarded every label of chats, completions and responses, but also LiteLLM's copy of the
 client's headers, and still none of a compaction or of Messages. It was not kept.
+
+## The labels of a compaction
+
+LiteLLM's source shows that only its providers `openai` and `azure` remove a compaction's `metadata`. With `use_litellm_proxy: true`, which the
+manual's configuration now has, `openai/` behaves like `litellm_proxy/`, except that a completion stays one.
+
+**Wrong guess.** Two entries for one model with `enforce_supported_endpoints` passed some tests by chance. LiteLLM selected either entry at random
+for every endpoint, which dropped documents and turned completions into chats.
+
+A mock server recorded how many of 18 labels arrive from `openai/`, or for a compaction from `litellm_proxy/`, one of which is a number:
+
+| Position in the body | Chat | Responses | Completion | Compaction | Messages |
+|---|---|---|---|---|---|
+| `metadata` | 16 | 16 | 0 | 16 | 0 |
+| `extra_body.metadata` | 18 | 18 | 18 | 0 | 0 |
+| `metadata`, through a pass-through route | 0 | 0 | 0 | 0 | 0 |
+
+The labels that remain dropped leave no trace upstream, so the argument above holds for them. `test_litellm_forwards_the_labels_of_a_compaction` tests the
+fix, and `test_known_issue_litellm_forwards_over_16_labels` shows the rest.

@@ -43,7 +43,7 @@ Those entries have since been corrected.
 | Headers of exchanged KV pages have no checksum | No defect | They have one: `flips_in_exchanged_kv_pages_and_their_headers_reach_no_disk` |
 | `caldera reference` ignores a memory error | Fixed | `reference_gives_no_logits_from_damaged_weights` |
 | A schema changes a number or a duration that the model has begun, as `4.5` to `45`, `-5` to `-0`, or `PT1.5H` to `PT15H` | Fixed | `no_substitute_changes_a_value_that_the_model_has_begun`. [Other notations](bug-foreign-number-is-cut.md) are covered by a list, which is not complete |
-| A schema changes a string that the model has begun | Open | With a scripted model, `AB-12345` became `AB-123` under `^AB-[0-9]{3}$`, and `example.com.` became `example.com.org` under `hostname`. Both ended with `stop`, and were unchanged without the keyword |
+| A schema changes a string that the model has begun | Fixed | `no_substitute_changes_a_string_that_the_model_has_begun`. An `enum` [remains a selection](bug-schema-changes-strings.md) |
 | A local time gets an offset | No defect | RFC 3339 requires one for `date-time` and `time` |
 | A property or a call's key appears twice, and one value wins | Fixed | `a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_the_request` and `call_with_a_repeated_key_is_never_delivered` |
 | An unquoted argument with an end tag and a new key is split | Impossible | [Two arguments have the same text](bug-changed-tool-arguments.md) |
@@ -52,7 +52,7 @@ Those entries have since been corrected.
 | A stop string cuts JSON content, which is not validated | No defect | The client asked for that end, and a cut object, array or string does not parse |
 | `repeat_last_n`, `nvext`, and reasoning switches of a completion are ignored | Fixed | `known_parameter_without_an_effect_on_its_endpoint_is_refused` |
 | Unknown top-level parameters, `phase`, some `name` members and a schema's description are ignored | No defect | The API reference says so, and [SDKs and agents send them unasked](bug-known-parameters-are-ignored.md) |
-| A `custom` tool's input can violate its grammar | Open | [Enforcing it was not tried](agent-clients.md#decisions), and nothing validates the input |
+| A `custom` tool's input can violate its grammar | Fixed | `input_of_a_custom_tool_matches_its_grammar` |
 | A built-in tool is omitted | No defect | The client and the model are told: `built_in_tools_are_omitted_and_named_to_the_client_and_the_model`. No real model was measured on a deferred tool's definition |
 | The balancing of `all8` misses outliers that come from the residual's mean | Attempted | [A calibration text](attention-8bit.md) was no better in a simulation of one model, which may lack such outliers. `caldera init` still selects `all8` for models that were not measured |
 | Parts of two quantizations load as one model | Impossible | [They have the bytes of a valid mixed one](bug-split-with-mixed-quantizations.md) |
@@ -60,7 +60,7 @@ Those entries have since been corrected.
 | A request that starts again reports no `cached_tokens` for a hit on disk | Open | [A fix was rejected for its size](bug-own-kv-counted-as-cached.md#fix), and not tried. The count is only too low |
 | A request that 0.5.0 cancelled gains tokens, or its key is free without choice 0 | Impossible | The old rows lack [the count](run-counts.md#limits-without-a-fix) and [the key](upgrade-completion.md#limits-without-a-fix) |
 | An emptied node replies with an empty `system_fingerprint` | Fixed, no test | The server now computes it from the node's setup instead of its status, by reading |
-| Behind a gateway that drops `X-Stainless-*`, the SDKs' stream helpers repeat a log-probability | Open | [The defect is the SDKs'](bug-python-helper-repeats-log-probability.md). An opening chunk for every client would avoid it, and was not tried |
+| Behind a gateway that drops `X-Stainless-*`, the SDKs' stream helpers repeat a log-probability | Fixed | `each_choice_with_log_probabilities_has_an_opening_chunk_without_the_sdk_headers` |
 
 ## Confidentiality
 
@@ -80,7 +80,7 @@ Those entries have since been corrected.
 | Owners in one cache scope can confirm each other's whole pages | No defect | Sharing them is the scope's purpose, and needs a grant. A hit's timing would show it without the count |
 | A revocation has no effect until a node that has it connects | Impossible | The serving nodes have received nothing. Without a group, [the command exits with 1](confirmed-keys.md#detailed-rules) unless it has edited every list, and restored disks are the case above |
 | A withdrawn scope's name stays in `api-keys.json` | Fixed | `name_of_a_scope_leaves_every_key_file_with_its_withdrawal_or_revocation`. Its hash stays, and confirms a guess |
-| `/health` names an outage's cause to a revoked monitoring key on an isolated node | Open | [Chosen](confirmed-keys.md) because it must not wait. It could omit the cause instead |
+| `/health` names an outage's cause to a revoked monitoring key on an isolated node | Fixed | `health_of_an_isolated_node_names_no_cause_to_a_revoked_monitoring_key` |
 | A deleted prompt was once reported as cached | Fixed | `a_restarted_request_with_the_prompt_of_a_deleted_one_reports_no_cached_token`. A wrong count reproduces the number, but the original history was never examined |
 
 ## Reproductions that still fail

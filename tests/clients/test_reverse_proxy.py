@@ -4,7 +4,7 @@ import contextlib
 import http.client
 import http.server
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -64,7 +64,7 @@ def test_another_host_name_is_refused(client: openai.OpenAI) -> None:
 
 
 @contextlib.contextmanager
-def start_failing_relay(node_url: str) -> Iterator[str]:
+def start_failing_relay(node_url: str, before_failure: Callable[[], object] = lambda: None) -> Iterator[str]:
     """Yields the URL of a relay that drops the first response to each method but GET, like a node that dies."""
     failed_methods = {"GET"}
 
@@ -80,6 +80,8 @@ def start_failing_relay(node_url: str) -> Iterator[str]:
                 self.send_header("Content-Type", "application/json")
                 self.end_headers()
                 self.wfile.write(content)
+            else:
+                before_failure()
             failed_methods.add(self.command)
 
         do_GET = do_POST = do_DELETE = relay_call  # noqa: N815
@@ -111,3 +113,19 @@ def test_call_that_nginx_repeats_is_saved_once_and_no_label_is_logged(tmp_path: 
         "access.log": False,
         "error.log": False,
     }
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion frees the call's Idempotency-Key")
+def test_known_issue_nginx_does_not_save_a_deleted_call_again(tmp_path: Path) -> None:
+    path = "/requests?metadata[matter]=P-1042"
+    with (
+        start_group(1, tmp_path / "group", "generated:tiny") as group,
+        start_failing_relay(group.get_url(), lambda: group.create_client().delete(path, cast_to=object)) as relay_url,
+        start_nginx(tmp_path, relay_url, relay_url) as url,
+    ):
+        client = openai.OpenAI(base_url=f"{url}/v1", api_key="none", max_retries=0)
+        body = {"prompt": "A method", "max_tokens": 2, "metadata": {"matter": "P-1042"}}
+        with contextlib.suppress(openai.APIStatusError):
+            client.post("/completions", body=body, cast_to=object)
+        listing: Any = client.get(path, cast_to=object)
+        assert listing["data"] == []

@@ -89,7 +89,8 @@ def test_python_sdk_streams_across_a_crash(group: Group, expected_text: str, kil
 
 
 def test_structured_output_is_the_same_across_a_crash(group: Group) -> None:
-    schema = {"type": "array", "items": {"type": "string", "maxLength": 20}, "minItems": 8, "maxItems": 8}
+    parts = ["the front wheel", "a chain and pedals", "the handlebar grip", "one leather saddle"]
+    schema = {"type": "array", "items": {"enum": parts}, "minItems": 8, "maxItems": 8}
     response_format = {"type": "json_schema", "json_schema": {"name": "parts", "schema": schema}}
     request: Any = REQUEST | {"temperature": 1, "seed": 1, "max_tokens": 400, "response_format": response_format}
     completions = group.create_client(rank=1).chat.completions
@@ -191,6 +192,45 @@ def test_litellm_forwards_the_labels_of_every_api(group: Group, gateway: openai.
     assert deleted_counts == dict.fromkeys(bodies, 1)
 
 
+def count_requests_with_last_label(group: Group, gateway: openai.OpenAI, path: str, is_in_extra_body: bool) -> int:
+    matter = os.urandom(8).hex()
+    labels = {"metadata": {f"label_{index}": "value" for index in range(16)} | {"matter": matter}}
+    members: dict[str, Any] = {
+        "/chat/completions": {"messages": LONG_REPLY_MESSAGES, "max_tokens": 1},
+        "/responses": {"input": LONG_REPLY_PROMPT, "max_output_tokens": 16},
+        "/completions": {"prompt": LONG_REPLY_PROMPT, "max_tokens": 1},
+    }
+    body = {"model": "caldera"} | members[path] | ({"extra_body": labels} if is_in_extra_body else labels)
+    gateway.post(path, body=body, cast_to=object)
+    deletion: Any = group.create_client().delete(f"/requests?metadata[matter]={matter}", cast_to=object)
+    return len(deletion["data"])
+
+
+@pytest.mark.parametrize("path", ["/chat/completions", "/responses", "/completions"])
+def test_litellm_forwards_over_16_labels_in_extra_body(group: Group, gateway: openai.OpenAI, path: str) -> None:
+    assert count_requests_with_last_label(group, gateway, path, is_in_extra_body=True) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LiteLLM forwards only 16 members of `metadata`")
+def test_known_issue_litellm_forwards_over_16_labels(group: Group, gateway: openai.OpenAI) -> None:
+    assert count_requests_with_last_label(group, gateway, "/chat/completions", is_in_extra_body=False) == 1
+
+
+def test_litellm_forwards_the_labels_of_a_compaction(group: Group, gateway: openai.OpenAI) -> None:
+    matter = os.urandom(8).hex()
+    body = {"model": "caldera", "input": LONG_REPLY_PROMPT, "max_output_tokens": 16, "temperature": 0}
+    with pytest.raises(openai.BadRequestError, match="the summary reached the token limit"):
+        gateway.post("/responses/compact", body=body | {"metadata": {"matter": matter}}, cast_to=object)
+    deletion: Any = group.create_client().delete(f"/requests?metadata[matter]={matter}", cast_to=object)
+    assert len(deletion["data"]) == 1
+
+
+def test_litellm_starts_a_chat_with_a_chunk_without_log_probabilities(gateway: openai.OpenAI) -> None:
+    request: Any = REQUEST | {"logprobs": True, "max_tokens": 3}
+    choices = [choice for chunk in gateway.chat.completions.create(**request, stream=True) for choice in chunk.choices]
+    assert [bool(choice.logprobs) for choice in choices[:4]] == [False, True, True, True]
+
+
 def test_litellm_forwards_the_documents_of_the_messages_api(group: Group, gateway: openai.OpenAI) -> None:
     document = {"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": LONG_REPLY_PROMPT}}
     messages = [{"role": "user", "content": [document, {"type": "text", "text": "Summarize it."}]}]
@@ -260,3 +300,14 @@ def test_permanent_loss_raises_directly_and_through_litellm(no_restart_group: Gr
         assert not any(choice["finish_reason"] for chunk in chunks for choice in chunk["choices"])
     body: Any = raised.value.body
     assert (body["code"], body["last_delivered_index"]) == ("group_unavailable", len(chunks) - 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LiteLLM writes the error for a dead node itself")
+def test_known_issue_litellm_names_the_request_of_a_dead_node(group: Group, gateway: openai.OpenAI) -> None:
+    request: Any = REQUEST | {"max_tokens": 2000, "extra_body": {"ignore_eos": True}}
+    stream = gateway.chat.completions.create(**request, stream=True)
+    request_id = next(stream).id
+    group.kill_rank(0)
+    with pytest.raises(openai.APIError) as raised:
+        list(stream)
+    assert request_id in raised.value.message

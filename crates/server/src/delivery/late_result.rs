@@ -77,3 +77,28 @@ fn create_error_body(endpoint: Endpoint, error: &ApiError) -> Body {
     };
     Body::from_stream(stream::iter([Ok(json)]).chain(stream::once(abort)))
 }
+
+#[cfg(test)]
+mod tests {
+    use caldera_requests::RequestError;
+
+    use super::*;
+
+    /// See journal/bug-clients-repeat-deleted-call.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "LiteLLM would report the deletion as status 500")]
+    async fn known_issue_litellm_gets_the_status_of_a_deletion_after_an_hour() {
+        let headers = HeaderMap::from_iter([(USER_AGENT, "litellm/1.116.0".parse().unwrap())]);
+        let has_error_status = async |delay_s| {
+            let result = async move {
+                tokio::time::sleep(Duration::from_secs(delay_s)).await;
+                Err(RequestError::Deleted.into())
+            };
+            let id = format!("req-{}", "0".repeat(32)).parse().ok().unwrap();
+            let header_delay = select_header_delay(&headers, Duration::ZERO);
+            respond_with_result(Endpoint::ChatCompletions, id, header_delay, header_delay, result).await.is_err()
+        };
+        assert!(has_error_status(3000).await);
+        assert!(has_error_status(3600).await, "LiteLLM would report the deletion as status 500");
+    }
+}
