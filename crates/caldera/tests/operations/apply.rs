@@ -369,6 +369,22 @@ fn control_address_that_a_peer_cannot_reach_is_refused() {
 }
 
 #[test]
+fn control_address_that_refuses_connections_is_refused_and_a_free_one_is_applied() {
+    let site = start_site(2, 0);
+    let [closed_port, new_port] = [(); 2].map(|()| caldera_cluster::PortReservation::new(0).unwrap());
+    // As behind a firewall that rejects the new port.
+    edit_site_config(&site, |config| {
+        let node = &mut config.nodes[0];
+        node.control.set_port(new_port.port);
+        node.control_dial = Some((node.control.ip(), closed_port.port).into());
+    });
+    let text = get_text(site.run_on_machine(1, "apply site/cluster.toml"), false);
+    assert!(text.contains("nothing has changed: the group would stop, because ws1 cannot reach the control"), "{text}");
+    edit_site_config(&site, |config| config.nodes[0].control_dial = None);
+    assert_apply(&site, true, "serves with configuration 1");
+}
+
+#[test]
 fn reinstalled_machine_keeps_its_new_address_until_that_is_applied() {
     let mut site = start_site(3, 1);
     edit_site_config(&site, |config| config.settings.queue_limit = Some(200));

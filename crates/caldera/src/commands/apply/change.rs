@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_cluster::ClusterConfig;
 use caldera_cluster::configuration::{
     CertificateFiles, ConfigurationRecord, check_availability, check_online_change, check_stores, keep_local_settings,
     list_differences, list_kept_nodes, list_nodes_by_name,
@@ -12,6 +11,7 @@ use caldera_cluster::configuration::{
 use caldera_cluster::formation::GroupRules;
 use caldera_cluster::network::operator::describe_file_mismatch;
 use caldera_cluster::network::{Compatibility, ConfigurationSession, ConfigurationState, Credentials, Preparation};
+use caldera_cluster::{ClusterConfig, NodeConfig};
 use caldera_system::{NodeId, NodeSet};
 use futures_util::future::{join_all, try_join_all};
 
@@ -105,39 +105,54 @@ impl<'a> Change<'a> {
     /// Fails unless the nodes of `new` but `absent_nodes` reach their control addresses, and working cables join them.
     async fn check_channels(&self, absent_nodes: NodeSet) -> Result<()> {
         let ready_nodes = NodeSet::from_count(self.new.nodes.len()) - absent_nodes;
-        let probe_channels = async |rank: NodeId| {
+        let open_session = async |rank: NodeId| {
             let node = &self.new.nodes[rank];
             let running_node = self.old.find_node(&node.into()).map_or(node, |old_rank| &self.old.nodes[old_rank]);
-            let probe = async {
-                ConfigurationSession::connect(self.credentials, running_node)
-                    .await?
-                    .probe_channels(self.new, ready_nodes)
-                    .await
+            let listen = async {
+                let mut session = ConfigurationSession::connect(self.credentials, running_node).await?;
+                session.set_probe_listeners(Some(self.new)).await.map(|()| (rank, session))
             };
-            probe.await.map(|peers| (rank, peers)).with_context(|| format!("{} cannot test its connections", node.name))
+            listen.await.with_context(|| format!("{} cannot test its connections", node.name))
         };
-        let peers = BTreeMap::from_iter(try_join_all(ready_nodes.iter().map(probe_channels)).await?);
-        for (&rank, reached) in &peers {
-            if let Some(peer_rank) = ((ready_nodes & NodeSet::from_count(rank)) - reached.by_control).first() {
-                let (name, peer) = (&self.new.nodes[rank].name, &self.new.nodes[peer_rank]);
-                bail!(
-                    "the group would stop, because {name} cannot reach the control address {} of {}; check the routes and \
-                     the firewalls",
-                    peer.control,
-                    peer.name
-                );
-            }
+        let mut sessions = try_join_all(ready_nodes.iter().map(open_session)).await?;
+        let result = self.probe_channels(ready_nodes, &mut sessions).await;
+        join_all(sessions.iter_mut().map(|(_, session)| session.set_probe_listeners(None))).await;
+        result
+    }
+
+    /// `sessions` are those of `ready_nodes`, which listen on their new addresses.
+    async fn probe_channels(
+        &self,
+        ready_nodes: NodeSet,
+        sessions: &mut [(NodeId, ConfigurationSession)],
+    ) -> Result<()> {
+        let probes = sessions.iter_mut().map(async |(rank, session)| {
+            let (peers, name) = (session.probe_channels(self.new, ready_nodes).await, &self.new.nodes[*rank].name);
+            peers.map(|peers| (*rank, peers)).with_context(|| format!("{name} cannot test its connections"))
+        });
+        let peers = BTreeMap::from_iter(try_join_all(probes).await?);
+        let unreached_pairs = peers.iter().flat_map(|(&rank, reached)| {
+            (ready_nodes.without(rank) - reached.by_control).iter().map(move |peer_rank| (rank, peer_rank))
+        });
+        let (channel_pairs, other_pairs): (Vec<_>, Vec<_>) =
+            unreached_pairs.partition(|(rank, peer_rank)| peer_rank < rank);
+        let describe_pair = |&(rank, peer_rank): &(NodeId, NodeId)| {
+            describe_unreachable_node(&self.new.nodes[rank].name, &self.new.nodes[peer_rank])
+        };
+        if let Some(cause) = channel_pairs.first().map(describe_pair) {
+            bail!("the group would stop, because {cause}");
         }
-        // No peer dials the last node, but every later command does.
+        // Every later command dials each node.
         for node in ready_nodes.iter().map(|rank| &self.new.nodes[rank]) {
             let has_moved =
                 self.old.find_node(&node.into()).is_some_and(|rank| self.old.nodes[rank].control != node.control);
             ensure!(
                 !has_moved || ConfigurationSession::can_reach_node(node).await,
-                "this machine cannot reach the control address {} of {}; check the routes and the firewalls",
-                node.control,
-                node.name
+                describe_unreachable_node("this machine", node)
             );
+        }
+        if let Some(cause) = other_pairs.first().map(describe_pair) {
+            bail!("later changes would fail, because {cause}");
         }
         let cables = self
             .new
@@ -326,6 +341,11 @@ async fn get_new_node_states(
 }
 
 /// Their peers refuse to send them slices until the change is committed.
+fn describe_unreachable_node(dialer_name: &str, node: &NodeConfig) -> String {
+    let NodeConfig { name, control, .. } = node;
+    format!("{dialer_name} cannot reach the control address {control} of {name}; check the routes and the firewalls")
+}
+
 fn list_nodes_without_model(states: &BTreeMap<NodeId, ConfigurationState>) -> NodeSet {
     states.iter().filter(|(_, state)| state.needs_slices && !state.is_loaded).map(|(&rank, _)| rank).collect()
 }

@@ -64,10 +64,10 @@ fn list_tcp_listeners() -> Vec<SocketAddr> {
     tables.iter().flat_map(|table| table.lines()).filter_map(parse_line).collect()
 }
 
-/// The peer listens on a new address only after the change, but its refusal has taken the route.
+/// A refusal proves no route, since a firewall can send it.
 pub(super) async fn is_reachable(route: DialRoute<'_>) -> bool {
     for _ in 0..PROBE_ATTEMPT_COUNT {
-        if open_socket(route).await.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused) {
+        if open_socket(route).await.is_ok() {
             return true;
         }
     }
@@ -75,6 +75,13 @@ pub(super) async fn is_reachable(route: DialRoute<'_>) -> bool {
 }
 
 impl Membership {
+    /// Omits the addresses in the cluster file `text` that are in use or missing, which `check_new_addresses` judges.
+    pub(super) fn bind_probe_listeners(&self, text: &str) -> Result<Vec<std::net::TcpListener>> {
+        let new = ClusterConfig::parse(text)?;
+        let addresses = new.list_listen_addresses(new.get_rank(&self.credentials.name)?);
+        Ok(addresses.into_iter().flat_map(std::net::TcpListener::bind).collect())
+    }
+
     /// Tries the control connections and the cables that this node would dial with `new`, but only those to `peers`.
     pub(super) async fn probe_channels(&self, new: ClusterConfig, peers: NodeSet) -> Result<ReachedPeers> {
         let new = keep_local_settings(new, &self.config);
@@ -83,9 +90,9 @@ impl Membership {
         let probe_control = async |peer_rank: NodeId| {
             let route = DialRoute::for_control(&new.nodes[peer_rank]);
             let is_in_use = self.config.find_node(&route.peer.into()).is_some_and(|old_rank| {
-                old_rank < self.rank
-                    && DialRoute::for_control(&self.config.nodes[old_rank]).address == route.address
-                    && is_connected(ChannelId::for_control(old_rank))
+                let is_dialed_as_before = old_rank < self.rank && is_connected(ChannelId::for_control(old_rank));
+                DialRoute::for_control(&self.config.nodes[old_rank]).address == route.address
+                    && (is_dialed_as_before || peer_rank > rank)
             });
             (is_in_use || is_reachable(route).await).then_some(peer_rank)
         };
@@ -104,8 +111,9 @@ impl Membership {
             (is_in_use || is_reachable(route).await).then_some(peer_rank)
         };
         let dialed_peers = peers & NodeSet::from_count(rank);
+        // A leader dials the control addresses of higher ranks too, for each change.
         let (control_results, cable_results) = tokio::join!(
-            join_all(dialed_peers.iter().map(probe_control)),
+            join_all(peers.without(rank).iter().map(probe_control)),
             join_all(dialed_peers.iter().map(probe_cable))
         );
         let [by_control, by_cable] =

@@ -25,7 +25,7 @@ impl ConfigurationSession {
         Ok(Self(credentials.connect(DialRoute::for_control(node), &hello).await?.0))
     }
 
-    /// Returns whether this machine could connect to `node` once that listens on its control address.
+    /// Returns whether this machine can connect to the control address of `node`. See `set_probe_listeners`.
     pub async fn can_reach_node(node: &NodeConfig) -> bool {
         is_reachable(DialRoute::for_control(node)).await
     }
@@ -41,6 +41,12 @@ impl ConfigurationSession {
         certificates: Option<CertificateFiles>,
     ) -> Result<()> {
         self.send_request(ConfigurationRequest::Stage { record, certificates }).await
+    }
+
+    /// Lets the node accept probes on its addresses in `config`. It must stop that, with `None`, before it stages a change.
+    pub async fn set_probe_listeners(&mut self, config: Option<&ClusterConfig>) -> Result<()> {
+        let text = config.map(ClusterConfig::format_text).transpose()?;
+        self.send_request(ConfigurationRequest::SetProbeListeners { text }).await
     }
 
     /// `peers` are ranks in `config`.

@@ -10,6 +10,8 @@ use crate::configuration::{CertificateFiles, ConfigurationRecord};
 pub enum ConfigurationRequest {
     /// Answered with a `ConfigurationState`.
     GetState,
+    /// The node listens on its addresses in the cluster file `text`, until the next such request or the end of this connection.
+    SetProbeListeners { text: Option<String> },
     /// Answered with the `ReachedPeers` among `peers`, which are ranks in the cluster file `text`.
     ProbeChannels { text: String, peers: NodeSet },
     /// The node prepares for `record` until this connection closes.
@@ -35,7 +37,7 @@ pub struct AdoptedRecord {
     pub running_text: Option<String>,
 }
 
-/// The lower ranks that a node can dial with a new cluster file.
+/// The peers that a node can dial with a new cluster file. Only lower ranks are dialed by cable.
 #[derive(Serialize, Deserialize)]
 pub struct ReachedPeers {
     pub by_control: NodeSet,

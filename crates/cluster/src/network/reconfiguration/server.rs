@@ -43,6 +43,7 @@ fn create_record_reply(configurator: &Configurator, known_version: u64) -> Recor
 pub async fn answer_configuration_requests(membership: &Arc<Membership>, mut stream: ServerStream) -> Result<()> {
     let (configurator, stream) = (membership.get_configurator()?, &mut stream);
     let mut guard: Option<StagedGuard> = None;
+    let mut probe_listeners = Vec::new();
     loop {
         let staged = guard.as_ref().map(|guard| Arc::clone(&guard.1)).context("no change is staged");
         match timeout(3 * ANSWER_TIMEOUT, read_message(stream)).await?? {
@@ -55,6 +56,11 @@ pub async fn answer_configuration_requests(membership: &Arc<Membership>, mut str
                 };
                 let result = spawn_blocking(stage_change).await?;
                 write_answer(stream, result.map(|new_guard| guard = Some(new_guard))).await?
+            }
+            ConfigurationRequest::SetProbeListeners { text } => {
+                probe_listeners.clear();
+                let result = text.map_or(Ok(Vec::new()), |text| membership.bind_probe_listeners(&text));
+                write_answer(stream, result.map(|listeners| probe_listeners = listeners)).await?
             }
             ConfigurationRequest::ProbeChannels { text, peers } => {
                 let probe = async { membership.probe_channels(ClusterConfig::parse(&text)?, peers).await };
