@@ -54,7 +54,8 @@ Also treating a replaced machine as an empty store: two predecessors that still 
 **Cost.** One synced file at the first epoch and after each replacement. A machine that is put back counts as absent until it
 has rejoined. More than f of them, or one in a group of two, need the command.
 
-**Limit.** A node serves even if it cannot write the file, and then forgets the successor at its restart.
+**Limit.** A node serves even if it cannot write the file, and then forgets the successor at its restart. By reading,
+machines whose `/etc/machine-id` changes at each boot can need the command if they all stop during their first merge.
 
 **Tests.** `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` tries each division into steps for two to six nodes.
 `restarted_node_forms_no_reduced_group_with_running_predecessors` and, on real nodes,

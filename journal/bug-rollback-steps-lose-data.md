@@ -20,3 +20,8 @@ node's current `configuration`. Only a run with both releases shows this, so it 
 **Removed machines.** The steps did not place the copy of a removed machine. In a run with both releases, the only remaining
 machine had been absent at the upgrade. It served none of 3 requests without the removed machines' copies, and all with them on
 the added machines.
+
+**Certificates and moved stores.** A model that tested the operator's tools found two more gaps. The steps deleted
+`applied-certificates`, to which `configuration` refers, so a node with a read-only bundle served an old certificate and later refused
+to start. With several groups, they discarded the only copies of the store if it had moved since. The steps now keep that directory,
+and give the copies of the store's nodes to the machines that hold the store now.

@@ -11,6 +11,9 @@ address, which the client's earlier `api-ca.crt` does not permit.
 directly, and needs a certificate without the address that the other needs. Only an authority that permits unknown addresses
 would serve both, and its key could then sign for other machines of the office. A DNS name avoids the problem.
 
+**Rejected by reading.** Selecting by the connection's source address. It fails for address translation, and a client on the
+forwarder's machine that dials the node directly would get a certificate without the node's address.
+
 **Tests.** `client_of_a_floating_ip_address_trusts_an_added_machine`, and the expected failure
 `known_issue_client_of_a_forwarded_ip_address_trusts_an_added_machine`.
 

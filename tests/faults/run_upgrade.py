@@ -221,7 +221,7 @@ def run_upgrade(arguments: argparse.Namespace, site: Site) -> list[str]:
     )
     assert running_count > len(streams) // 2, f"only {running_count} requests were running at the upgrade"
     data_directory, copy_directory = site.directory / "data", site.directory / "copy"
-    ignore_names = shutil.ignore_patterns("cache", "configuration", "kv-pages", "slices")
+    ignore_names = shutil.ignore_patterns("applied-certificates", "cache", "configuration", "kv-pages", "slices")
     shutil.copytree(data_directory, copy_directory, ignore=ignore_names)
 
     site.binary = arguments.binary.resolve()
@@ -236,7 +236,7 @@ def run_upgrade(arguments: argparse.Namespace, site: Site) -> list[str]:
 
     site.stop_nodes(RANKS, signal.SIGTERM)
     for path in list(data_directory.glob("*/*")):
-        if path.name in ("configuration", "slices"):
+        if path.name in ("applied-certificates", "configuration", "slices"):
             continue
         if path.is_dir():
             shutil.rmtree(path)

@@ -14,7 +14,7 @@ fn check_rollback_after_change(site: &mut Site, earlier_id: &str, change: impl F
     get_text(site.run_on_machine(1, "drain"), true);
     stop_nodes(site);
     for [directory, copy] in indexes.clone().map(|index| get_paths(site, index)) {
-        copy_directory(&directory, &copy, &["cache", "configuration", "kv-pages", "slices"]);
+        copy_directory(&directory, &copy, &["applied-certificates", "cache", "configuration", "kv-pages", "slices"]);
     }
     start_nodes(site, indexes.clone());
     site.wait_until_serving();
@@ -23,7 +23,7 @@ fn check_rollback_after_change(site: &mut Site, earlier_id: &str, change: impl F
 
     stop_nodes(site);
     for [directory, copy] in indexes.clone().map(|index| get_paths(site, index)) {
-        remove_entries(&directory, |name| name != "slices" && name != "configuration");
+        remove_entries(&directory, |name| !["applied-certificates", "configuration", "slices"].contains(&name));
         copy_directory(&copy, &directory, &[]);
     }
     start_nodes(site, indexes);
