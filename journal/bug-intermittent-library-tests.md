@@ -23,6 +23,30 @@ at most 20 ms through one Python proxy.
 The changed file passed one run, which does not show that the failure is gone. That version hid a planted defect, and
 was [tightened](weakened-fault-tests.md#later-changes).
 
+## `idle_group_finds_damage_in_weights_standby_copies_and_kv`
+
+**Symptom.** CI waited 300 s for a scrub to find the flip in rank 2's KV.
+
+**Cause.** The test's generation had one step, and the test ended the epoch before the plan with the pages' seals had reached rank 2. The next leader therefore copied
+the page from its replica, over the flip: the failing runs had `copied_page_total` 2 and an intact page. The system was right.
+
+**Fix.** The generation has six tokens, so every rank has run a step after the seals. The assertion is unchanged. With 50 copies at once on 8 cores, the precondition
+failed in 11 of 300 runs before, and the test in none of 300 after.
+
+## `eight_ranks_with_less_memory_than_the_model_…`
+
+Its nodes peaked at 161 to 164 MiB, and at up to 5 MiB more on busy cores, against a bound of 95% of the model, 165.6 MiB. The peak is the tokenizer's, and does not
+depend on the model, so the model now has 104 layers instead of 96. Both bounds keep their formulas. Releasing the tokenizer's JSON tree before its parser runs saves
+25 MiB, but the plan's fitted constants and three other tests assume today's peak, so that was withdrawn.
+
+## Three tests on real nodes
+
+| Test | Cause | Change |
+|---|---|---|
+| `time_without_a_computing_group_is_an_outage` | It took a listing for the acknowledgement. In 12 of 200 runs on busy cores, the group stopped between the two, and the call was rightly refused | It also reads the request, which waits for the acknowledgement |
+| `node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup` | It removed the bundle while the node wrote to it | The node is stopped meanwhile |
+| `known_issue_one_oversized_result_stays_within_the_memory_limit` | It measured the peak after the headers, which a slow result follows | It reads the body first |
+
 ## Other tests that were suspected
 
 None of these failed in repeated runs: 4 to 8 copies at once on 2 cores, then also beside busy loops. Those on real processes,

@@ -80,6 +80,10 @@ fn flipped_bit_in_the_authority_id_does_not_stop_the_node() {
 
 fn restart_node(site: &mut Site) {
     site.stop_node(0, Signal::TERM);
+    start_checked_node(site);
+}
+
+fn start_checked_node(site: &mut Site) {
     get_text(site.run_on_machine(0, "doctor --local"), true);
     site.start_node(0);
     site.wait_until_serving();
@@ -97,6 +101,8 @@ fn node_accepts_its_data_directory_after_a_rotation_without_a_history() {
 #[test]
 fn node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup() {
     let mut site = Site::start(1, "mesh", "");
+    // A running node writes to its bundle.
+    site.stop_node(0, Signal::TERM);
     assert!(
         Command::new("cp")
             .arg("-a")
@@ -114,7 +120,8 @@ fn node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup() {
             std::fs::remove_file(site.get_path("site/authority").join(name)).unwrap();
         }
         get_text(site.run_command("init --output site --rotate"), true);
-        restart_node(&mut site);
+        start_checked_node(&mut site);
+        site.stop_node(0, Signal::TERM);
     }
 }
 

@@ -226,15 +226,18 @@ fn time_without_a_computing_group_is_an_outage() {
     let request = cluster.site.http.post(cluster.site.get_url(0, "/v1/completions"));
     let request = request.json(&json!({"prompt": [5], "max_tokens": 100, "ignore_eos": true}));
     let call = std::thread::spawn(|| request.send().unwrap().json::<Value>().unwrap());
+    // A listing can show a request before its acknowledgement, for which a read waits.
     wait_until(TIMEOUT, "the request is acknowledged", || {
-        cluster.site.send_get(0, "/v1/requests").unwrap().text().unwrap().contains("running")
+        let listing: Value = cluster.site.send_get(0, "/v1/requests").unwrap().json().unwrap();
+        let read_request = |id| cluster.site.send_get(0, &format!("/v1/requests/{id}")).unwrap().status() == 200;
+        listing["data"][0]["id"].as_str().is_some_and(read_request)
     });
     cluster.stop_nodes(&[1]);
     wait_until(TIMEOUT, "no group computes", || !cluster.site.get_status(0).groups[0].is_computing);
     std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.start_nodes(&[1]);
     let reply = call.join().unwrap();
-    assert!(reply["timings"]["outage_ms"].as_f64().unwrap() >= 1000.0, "{reply}");
+    assert!(reply["timings"]["outage_ms"].as_u64() >= Some(1000), "{reply}");
 }
 
 #[test]

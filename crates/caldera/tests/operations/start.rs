@@ -87,7 +87,7 @@ fn model_file_that_changes_before_the_standby_copies_load_is_reported() {
 
 #[test]
 fn eight_ranks_with_less_memory_than_the_model_load_within_ten_percent_of_the_printed_plan() {
-    let mut site = Site::install_with_shape("narrow-96", 8, "mesh", "");
+    let mut site = Site::install_with_shape("narrow-96 --layers 104", 8, "mesh", "");
     let model_byte_count = std::fs::metadata(site.get_path("model.gguf")).unwrap().len();
     // Under a limit of `max_peak`, the weights would wait for the tokenizer.
     let (memory_limit, max_peak) = (ByteSize(model_byte_count * 99 / 100), ByteSize(model_byte_count * 19 / 20));

@@ -144,7 +144,8 @@ fn rank_with_a_stuck_bit_sends_no_token_and_refuses_the_fourth_epoch() {
 fn idle_group_finds_damage_in_weights_standby_copies_and_kv() {
     let model = TestModel::generate("tiny");
     let mut group = load_group(&model, true);
-    group.run_generations(&[create_generation(1, 150, 1)]);
+    // The second step seals the prompt's pages on every rank. A rank without the seal would get its replica's page.
+    group.run_generations(&[create_generation(1, 150, 6)]);
     flip_bit(&group.ranks[0].get_weights().list_buffers()[0][100], 1);
     flip_bit(&group.ranks[1].get_weights().list_buffers()[1][100], 1);
     flip_bit(&group.ranks[2].get_kv_cache().get_bytes()[100], 1);

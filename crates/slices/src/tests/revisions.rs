@@ -57,7 +57,10 @@ fn replaced_slices_stay_until_the_group_is_complete_with_their_successor() {
     assert!(old_files.iter().all(|path| path.exists()));
     group.network.is_complete.store(true, SeqCst);
     wait_until("the old slices are deleted", || old_files.iter().all(|path| !path.exists()));
-    assert_eq!(group.get_service(1).get_providers()[0].options.list_saved_revisions().len(), 1);
+    let options = group.get_service(1).get_providers()[0].options.clone();
+    assert_eq!(options.list_saved_revisions().len(), 1);
+    // The other manifest is that of format 1.
+    wait_until("the old manifest is deleted", || options.list_manifest_paths().len() == 2);
     assert_opens_model(&group, 1, &new_model);
     assert_eq!(group.get_status(1).received_byte_count, 0);
 }
