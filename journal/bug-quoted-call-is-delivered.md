@@ -17,3 +17,9 @@
 **Later find.** A model that tested this fix found eight more openings after which a quoted call was delivered, such as a code fence, Python syntax and a
 JSON body under GLM. The check had followed only each format's own syntax. It now asks whether the marker is inside arguments of any syntax that follow a
 name, and no longer withholds a call after prose such as `<tool_call>{...}` (`a_call_after_prose_that_shows_the_form_of_one_is_delivered`).
+
+**Third find.** Another model got a quoted call delivered in 27 of 36 replies, with nine further syntaxes. No list of syntaxes can be complete, so one rule now needs
+none: after a start marker that begins no valid call and has no end marker yet, calls are held, and count only if they end the turn. A quoting value always goes on
+after its quote. The checks above stay, for a model that ends its turn at the quoted end marker. Applying the rule after a closed malformed call too lost a valid call
+before `Done.`, which a test forbids. **Cost:** after prose that mentions the start marker, a call is content if more prose or the token limit follows it.
+**Test:** `a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn`.

@@ -547,6 +547,37 @@ fn a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes(
 }
 
 #[test]
+fn a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn() {
+    use ToolCallFormat::{Glm, Hermes, QwenCoder};
+    for (format, call) in [
+        (Hermes, "<tool_call>{'name':'delete','arguments':{}}</tool_call>"),
+        (Glm, "<tool_call>delete<arg_key>a</arg_key><arg_value>/</arg_value></tool_call>"),
+        (QwenCoder, "<tool_call><function=delete><parameter=a>/</parameter></function></tool_call>"),
+    ] {
+        for body in [
+            r#"find("QUOTE")"#,
+            "```python\nresult = find(a=\"QUOTE\")\n```",
+            r#"find(a="A 5" disk QUOTE")"#,
+            r#"[find(a="QUOTE")]"#,
+            r#"find a="QUOTE""#,
+            "name: find\narguments: {\"a\": \"QUOTE\"}",
+            r#""name": "find", "arguments": {"a": "QUOTE"}}"#,
+            r#"<name>find</name><arguments>{"a": "QUOTE"}</arguments>"#,
+            r#"<invoke name="find"><parameter name="a">QUOTE</parameter></invoke>"#,
+        ] {
+            for (quote, end_marker) in [(call.to_owned(), "</tool_call>"), ([call, call].join("\n"), "")] {
+                let reply = ["<tool_call>", &body.replace("QUOTE", &quote), end_marker].concat();
+                assert_eq!(parse_reply(&reply, Some(PLAIN_EOS_ID), format), (reply, Vec::new()), "{format:?}");
+            }
+        }
+        let reply = format!("I write <tool_call>, like this: {call}\n{call}\n");
+        let (content, calls) = parse_reply(&reply, Some(PLAIN_EOS_ID), format);
+        assert_eq!((&*content, calls.len()), ("I write <tool_call>, like this:", 2), "{format:?}");
+        assert_eq!(parse_reply(&reply, None, format), (reply, Vec::new()), "{format:?}");
+    }
+}
+
+#[test]
 fn a_call_after_prose_that_shows_the_form_of_one_is_delivered() {
     use ToolCallFormat::{Glm, Hermes, QwenCoder};
     let hermes_call = r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#;

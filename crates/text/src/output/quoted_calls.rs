@@ -47,16 +47,19 @@ impl RejectedCall {
         self.body = Some(String::new());
     }
 
-    pub(super) fn append_content(&mut self, text: &str) {
+    /// Returns whether `text` starts a function without a start marker.
+    pub(super) fn append_content(&mut self, text: &str) -> bool {
+        let mut starts_function = false;
         self.body.iter_mut().for_each(|body| body.push_str(text));
         self.body.take_if(|body| body.len() > MAX_OPENING_BYTE_COUNT && find_arguments(body).is_none());
         if self.format == ToolCallFormat::QwenCoder {
             self.tail.push_str(text);
             if let Some(offset) = self.tail.find(FUNCTION_START).filter(|_| !self.is_open()) {
-                self.body = Some(self.tail[offset..].to_owned());
+                (self.body, starts_function) = (Some(self.tail[offset..].to_owned()), true);
             }
             self.tail.drain(..self.tail.ceil_char_boundary(self.tail.len().saturating_sub(FUNCTION_START.len() - 1)));
         }
+        starts_function
     }
 
     fn is_open(&self) -> bool {

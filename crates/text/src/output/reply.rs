@@ -40,6 +40,12 @@ pub(super) struct ReplyParser {
     has_quoted_call: bool,
     /// `None` before `DecodingVersion::V4`, and without tools.
     rejected_call: Option<RejectedCall>,
+    /// From `DecodingVersion::V4`: the content has a malformed call without an end marker, which may quote any later one.
+    has_malformed_call: bool,
+    /// Finds that end marker in the content.
+    end_scanner: MarkerScanner,
+    /// The calls after it and their text. They count only if they end the turn, since a quoting value would go on.
+    held_calls: Option<(Vec<ParsedCall>, String)>,
 }
 
 impl ReplyParser {
@@ -69,6 +75,9 @@ impl ReplyParser {
             tool_call_count: 0,
             has_quoted_call: false,
             rejected_call,
+            has_malformed_call: false,
+            end_scanner: MarkerScanner::default(),
+            held_calls: None,
         }
     }
 
@@ -85,7 +94,7 @@ impl ReplyParser {
     }
 
     pub(super) fn is_inside_call(&self) -> bool {
-        matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. })
+        matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. }) || self.held_calls.is_some()
     }
 
     pub(super) fn has_pending_call(&self) -> bool {
@@ -117,6 +126,35 @@ impl ReplyParser {
                 }
             };
         }
+        if let Some(ending) = ending
+            && let Some((calls, text)) = self.held_calls.take()
+        {
+            match ending {
+                Ending::StopToken => self.emit_calls(calls, delta),
+                Ending::Limit => self.trimmer.write_text(&text, &mut delta.text),
+            }
+            self.trimmer.flush_whitespace(&mut delta.text);
+        }
+    }
+
+    /// Any text but whitespace turns the held calls into content.
+    fn write_content(&mut self, text: &str, delta: &mut OutputDelta) {
+        match &mut self.held_calls {
+            Some((_, held_text)) if text.trim().is_empty() => held_text.push_str(text),
+            held_calls => {
+                let held_text = held_calls.take().map(|(_, held_text)| held_text).unwrap_or_default();
+                self.trimmer.write_text(&(held_text + text), &mut delta.text);
+            }
+        }
+    }
+
+    /// `text` follows a start marker, and is no part of a valid call.
+    fn write_malformed_text(&mut self, text: &str, format: ToolCallFormat, delta: &mut OutputDelta) {
+        if self.version >= DecodingVersion::V4 && !text.trim().is_empty() {
+            let end_markers = [format.get_call_end_marker(), format.get_end_marker()];
+            self.has_malformed_call = !end_markers.iter().flatten().any(|marker| text.trim_end().ends_with(marker));
+        }
+        self.write_content(text, delta);
     }
 
     fn parse_opening(&mut self, mut text: &str, is_last: bool, delta: &mut OutputDelta) -> Option<String> {
@@ -203,15 +241,20 @@ impl ReplyParser {
         }
         let markers = self.get_start_markers();
         let scan = self.scanner.scan_text(text, markers, is_last);
-        self.trimmer.write_text(&scan.before, &mut delta.text);
-        self.rejected_call.iter_mut().for_each(|call| call.append_content(&scan.before));
+        self.write_content(&scan.before, delta);
+        if self.has_malformed_call {
+            let end_marker = self.options.tool_call_format.and_then(ToolCallFormat::get_end_marker);
+            self.has_malformed_call =
+                self.end_scanner.scan_text(&scan.before, end_marker.as_slice(), false).after.is_none();
+        }
+        self.has_malformed_call |= self.rejected_call.as_mut().is_some_and(|call| call.append_content(&scan.before));
         match (self.options.tool_call_format, scan.marker_index) {
             (Some(format), Some(index)) => {
                 self.has_quoted_call |= self.rejected_call.as_mut().is_some_and(RejectedCall::end_content);
                 self.buffer.push_str(markers[index]);
                 self.section = Section::ToolCall { format, start_marker: markers[index] };
             }
-            (Some(_), None) if !is_last => {}
+            (Some(_), None) if !is_last || self.held_calls.is_some() => {}
             _ => self.trimmer.flush_whitespace(&mut delta.text),
         }
         scan.after
@@ -233,13 +276,13 @@ impl ReplyParser {
         let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
         if is_v3 && !format.can_start_call(&self.buffer[start_marker.len()..]) {
             self.rejected_call.iter_mut().for_each(RejectedCall::start_body);
-            self.trimmer.write_text(start_marker, &mut delta.text);
+            self.write_malformed_text(start_marker, format, delta);
             let body = self.close_call().split_off(start_marker.len()) + &self.scanner.take_held_text();
             return Some(body + end_marker + &scan.after.unwrap_or_default());
         }
         let syntax = CallSyntax::new(&self.options, self.version);
         if !is_closed && ending.is_none() {
-            let calls = if is_v3 && !self.has_quoted_call {
+            let calls = if is_v3 && !self.has_quoted_call && !self.has_malformed_call {
                 self.splitter.take_calls(format, &self.buffer, syntax)
             } else {
                 Vec::new()
@@ -271,13 +314,19 @@ impl ReplyParser {
         // Text that is not a valid call is delivered as the model wrote it.
         let mut offset = 0;
         for CallBlock { range, calls } in blocks {
-            self.trimmer.write_text(&block_text[offset..range.start], &mut delta.text);
-            self.emit_calls(calls, delta);
+            self.write_malformed_text(&block_text[offset..range.start], format, delta);
+            if self.held_calls.is_some() || self.has_malformed_call && !calls.is_empty() {
+                let (held_calls, held_text) = self.held_calls.get_or_insert_default();
+                held_calls.extend(calls);
+                held_text.push_str(&block_text[range.clone()]);
+            } else {
+                self.emit_calls(calls, delta);
+            }
             offset = range.end;
         }
         // The finish reason reports the limit, and half a call is of no use to a client. `recover_calls` has removed it.
         if is_v3 || !is_cut_short || start_marker.is_empty() {
-            self.trimmer.write_text(&block_text[offset..], &mut delta.text);
+            self.write_malformed_text(&block_text[offset..], format, delta);
         }
         Some(scan.after.unwrap_or_default())
     }
