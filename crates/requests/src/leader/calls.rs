@@ -213,19 +213,14 @@ impl Leader {
     pub(super) fn execute_calls(&mut self, id: RequestId, calls: Vec<RankCall>) {
         for call in calls {
             let is_retry = call.call.operation.get_idempotency().is_some() && call.call.request_id != id;
-            if self.barrier.is_reply_limit_reached()
-                && (is_retry || matches!(call.call.operation, Operation::Open | Operation::Get))
-            {
-                self.hold_call(call);
-                continue;
-            }
-            let entry = self.get_entry(id);
             let is_own_call = matches!(call.call.operation, Operation::Expire(_) | Operation::ContinueCancellation);
-            if !is_own_call && call.call.owner != entry.body.request.owner {
+            if !is_own_call && call.call.owner != self.get_entry(id).body.request.owner {
                 self.send_reply(&call, Err(self.get_unknown_id_error()));
                 continue;
             }
-            if entry.unconfirmed_write_count == 0
+            let is_read = is_retry || matches!(call.call.operation, Operation::Open | Operation::Get);
+            let Some(call) = (if is_read { self.admit_read(id, call) } else { Some(call) }) else { continue };
+            if self.get_entry(id).unconfirmed_write_count == 0
                 && let Err(error) = self.execute_call(id, &call)
             {
                 self.send_reply(&call, Err(error));
@@ -333,9 +328,8 @@ impl Leader {
                 self.prefill_tokens(id, token_ids);
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
             }
-            Operation::Get | Operation::RunInBackground | Operation::Cancel => {
-                self.send_snapshot(id, *rank, call.call_id)
-            }
+            Operation::Get => self.send_snapshot(id, *rank, call.call_id),
+            Operation::RunInBackground | Operation::Cancel => self.queue_snapshot(id, *rank, call.call_id),
             Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_)
                 if is_resumable && is_drained =>
             {

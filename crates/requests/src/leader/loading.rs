@@ -65,5 +65,6 @@ impl Leader {
         }
         self.loads.has_pending_read = false;
         self.start_loads();
+        self.send_barrier();
     }
 }

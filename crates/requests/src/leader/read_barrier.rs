@@ -3,12 +3,22 @@
 //! A later epoch needs one of these members, so none had begun when the call arrived. Without this, the leader of an
 //! ended epoch could answer 404 for a request that the others have confirmed since.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use super::{Leader, RankCall};
-use crate::message::{Message, ProtocolError};
+use crate::api::RequestId;
+use crate::message::{CallId, Message, ProtocolError};
 
 /// Once the replies since the last barrier have this size, further reads wait for the next one. Its message follows those
 /// replies on each connection, so a burst of reads delays no heartbeat and fills no send queue.
 const MAX_REPLY_BYTE_COUNT: usize = 4 << 20;
+
+/// A call that has passed a barrier, and waits for room for its reply.
+struct WaitingRead {
+    call: RankCall,
+    id: RequestId,
+    reply_byte_count: usize,
+}
 
 /// One message is outstanding at a time, so a burst of calls needs two round trips in all.
 #[derive(Default)]
@@ -18,16 +28,31 @@ pub(super) struct ReadBarrier {
     later_calls: Vec<RankCall>,
     awaited_count: usize,
     pub reply_byte_count: usize,
+    /// One queue for each owner, none of them empty. They take turns.
+    waiting_reads: VecDeque<VecDeque<WaitingRead>>,
+    /// The request of each read whose turn has come, by its call's key. It keeps that turn while the request loads.
+    admitted_reads: BTreeMap<(usize, CallId), RequestId>,
 }
 
 impl ReadBarrier {
-    pub fn is_reply_limit_reached(&self) -> bool {
-        self.reply_byte_count >= MAX_REPLY_BYTE_COUNT
+    /// Returns the next reads, whose replies reach `MAX_REPLY_BYTE_COUNT` only with the last.
+    fn admit_waiting_reads(&mut self) -> Vec<(RequestId, RankCall)> {
+        let (mut calls, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_REPLY_BYTE_COUNT
+            && let Some(mut queue) = self.waiting_reads.pop_front()
+        {
+            let WaitingRead { call, id, reply_byte_count } = queue.pop_front().expect("no queue is empty");
+            byte_count += reply_byte_count;
+            self.admitted_reads.insert(call.get_key(), id);
+            calls.push((id, call));
+            self.waiting_reads.extend((!queue.is_empty()).then_some(queue));
+        }
+        calls
     }
 
     #[cfg(test)]
     pub fn get_call_count(&self) -> usize {
-        self.covered_calls.len() + self.later_calls.len()
+        self.covered_calls.len() + self.later_calls.len() + self.waiting_reads.iter().map(VecDeque::len).sum::<usize>()
     }
 }
 
@@ -37,18 +62,47 @@ impl Leader {
         self.send_barrier();
     }
 
+    /// Returns `call` if its reply, a snapshot of the entry of `id`, may be sent now. Otherwise it starts again in its turn.
+    pub(super) fn admit_read(&mut self, id: RequestId, call: RankCall) -> Option<RankCall> {
+        let barrier = &mut self.barrier;
+        if barrier.admitted_reads.remove(&call.get_key()).is_some()
+            || barrier.reply_byte_count < MAX_REPLY_BYTE_COUNT && barrier.waiting_reads.is_empty()
+        {
+            return Some(call);
+        }
+        let request = &self.entries[&id].body.request;
+        let (owner, reply_byte_count) =
+            (call.call.owner, request.presentation.len() + request.output_options_json.len());
+        let read = WaitingRead { call, id, reply_byte_count };
+        match barrier.waiting_reads.iter_mut().find(|queue| queue[0].call.call.owner == owner) {
+            Some(queue) => queue.push_back(read),
+            None => barrier.waiting_reads.push_back([read].into()),
+        }
+        self.send_barrier();
+        None
+    }
+
     pub fn handle_barrier_reply(&mut self) -> Result<(), ProtocolError> {
         self.barrier.awaited_count = self.barrier.awaited_count.checked_sub(1).ok_or(ProtocolError)?;
         if self.barrier.awaited_count == 0 {
             self.barrier.reply_byte_count = 0;
-            std::mem::take(&mut self.barrier.covered_calls).into_iter().for_each(|call| self.start_call(call));
+            // A read that has ended with an error is still in the map.
+            self.barrier.admitted_reads.retain(|_, id| self.loading_calls.contains_key(id));
+            let covered_calls = std::mem::take(&mut self.barrier.covered_calls);
+            if self.barrier.admitted_reads.is_empty() {
+                self.barrier.admit_waiting_reads().into_iter().for_each(|(id, call)| self.route_call_to(id, call));
+            }
+            covered_calls.into_iter().for_each(|call| self.start_call(call));
             self.send_barrier();
         }
         Ok(())
     }
 
-    fn send_barrier(&mut self) {
-        if self.barrier.awaited_count == 0 && !self.barrier.later_calls.is_empty() {
+    /// Call it after each load too, for which the waiting reads may have waited.
+    pub(super) fn send_barrier(&mut self) {
+        let is_loading = self.barrier.admitted_reads.values().any(|id| self.loading_calls.contains_key(id));
+        let has_calls = !self.barrier.later_calls.is_empty() || !self.barrier.waiting_reads.is_empty() && !is_loading;
+        if self.barrier.awaited_count == 0 && has_calls {
             self.barrier.covered_calls = std::mem::take(&mut self.barrier.later_calls);
             self.barrier.awaited_count = self.node_names.len();
             self.broadcast_message(&Message::Barrier);

@@ -152,7 +152,7 @@ impl Leader {
             if self.entries[&id].get_status() == RequestStatus::Failed(RequestError::Deleted) {
                 self.outbox.push((rank, Message::Reply { call_id, reply: Err(RequestError::NotFound) }));
             } else {
-                self.send_snapshot(id, rank, call_id);
+                self.queue_snapshot(id, rank, call_id);
             }
         }
     }

@@ -3,10 +3,10 @@
 //! A reader's node extends the window as it consumes tokens. No call therefore copies more than one window, whatever the
 //! length of the output, and a reader that stops holds at most one window on its node.
 
-use super::Leader;
 use super::entry::Entry;
-use crate::api::{RequestError, RequestId, RequestStatus};
-use crate::message::{CallId, Event, Message, SessionIndex, TokenWindow, split_call_id};
+use super::{Leader, RankCall};
+use crate::api::{Admission, RequestError, RequestId, RequestStatus};
+use crate::message::{Call, CallId, Event, Message, Operation, SessionIndex, TokenWindow, split_call_id};
 use crate::record::Phase;
 
 pub(super) struct Subscriber {
@@ -25,6 +25,15 @@ impl Subscriber {
 }
 
 impl Leader {
+    /// Answers a call that has taken effect. Its reply takes turns with those of reads.
+    pub(super) fn queue_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+        let owner = self.entries[&id].body.request.owner;
+        let call = Call { call_id, request_id: id, owner, operation: Operation::Get, admission: Admission::Open };
+        if self.admit_read(id, RankCall { rank, call }).is_some() {
+            self.send_snapshot(id, rank, call_id);
+        }
+    }
+
     /// Replies with the confirmed state. The tokens up to now follow as events.
     pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
         let snapshot_token_count = Some(self.entries[&id].get_visible_count() as u32);

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use caldera_engine::FinishReason;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 
 use super::engine::{OWNER, compute_reference, create_request};
 use super::group::Group;
+use super::service::{RunningEpoch, create_directories, open_services, read_tokens};
 use super::{create_id, create_record};
-use crate::api::{RequestError, StreamEvent};
+use crate::api::{Admission, NewRequest, Owner, RequestBackend, RequestError, StreamEvent};
 use crate::message::Operation;
 use crate::options::{RequestOptions, WINDOW_TOKEN_COUNT};
 use crate::record::Phase;
@@ -78,4 +81,24 @@ fn listing_has_a_submission_that_preceded_it_and_is_not_yet_saved() {
         let page = group.machines[1].clients.take_page(call.call_id).unwrap();
         assert_eq!(page.listings.len(), expected_count as usize);
     }
+}
+
+#[tokio::test]
+async fn reads_of_a_large_request_take_turns_with_those_of_another_owner() {
+    let directories = create_directories(2);
+    let services = open_services(&directories);
+    let epoch = RunningEpoch::start(&services).await;
+    let mut targets = Vec::new();
+    for owner in [OWNER, Owner([9; 32])] {
+        let request = NewRequest { owner, presentation: vec![1; 4 << 20], ..create_request(1, 1) };
+        let mut stream = services[0].submit(request, Admission::Open).await.unwrap();
+        read_tokens(&mut stream, &mut Vec::new(), 1).await;
+        targets.push((owner, stream.info.id));
+    }
+    let read_request = async |(owner, id)| services[1].get_request(owner, id).await.map(|_| owner).unwrap();
+    let reads = FuturesUnordered::from_iter([targets[0]; 30].into_iter().chain([targets[1]]).map(read_request));
+    let owners: Vec<_> = reads.collect().await;
+    let position = owners.iter().position(|&owner| owner != OWNER).unwrap();
+    assert!(position < 10, "{position} reads of one owner preceded the other's");
+    epoch.end_epoch().await;
 }
