@@ -18,6 +18,8 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const TEXT_COPY_COUNT: usize = 2;
 /// Covers `MAX_VALUE_COUNT` values, and with the size of the body, a `prompt` of token IDs.
 const MAX_VALUE_BYTE_COUNT: usize = 24 << 20;
+/// With the containers that they name, this many keys take about 64 KiB. Token IDs are parsed without a value for each.
+const MAX_EXEMPT_STRING_COUNT: usize = 128;
 
 /// Holds its share of the node's budget until it is dropped.
 pub struct BufferedBody {
@@ -49,8 +51,8 @@ impl BufferedBody {
             self.charge.grow_to(byte_count).map_err(|error| error.into_body_error())?;
             self.bytes.extend_from_slice(&data);
         }
-        // Small bodies are exempt, so that large ones cannot lock them out. The connection limit bounds them.
-        if !self.is_small() {
+        // A small body with few strings is exempt, so that large ones cannot lock it out. The connection limit bounds it.
+        if !self.is_small() || memchr::memchr_iter(b'"', &self.bytes).count() > 2 * MAX_EXEMPT_STRING_COUNT {
             self.charge
                 .grow_to(self.bytes.len() + self.estimate_parsed_bytes())
                 .map_err(|error| error.into_body_error())?;

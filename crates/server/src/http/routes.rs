@@ -307,6 +307,8 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
     .route("/v1/requests/{id}", get(get_request).delete(delete_request))
     .route(STREAM_ROUTE, get(resume_request))
     .route("/v1/requests/{id}/cancel", post(cancel_request))
+    // The later routes report the node's state, and answer at once.
+    .route_layer(axum::middleware::from_fn_with_state(Arc::clone(&state), crate::memory::share_connections))
     .route(
         "/v1/models",
         get(async |state: SharedState| {

@@ -89,12 +89,13 @@ impl BufferBudget {
         charge.grow_to(byte_count).map(|()| charge)
     }
 
-    /// For memory that a call can do without. It leaves half of the owner's share to the other charges.
+    /// For memory that a call can do without. It leaves half of the owner's share, and of the node's budget, to other charges.
     pub fn charge_optional_bytes(self: &Arc<Self>, account: &MemoryAccount, byte_count: usize) -> Option<BufferCharge> {
         let mut charge = self.create_empty_charge(account);
         if byte_count > MAX_EXEMPT_BYTE_COUNT {
             let mut totals = self.lock_totals();
-            if !charge.fits_share(&totals, byte_count, 2) {
+            let fits_node = totals.node_byte_count + byte_count <= self.count_remaining_bytes(0) / 2;
+            if !fits_node || !charge.fits_share(&totals, byte_count, 2) {
                 return None;
             }
             charge.set_byte_count(&mut totals, byte_count);
@@ -249,5 +250,15 @@ mod tests {
         let charges = Vec::from_iter((0..9).flat_map(|_| budget.charge_optional_bytes(&account, MIB)));
         assert_eq!(charges.len(), 3);
         assert!(budget.charge_bytes(&account, 3 * MIB).is_ok());
+    }
+
+    #[test]
+    fn optional_charges_of_many_owners_leave_half_of_the_budget() {
+        let budget = BufferBudget::new(8 * MIB);
+        let accounts = Vec::from_iter((0..16).map(|index| create_account(&format!("key-{index}"), index)));
+        let charge_account = |account| budget.charge_optional_bytes(account, MIB / 8);
+        let charges = Vec::from_iter(accounts.iter().cycle().take(64).flat_map(charge_account));
+        assert_eq!(charges.len(), 32);
+        assert!(budget.charge_bytes(&create_account("alice", 0), 2 * MIB).is_ok());
     }
 }

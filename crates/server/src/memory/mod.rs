@@ -4,6 +4,7 @@
 //! its own pace is charged to `WorkBudget`, which waits. The factors are measured in journal/bug-calls-exceed-memory-limit.md.
 
 mod buffers;
+mod connections;
 mod work;
 
 use std::sync::Arc;
@@ -12,9 +13,10 @@ use axum::http::HeaderMap;
 use caldera_requests::{CallMemoryLimits, Owner, RequestId, RequestSnapshot, RequestStream};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
 
 pub use self::buffers::{BufferBudget, BufferCharge, MAX_EXEMPT_BYTE_COUNT};
+use self::connections::ConnectionShares;
+pub use self::connections::share_connections;
 pub use self::work::{WorkBudget, WorkPermit};
 use crate::access::Caller;
 use crate::error::ApiError;
@@ -23,6 +25,8 @@ use crate::http::routes::ServerState;
 /// The peak of the tokenizer, for text that has one token per byte.
 pub const TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE: usize = 48;
 const PARSED_VALUE_BYTE_COUNT: usize = 100;
+/// The least allocations of an object or an array.
+const PARSED_CONTAINER_BYTE_COUNT: usize = 400;
 /// A snapshot, its parsed form, the result's JSON values, and their encoding.
 const SNAPSHOT_COPY_COUNT: usize = 5;
 /// Of a decoded and rendered token, and of each of its alternatives.
@@ -31,6 +35,8 @@ pub const RENDERED_TOKEN_BYTE_COUNT: usize = 256;
 const STREAM_COPY_COUNT: usize = 4;
 /// Bounds the snapshots that are loaded before their size is known.
 const SNAPSHOT_SLOT_COUNT: usize = 16;
+/// Any size that `WorkBudget` does not exempt.
+const SNAPSHOT_SLOT_BYTE_COUNT: usize = 4 << 20;
 /// Prose has 4 to 5 bytes per token, so a node with any limit tokenizes a whole context.
 const MIN_TEXT_BYTE_COUNT_PER_TOKEN: usize = 8;
 
@@ -55,19 +61,28 @@ pub struct CallMemory {
     pub limits: CallMemoryLimits,
     pub buffers: Arc<BufferBudget>,
     pub work: WorkBudget,
-    snapshot_slots: Semaphore,
+    connections: ConnectionShares,
+    /// One owner gets half of them.
+    snapshot_slots: WorkBudget,
 }
 
 impl CallMemory {
     pub fn new(limits: CallMemoryLimits) -> Self {
         let (buffers, work) = (BufferBudget::new(limits.buffer_byte_count), WorkBudget::new(limits.work_byte_count));
-        Self { limits, buffers, work, snapshot_slots: Semaphore::new(SNAPSHOT_SLOT_COUNT) }
+        Self {
+            limits,
+            buffers,
+            work,
+            connections: ConnectionShares::new(limits.connection_count),
+            snapshot_slots: WorkBudget::new(SNAPSHOT_SLOT_COUNT * SNAPSHOT_SLOT_BYTE_COUNT),
+        }
     }
 
     /// The buffers of open calls count against `limits`. Their work permits do not, since the server soon releases those.
     pub fn create_successor(&self, limits: CallMemoryLimits) -> Self {
         self.buffers.set_limit(limits.buffer_byte_count);
-        Self { buffers: Arc::clone(&self.buffers), ..Self::new(limits) }
+        self.connections.set_limit(limits.connection_count);
+        Self { buffers: Arc::clone(&self.buffers), connections: self.connections.clone(), ..Self::new(limits) }
     }
 
     /// Returns the size of the largest text that the node tokenizes. Such a call has the whole work budget, and as much again.
@@ -96,7 +111,7 @@ impl ServerState {
         estimate_bytes: impl FnOnce(&RequestSnapshot) -> usize,
     ) -> Result<(RequestSnapshot, WorkPermit), ApiError> {
         let memory = self.get_memory();
-        let slot = memory.snapshot_slots.acquire().await;
+        let slot = memory.snapshot_slots.acquire_bytes(owner, SNAPSHOT_SLOT_BYTE_COUNT).await;
         let snapshot = self.get_services()?.backend.get_request(owner, id).await?;
         drop(slot);
         self.admit_snapshot(owner, snapshot, estimate_bytes).await
@@ -118,6 +133,7 @@ impl ServerState {
 /// Returns an upper bound on what the values of `json` take when it is parsed, apart from their text.
 pub fn estimate_value_bytes(json: &[u8]) -> usize {
     PARSED_VALUE_BYTE_COUNT * memchr::memchr_iter(b',', json).count()
+        + PARSED_CONTAINER_BYTE_COUNT * memchr::memchr2_iter(b'{', b'[', json).count()
 }
 
 /// Returns the memory that rendering `snapshot` takes.

@@ -1,5 +1,7 @@
 //! Several choices in one call, echoed prompts, and the tokenizer's endpoints.
 
+use std::time::Duration;
+
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -104,4 +106,32 @@ async fn each_choice_with_logprobs_has_its_role_once() {
     let has_role = |choice: &&Value| choice["index"] == 2 && choice["delta"]["role"] == "assistant";
     let role_count = events.iter().map(|event| &event["choices"][0]).filter(has_role).count();
     assert_eq!(role_count, 1, "OpenAI's stream helper joins the roles");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_last_one_ended() {
+    /// With their log-probabilities, these exceed what a call may collect under the least limit.
+    const TOKEN_COUNT: usize = 25_000;
+    let setup = Setup { retention: Duration::from_secs(8), request_memory: Some(0), ..Setup::new(&["a"]) };
+    let mut server = TestServer::start(setup).await;
+    let token_id = server.lock_script().token_ids[0];
+    server.lock_script().token_ids = vec![token_id; TOKEN_COUNT + 1];
+    server.lock_script().stall_index = Some(TOKEN_COUNT);
+    // The context ends the first choice.
+    let prompts = [vec![token_id; CONTEXT_LENGTH - TOKEN_COUNT], vec![token_id]];
+    let members = json!({"prompt": prompts, "max_tokens": null, "logprobs": 20});
+    let call = tokio::spawn(fetch_json(server.post(COMPLETIONS, members).timeout(5 * TIMEOUT), 200));
+    wait_until(|| server.lock_script().started.len() == 2).await;
+    let wait_for_expiry = async {
+        while count_requests(&server).await > 1 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_expiry).await.unwrap();
+    server.lock_script().stall_index = None;
+    server.end_epoch().await;
+    server.start_epoch().await;
+    let completion = call.await.unwrap();
+    let lengths = [0, 1].map(|index| completion["choices"][index]["text"].as_str().map(str::len));
+    assert_eq!(lengths, [Some(TOKEN_COUNT), Some(TOKEN_COUNT + 1)], "{}", completion["error"]);
 }

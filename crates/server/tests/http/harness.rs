@@ -30,6 +30,8 @@ pub struct Setup {
     pub pieces: Vec<&'static [u8]>,
     pub template: Option<String>,
     pub grace_period: Duration,
+    pub retention: Duration,
+    pub request_memory: Option<usize>,
     pub queue_limit: usize,
     pub configure: fn(&mut ServerOptions),
 }
@@ -41,6 +43,8 @@ impl Setup {
             pieces,
             template: Some(CHATML_TEMPLATE.into()),
             grace_period: TIMEOUT,
+            retention: RequestOptions::default().retention,
+            request_memory: None,
             queue_limit: QUEUE_LIMIT,
             configure: |_| {},
         }
@@ -68,6 +72,7 @@ pub struct Group {
     /// Calls reach the request service even between epochs, and wait there.
     has_planned_change: AtomicBool,
     ends_epoch_at_next_call: AtomicBool,
+    request_memory: Option<usize>,
 }
 
 impl GroupView for Group {
@@ -83,6 +88,10 @@ impl GroupView for Group {
 
     fn is_serving(&self) -> bool {
         self.has_planned_change.load(Ordering::Relaxed) || self.service.is_serving()
+    }
+
+    fn get_request_memory(&self) -> Option<usize> {
+        self.request_memory
     }
 
     fn is_draining(&self) -> bool {
@@ -109,7 +118,11 @@ impl TestServer {
     pub async fn start(setup: Setup) -> Self {
         let directory = TempDir::new().unwrap();
         let text = Arc::new(TextModel::from_plain_vocabulary(&setup.pieces, setup.template.as_deref()));
-        let request_options = RequestOptions { grace_period: setup.grace_period, ..RequestOptions::default() };
+        let request_options = RequestOptions {
+            grace_period: setup.grace_period,
+            retention: setup.retention,
+            ..RequestOptions::default()
+        };
         let service = RequestService::open(directory.path(), Arc::clone(&text), [0; 32], request_options).unwrap();
         let mut options = ServerOptions::new(([127, 0, 0, 1], 0).into(), directory.path().into());
         options.keep_alive_interval = Duration::from_millis(20);
@@ -122,6 +135,7 @@ impl TestServer {
             is_disk_full: false.into(),
             has_planned_change: false.into(),
             ends_epoch_at_next_call: false.into(),
+            request_memory: setup.request_memory,
         });
         let services = Services {
             grammars: service.get_grammars(),

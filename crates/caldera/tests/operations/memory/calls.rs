@@ -1,6 +1,6 @@
 //! Large or concurrent calls within the limits of the API, on nodes with a tight `memory_limit`.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -69,6 +69,27 @@ fn unread_streams_are_refused_before_the_memory_limit() {
     assert_eq!([&responses[0], &responses[39]].map(Response::status), [200, 503]);
     drop(responses);
     wait_until(TIMEOUT, "the closed streams release their memory", || site.send_get(0, &path).unwrap().status() == 200);
+}
+
+#[test]
+fn concurrent_cancellations_of_one_large_response_stay_within_the_memory_limit() {
+    let site = start_site(1, "");
+    let path = save_large_response(&site, 4 << 20) + "/cancel";
+    let statuses = send_concurrently((0..100).map(|_| site.http.post(site.get_url(0, &path))));
+    assert_peak_within_limit(&site);
+    assert!(statuses.contains(&200) && statuses.iter().all(|status| [200, 503].contains(status)), "{statuses:?}");
+}
+
+#[test]
+fn small_bodies_with_many_values_are_refused_before_the_memory_limit() {
+    let site = start_site(1, "");
+    let properties = Value::from_iter((0..1000).map(|index| (format!("e{index}"), json!({"type": ["null"]}))));
+    let body = json!({"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1, "response_format":
+        {"type": "json_schema", "json_schema": {"name": "chart", "schema": {"type": "object", "properties": properties}}}});
+    assert!(body.to_string().len() < 32 << 10);
+    let statuses = send_concurrently((0..400).map(|_| build_post(&site, "/v1/chat/completions", &body)));
+    assert_peak_within_limit(&site);
+    assert!(statuses.contains(&200) && statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
 }
 
 #[test]
@@ -247,10 +268,14 @@ fn assert_peak_within_small_limit(site: &Site) {
     assert!(peak <= SMALL_MEMORY_LIMIT, "the node used {peak} of {SMALL_MEMORY_LIMIT}");
 }
 
-#[test]
-fn stalled_connections_stay_within_the_memory_limit() {
+fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
+#[test]
+fn stalled_connections_stay_within_the_memory_limit() {
+    raise_descriptor_limit();
     let site = start_small_site();
     let address = site.load_config(0).nodes[0].api;
     let headers = format!("POST /v1/completions HTTP/1.1\r\nHost: {address}\r\nContent-Length: 32000\r\n\r\n");
@@ -264,6 +289,26 @@ fn stalled_connections_stay_within_the_memory_limit() {
     assert_peak_within_small_limit(&site);
     drop(sockets);
     assert_eq!(site.send_completion(0, &json!({"prompt": [5, 6], "max_tokens": 1})).status(), 200);
+}
+
+#[test]
+fn open_calls_of_one_owner_leave_connections_to_health_checks() {
+    raise_descriptor_limit();
+    let site = start_small_site();
+    let address = site.load_config(0).nodes[0].api;
+    let start_call = |_| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        let headers = "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n";
+        write!(socket, "{headers}Expect: 100-continue\r\nContent-Length: 2\r\n\r\n").unwrap();
+        let mut status_line = [0; 12];
+        socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        socket.read_exact(&mut status_line).expect("the node accepts a connection");
+        (&status_line == b"HTTP/1.1 100").then_some(socket)
+    };
+    // The node has 512 connections.
+    let sockets = Vec::from_iter((0..520).filter_map(start_call));
+    assert!(sockets.len() >= 256, "{} calls were accepted", sockets.len());
+    assert!(site.is_healthy(0));
 }
 
 /// Returns a call whose result has 21 log-probabilities for each of the `token_count` tokens of each choice.
@@ -296,7 +341,9 @@ fn concurrent_results_with_log_probabilities_stay_within_the_memory_limit() {
 #[should_panic(expected = "the node used")]
 fn known_issue_one_oversized_result_stays_within_the_memory_limit() {
     let site = start_small_site();
-    build_scoring(&site, 64, 1500).send().unwrap();
+    // The headers can precede the result.
+    let result: Value = build_scoring(&site, 64, 1500).send().unwrap().json().unwrap();
+    assert!(result["choices"].is_array(), "{result}");
     assert_peak_within_small_limit(&site);
 }
 

@@ -1,0 +1,16 @@
+# A call lost all its choices if an early one expired
+
+**Found by** a model that tested [the memory of results](bug-results-and-connections-exceed-memory-limit.md), which had caused it. **Symptom:** under a tight
+`memory_limit`, a call with 64 choices and no `stream` generated all tokens and then got 410.
+
+**Cause.** The call had dropped the tokens that exceeded its optional charge, and read them again only after its last choice. By then the first had expired.
+
+**Fix.** When such a choice ends while others run, the call reads it at once, under a required charge, which one call at a time may exceed. Without room, it retries
+until the last choice ends. Keeping the saved request instead would have kept text beyond its retention.
+
+The same model found that the optional charges of 16 owners could take nearly the whole budget, so that a 17th got 429 or 503. Each left half of its
+owner's share, but that is a fraction of what the others leave. They now also leave half of the node's budget.
+
+**Cost.** One more read for each such choice. The call still fails if the node has no room for it during a whole retention.
+
+**Tests.** `result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_last_one_ended` and `optional_charges_of_many_owners_leave_half_of_the_budget`.
