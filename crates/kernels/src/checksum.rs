@@ -18,7 +18,7 @@ pub(crate) type StoredChecksum = [u8; CHECKSUM_BYTE_COUNT];
 
 /// With equal factors, a faulty data pin that sets a bit in one word of a line and clears it in another would cancel.
 /// The sum of any two is an odd multiple of 2, so it shifts only one bit out of two equal changes.
-const LANE_FACTORS: [u32; LANE_COUNT] = {
+pub(crate) const LANE_FACTORS: [u32; LANE_COUNT] = {
     let (mut factors, mut lane) = ([0; LANE_COUNT], 0);
     while lane < LANE_COUNT {
         factors[lane] = (0x9e37_79b9_u32.wrapping_pow(lane as u32 + 1) & !63) | (4 * lane as u32 + 1);

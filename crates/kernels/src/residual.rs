@@ -8,7 +8,7 @@ use crate::activations::{ActivationWriter, Activations, BLOCK_WIDTH, find_magnit
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matmul::MIN_ROW_SPLIT_ROW_COUNT;
 use crate::simd::{LANE_COUNT, Simd};
-use crate::sum_checksum::{ChecksumTerms, compute_sum_checksum};
+use crate::sum_checksum::{ChecksumTerms, LaneTotals};
 
 /// A smaller root mean square, such as that of a zero row, gets the quantum of 2 to this power.
 const MIN_RMS_EXPONENT: i32 = -16;
@@ -26,7 +26,7 @@ const BATCH_BLOCK_COUNT: usize = 16;
 /// Rows have `norm_weight.len()` values. Slices may be longer than `row_count` rows.
 pub struct ResidualUpdate<'a> {
     pub row_count: usize,
-    /// The row of the output that receives the first row.
+    /// The index of the first row in the output and in the checksum of the sums.
     pub first_output_row: usize,
     pub residual: &'a mut [f32],
     /// Multiples of the old quanta, which are added to the residual and then zeroed.
@@ -58,7 +58,7 @@ struct SharedUpdate<'a> {
 
 impl Kernels {
     /// Applies `update`, and stores `rms_norm(residual) * norm_weight` in `row_count` rows of `output`. Returns the
-    /// wrapping total of the sums that it added.
+    /// checksum of the sums that it added.
     ///
     /// Panics if a slice is too short, or if the width of `output` is not `norm_weight.len()`.
     pub fn advance_residual(self, pool: &ThreadPool, update: ResidualUpdate<'_>, output: &mut Activations) -> i64 {
@@ -119,7 +119,7 @@ impl Kernels {
                         let row_total = dispatch!(self, |simd| unsafe { update.add_sums(simd, row, start..end) });
                         total = total.wrapping_add(row_total);
                     }
-                    checksum.add_sums(thread_index, &[total]);
+                    checksum.add_term(thread_index, total);
                     barrier.wait();
                 }
                 let (row, blocks) =
@@ -139,7 +139,7 @@ impl Kernels {
                     update.normalize_row(simd, row, 0..block_count);
                 }
             });
-            checksum.add_sums(thread_index, &[total]);
+            checksum.add_term(thread_index, total);
         };
         if row_count == 1 || row_count < MIN_ROW_SPLIT_ROW_COUNT && row_count * width < MIN_PARALLEL_VALUE_COUNT {
             advance_rows(0, 0..row_count);
@@ -168,22 +168,22 @@ impl SharedUpdate<'_> {
                 self.quanta.get(row..row + 1)[0],
             )
         };
-        let mut lane_totals = [0_i64; LANE_COUNT];
+        let mut lane_totals = LaneTotals::default();
+        let mut index = (self.first_output_row + row) * self.norm_weight.len() + columns.start;
         if let Some(sums) = sums {
             let quantum = simd.splat_f32(quantum);
             for (values, sums) in values.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(sums.as_chunks_mut().0) {
                 let sums = &std::mem::take(sums);
                 let addends = simd.mul_f32(simd.convert_i64_to_f32(sums), quantum);
                 simd.store_f32(simd.add_f32(simd.load_f32(values), addends), values);
-                for (total, &sum) in lane_totals.iter_mut().zip(sums) {
-                    *total = total.wrapping_add(sum);
-                }
+                lane_totals.add_sums(index, sums);
+                index += LANE_COUNT;
             }
         }
         for (value, bias) in values.iter_mut().zip(self.bias.map_or(&[][..], |bias| &bias[columns])) {
             *value += bias;
         }
-        compute_sum_checksum(&lane_totals)
+        lane_totals.get_checksum()
     }
 
     /// Writes `part`, a non-empty range of blocks, of the output of `row`. The first part also sets the row's quantum

@@ -7,7 +7,7 @@ use caldera_system::SharedSlice;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::PANEL_WIDTH;
 use crate::simd::{LANE_COUNT, Simd};
-use crate::sum_checksum::compute_sum_checksum;
+use crate::sum_checksum::LaneTotals;
 
 /// Gives the same bits as `ResidualUpdate::sums`.
 pub struct ResidualAdder<'a> {
@@ -30,14 +30,14 @@ impl<'a> ResidualAdder<'a> {
         }
     }
 
-    /// Adds `sums`, which has all `rows` of one of `panels` after another, and returns their wrapping total.
+    /// Adds `sums`, which has all `rows` of one of `panels` after another, and returns their checksum.
     ///
     /// # Safety
     /// Concurrent calls must be for disjoint tiles, and `panels` must lie within a row.
     pub unsafe fn add_tile(&self, rows: Range<usize>, panels: Range<usize>, sums: &[i64]) -> i64 {
         assert_eq!(sums.len(), rows.len() * panels.len() * PANEL_WIDTH, "the sums do not match the tile");
         dispatch!(self.kernels, |simd| {
-            let mut blocks = sums.as_chunks::<PANEL_WIDTH>().0.iter();
+            let (mut blocks, mut lane_totals) = (sums.as_chunks::<PANEL_WIDTH>().0.iter(), LaneTotals::default());
             for panel in panels {
                 for (row, block) in rows.clone().zip(&mut blocks) {
                     let (start, quantum) =
@@ -48,9 +48,10 @@ impl<'a> ResidualAdder<'a> {
                         let addends = simd.mul_f32(simd.convert_i64_to_f32(sums), quantum);
                         simd.store_f32(simd.add_f32(simd.load_f32(values), addends), values);
                     }
+                    lane_totals.add_sums(start, block);
                 }
             }
-            compute_sum_checksum(sums)
+            lane_totals.get_checksum()
         })
     }
 }

@@ -16,7 +16,7 @@ use super::striped::{StripedProduct, fits_narrow_sums};
 use crate::activations::{ActivationForms, Activations, BLOCK_WIDTH};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::{Matrix, PANEL_WIDTH};
-use crate::simd::{LANE_COUNT, Simd};
+use crate::simd::Simd;
 use crate::sum_checksum::ChecksumTerms;
 
 /// The weights over which the tiles of rows pass in turn while the next ones are prefetched, in lines.
@@ -61,6 +61,8 @@ pub(super) struct ReducedPlan<'a> {
     first_panel: usize,
     pub(super) panel_count: usize,
     row_length: usize,
+    /// The index of output row 0 in the checksum.
+    first_row: usize,
     pub(super) workload: JobSizes,
 }
 
@@ -124,6 +126,7 @@ impl<'a> ReducedPlan<'a> {
             sums: SharedSlice::new(&mut sums[self.first_panel * PANEL_WIDTH..]),
             failures: SharedSlice::new(failures),
             row_length,
+            first_checksum_index: self.first_row * row_length + self.first_panel * PANEL_WIDTH,
             wait_policy: pool.get_wait_policy(),
         }
     }
@@ -140,7 +143,7 @@ impl<'a> ReducedPlan<'a> {
 
 impl Kernels {
     /// Runs the jobs `get_job(0..job_count)`. The result equals 64-bit accumulation of the rounded contributions.
-    /// Returns their wrapping total as a checksum, which does not depend on what is read from `sums`.
+    /// Returns their checksum, which does not depend on what is read from `sums`.
     ///
     /// A contribution that is not finite, or whose magnitude is at least 2^47, adds nothing and makes
     /// `failures[output_row]` positive. Panics if a job is out of bounds or `input` lacks the form that a matrix reads.
@@ -153,21 +156,22 @@ impl Kernels {
         sums: &mut [i64],
         failures: &mut [i64],
     ) -> i64 {
-        self.project_reduced_panels(pool, input, (job_count, get_job), 0..usize::MAX, sums, failures)
+        self.project_reduced_panels(pool, input, (job_count, get_job), (0, 0..usize::MAX), sums, failures)
     }
 
     /// Like `project_reduced`, but only for the output columns of `panels`, each of which has `PANEL_WIDTH`.
+    /// `sums` starts at `first_row` of the rows that the checksum covers.
     pub fn project_reduced_panels<'a>(
         self,
         pool: &ThreadPool,
         input: &Activations,
         (job_count, get_job): (usize, impl Fn(usize) -> ReducedProjection<'a>),
-        panels: Range<usize>,
+        (first_row, panels): (usize, Range<usize>),
         sums: &mut [i64],
         failures: &mut [i64],
     ) -> i64 {
         let plan = ReducedPlan::new(&mut (0..job_count).map(|index| (input, get_job(index))), panels);
-        run_reduced_projections(self, pool, plan, sums, failures)
+        run_reduced_projections(self, pool, ReducedPlan { first_row, ..plan }, sums, failures)
     }
 
     /// Prepares `jobs`, each with its input, such that the sinks of the product get what `project_reduced` would leave in
@@ -228,15 +232,15 @@ fn run_reduced_projections(
     let group_count = plan.panel_count / get_group_length(&jobs[0]);
     ChecksumTerms::collect_checksum(pool, |checksum| {
         plan.workload.run_pieces(pool, plan.panel_count, group_count, move |piece| {
-            let lane_totals = dispatch!(kernels, |simd| reduce_piece(simd, jobs, &output, &piece));
-            checksum.add_sums(piece.thread_index, &lane_totals);
+            let term = dispatch!(kernels, |simd| reduce_piece(simd, jobs, &output, &piece));
+            checksum.add_term(piece.thread_index, term);
         });
     })
 }
 
-/// Adds the contributions of `jobs` to the sums of `piece`, which the calling thread owns, and returns their lane totals.
+/// Adds the contributions of `jobs` to the sums of `piece`, which the calling thread owns, and returns their checksum.
 #[inline(always)]
-fn reduce_piece<S: Simd>(simd: S, jobs: &[ReducedJob], output: &Output, piece: &Piece) -> [i64; LANE_COUNT] {
+fn reduce_piece<S: Simd>(simd: S, jobs: &[ReducedJob], output: &Output, piece: &Piece) -> i64 {
     let (panels, lane_totals) = (piece.items.clone(), &Cell::default());
     for (job_index, job) in jobs.iter().enumerate() {
         let rows = piece.select_rows(job.output_rows);
@@ -269,7 +273,7 @@ fn reduce_piece<S: Simd>(simd: S, jobs: &[ReducedJob], output: &Output, piece: &
             }
         }
     }
-    lane_totals.get()
+    lane_totals.get().get_checksum()
 }
 
 /// Returns the panel count of a group.

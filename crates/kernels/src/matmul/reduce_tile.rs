@@ -17,6 +17,7 @@ use super::verify::PanelVerifier;
 use crate::activations::Activations;
 use crate::matrix::{Line, PANEL_WIDTH, Panels};
 use crate::simd::{LANE_COUNT, Simd};
+use crate::sum_checksum::LaneTotals;
 use crate::vector_math::ROUNDING_BIAS;
 
 /// A contribution of this magnitude or more is a failure, so the sum of 2^16 contributions cannot overflow.
@@ -89,10 +90,18 @@ pub(super) struct Output<'a> {
     pub(super) sums: SharedSlice<'a, i64>,
     pub(super) failures: SharedSlice<'a, i64>,
     pub(super) row_length: usize,
+    /// The index of `sums[0]` in the checksum.
+    pub(super) first_checksum_index: usize,
     pub(super) wait_policy: WaitPolicy,
 }
 
 impl Output<'_> {
+    /// Returns the index in the checksum of the first sum of `row` in a panel.
+    #[inline(always)]
+    pub(super) fn get_checksum_index(&self, row: usize, panel_index: usize) -> usize {
+        self.first_checksum_index + row * self.row_length + panel_index * PANEL_WIDTH
+    }
+
     /// # Safety
     /// The calling thread must own this row of this panel, and hold no other reference to its sums.
     #[inline(always)]
@@ -137,7 +146,7 @@ pub(super) struct ReducedProduct<'a> {
     pub(super) output: &'a Output<'a>,
     pub(super) narrow_target: Option<NarrowTarget<'a>>,
     /// Also receives everything that is added to the 32-bit or the 64-bit sums.
-    pub(super) lane_totals: &'a Cell<[i64; LANE_COUNT]>,
+    pub(super) lane_totals: &'a Cell<LaneTotals>,
 }
 
 impl ReducedProduct<'_> {
@@ -331,6 +340,10 @@ impl TileKernel for ReducedTile<'_, '_> {
         }
         let max_block_count = slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT);
         let is_tile_total_narrow = block_count <= slice_block_count.saturating_mul(MAX_NARROW_SLICE_COUNT / (2 * R));
+        let (mut checksum_indexes, first_panel) = ([0; R], self.product.first_panel + self.panel_offsets.start);
+        for (index, &row) in checksum_indexes.iter_mut().zip(output_rows) {
+            *index = self.product.output.get_checksum_index(row as usize, first_panel);
+        }
         for (panel_index, panel) in (0..self.panel_offsets.len()).zip(split_panels(panels)) {
             let first_sum_line = panel_index * sum_line_count;
             for sums in &row_sums {
@@ -365,16 +378,12 @@ impl TileKernel for ReducedTile<'_, '_> {
                     self.run_wide(simd, self.panel_offsets.start + panel_index, blocks);
                     continue;
                 };
-                let (mut lane_totals, vectors) = (self.product.lane_totals.get(), totals.as_flattened());
+                let mut lane_totals = self.product.lane_totals.get();
                 if is_tile_total_narrow {
-                    let mut tile_total = vectors[0];
-                    for &vector in &vectors[1..] {
-                        tile_total = simd.add_i32(tile_total, vector);
-                    }
-                    simd.add_to_i64(tile_total, &mut lane_totals);
+                    lane_totals.add_small_panels(simd, (&checksum_indexes, panel_index * PANEL_WIDTH), &totals);
                 } else {
-                    for &vector in vectors {
-                        simd.add_to_i64(vector, &mut lane_totals);
+                    for row in 0..R {
+                        lane_totals.add_panel(simd, checksum_indexes[row] + panel_index * PANEL_WIDTH, totals[row]);
                     }
                 }
                 self.product.lane_totals.set(lane_totals);
@@ -436,16 +445,19 @@ impl ReducedTile<'_, '_> {
             for ((dots, &output_row), &multiplier) in outputs.iter().zip(output_rows).zip(multipliers) {
                 // SAFETY: this thread owns the tile or holds its lock, and the reference ends with this iteration.
                 let sums = unsafe { output.get_sums(output_row, first_panel + panel_offset) };
-                let (mut is_row_valid, mut lane_totals) = (true, self.product.lane_totals.get());
-                for (sum, dot) in sums.iter_mut().zip(dots.0) {
+                let (mut is_row_valid, mut addends) = (true, [0; PANEL_WIDTH]);
+                for ((sum, addend), dot) in sums.iter_mut().zip(&mut addends).zip(dots.0) {
                     let contribution = f64::from(dot) * f64::from(multiplier);
                     let is_valid = contribution.abs() < CONTRIBUTION_LIMIT;
                     let rounded =
                         (contribution + WIDE_ROUNDING_BIAS).to_bits().wrapping_sub(WIDE_ROUNDING_BIAS.to_bits());
-                    let addend = if is_valid { rounded as i64 } else { 0 };
-                    (*sum, lane_totals[0]) = (sum.wrapping_add(addend), lane_totals[0].wrapping_add(addend));
+                    *addend = if is_valid { rounded as i64 } else { 0 };
+                    *sum = sum.wrapping_add(*addend);
                     is_row_valid &= is_valid;
                 }
+                let mut lane_totals = self.product.lane_totals.get();
+                lane_totals
+                    .add_sums(output.get_checksum_index(output_row as usize, first_panel + panel_offset), &addends);
                 self.product.lane_totals.set(lane_totals);
                 if !is_row_valid {
                     output.mark_failed(output_row);

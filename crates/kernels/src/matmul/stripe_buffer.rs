@@ -1,10 +1,11 @@
 //! A thread's 32-bit sums of one stripe of a `StripedProduct`.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use super::reduce_tile::NarrowSums;
-use crate::simd::{LANE_COUNT, Simd};
-use crate::sum_checksum::compute_sum_checksum;
+use super::reduce_tile::{NarrowSums, Output};
+use crate::simd::Simd;
+use crate::sum_checksum::LaneTotals;
 
 /// In a spare buffer, all sums are zero and no row is used.
 #[derive(Default)]
@@ -57,15 +58,13 @@ impl StripeBuffer {
     }
 
     #[inline(always)]
-    pub(super) fn compute_checksum<S: Simd>(&self, simd: S, panel_count: usize) -> i64 {
-        let (mut low_totals, mut high_totals) = ([0; LANE_COUNT], [0; LANE_COUNT]);
-        for (_, row_sums) in self.list_rows(panel_count) {
-            for sums in row_sums {
-                let [low, high] = sums.load_vectors(simd);
-                simd.add_to_i64(low, &mut low_totals);
-                simd.add_to_i64(high, &mut high_totals);
+    pub(super) fn compute_checksum<S: Simd>(&self, simd: S, output: &Output, panels: &Range<usize>) -> i64 {
+        let mut lane_totals = LaneTotals::default();
+        for (row, row_sums) in self.list_rows(panels.len()) {
+            for (panel_index, sums) in panels.clone().zip(row_sums) {
+                lane_totals.add_panel(simd, output.get_checksum_index(row, panel_index), sums.load_vectors(simd));
             }
         }
-        compute_sum_checksum(&low_totals).wrapping_add(compute_sum_checksum(&high_totals))
+        lane_totals.get_checksum()
     }
 }

@@ -20,7 +20,7 @@ use super::stripe_buffer::StripeBuffer;
 use crate::kernel_set::{Kernels, dispatch};
 use crate::matrix::PANEL_WIDTH;
 use crate::simd::{LANE_COUNT, Simd};
-use crate::sum_checksum::compute_sum_checksum;
+use crate::sum_checksum::LaneTotals;
 
 /// The weights of a unit, in lines. Shorter reads lose memory bandwidth, and longer ones balance worse.
 const UNIT_LINE_COUNT: usize = 1024;
@@ -47,7 +47,7 @@ pub enum StripeSums<'a> {
 /// Takes the stripes that one thread completes.
 pub trait StripeSink {
     /// The sums of a row and a panel are at `row * row_stride + panel offset`. The values of `checksum` for all stripes
-    /// add up to the wrapping total of all contributions.
+    /// add up to the checksum of all contributions.
     fn write_stripe(&mut self, stripe_index: usize, sums: StripeSums, row_stride: usize, checksum: i64);
 
     /// Called every few microseconds.
@@ -247,7 +247,7 @@ impl<'a> StripedProduct<'a> {
         let (mut next_unit, mut cost) = (self.claim_unit(thread_index % self.stripes.len()), 0);
         let mut next_job = next_unit.and_then(|unit| self.find_job(unit));
         dispatch!(self.kernels, |simd| while let Some(Unit { stripe_index, .. }) = next_unit {
-            let (panels, lane_totals) = (self.get_panels(stripe_index), &Cell::default());
+            let (panels, lane_totals) = (self.get_panels(stripe_index), &Cell::<LaneTotals>::default());
             let (mut buffer, mut unit_count) = (StripeBuffer::take_spare(workload.row_count, row_stride), 0);
             while next_unit.is_some_and(|unit| unit.stripe_index == stripe_index) {
                 (next_unit, unit_count) = (self.claim_unit(stripe_index), unit_count + 1);
@@ -272,7 +272,7 @@ impl<'a> StripedProduct<'a> {
                 product.compute_tiles(simd, next_job.as_ref().map(|(job, _)| job), self.is_streaming);
                 cost += unit_cost;
             }
-            let checksum = compute_sum_checksum(&lane_totals.get());
+            let checksum = lane_totals.get().get_checksum();
             self.leave_stripe(simd, stripe_index, (buffer, unit_count, checksum), &mut sink);
         });
     }
@@ -301,7 +301,7 @@ impl<'a> StripedProduct<'a> {
             buffer.is_row_used.fill(true);
         }
         if is_checking {
-            state.checksum = state.checksum.wrapping_sub(buffer.compute_checksum(simd, panels.len()));
+            state.checksum = state.checksum.wrapping_sub(buffer.compute_checksum(simd, &self.output, &panels));
         }
         match sink {
             Some(sink) if !self.has_sums && !*self.output.lock_sums(&stripe.has_wide_sums) => {
@@ -314,7 +314,11 @@ impl<'a> StripedProduct<'a> {
                 // SAFETY: all other threads have left the stripe.
                 unsafe { self.take_wide_sums(&panels, &mut sums) };
                 if is_checking {
-                    state.checksum = state.checksum.wrapping_sub(compute_sum_checksum(sums.as_flattened()));
+                    let mut lane_totals = LaneTotals::default();
+                    for (row, sums) in sums.chunks(panels.len()).enumerate() {
+                        lane_totals.add_sums(self.output.get_checksum_index(row, panels.start), sums.as_flattened());
+                    }
+                    state.checksum = state.checksum.wrapping_sub(lane_totals.get_checksum());
                 }
                 for (row, addends) in buffer.list_rows(panels.len()) {
                     add_narrow_sums(simd, addends, &mut sums[row * panels.len()..]);
@@ -380,13 +384,15 @@ mod tests {
     use super::*;
     use crate::StripedSums;
 
-    /// Holds the checksums of the stripes less the total of their sums.
+    /// Holds the checksums of the stripes less that of their sums.
     struct DifferenceSink(i64);
 
     impl StripeSink for DifferenceSink {
         fn write_stripe(&mut self, _: usize, sums: StripeSums, _: usize, checksum: i64) {
             let StripeSums::Narrow(blocks) = sums else { panic!("the product has no 64-bit sums") };
-            self.0 += checksum - blocks[0].iter().copied().map(i64::from).sum::<i64>();
+            self.0 = checksum
+                .wrapping_sub(Kernels::detect().compute_sum_checksum(&blocks[0].map(i64::from)))
+                .wrapping_add(self.0);
         }
 
         fn serve_links(&mut self) {}

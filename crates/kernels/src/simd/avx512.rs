@@ -130,6 +130,14 @@ unsafe impl Simd for Avx512 {
             reduce_register!(_mm_max_ps, half)
         }
         is_zero(vector: __m512i) -> bool { _mm512_test_epi32_mask(vector, vector) == 0 }
+        add_product_to_i64(vector: __m512i, factor: i32, sums: &mut [i64; LANE_COUNT]) -> () {
+            let halves = [_mm512_castsi512_si256(vector), _mm512_extracti64x4_epi64::<1>(vector)];
+            for (target, half) in sums.as_chunks_mut::<8>().0.iter_mut().zip(halves) {
+                let products = _mm512_mul_epi32(_mm512_cvtepu32_epi64(half), _mm512_set1_epi32(factor));
+                let target = target.as_mut_ptr();
+                _mm512_storeu_epi64(target, _mm512_add_epi64(_mm512_loadu_epi64(target), products));
+            }
+        }
         add_to_i64(vector: __m512i, sums: &mut [i64; LANE_COUNT]) -> () {
             let halves = [_mm512_castsi512_si256(vector), _mm512_extracti64x4_epi64::<1>(vector)];
             for (target, half) in sums.as_chunks_mut::<8>().0.iter_mut().zip(halves) {

@@ -191,6 +191,14 @@ pub(crate) unsafe trait Simd: Copy + Send + Sync + 'static {
         }
     }
 
+    /// Adds the 64-bit product of each lane and `factor` to its element of `sums`.
+    #[inline(always)]
+    fn add_product_to_i64(self, vector: Self::I32, factor: i32, sums: &mut [i64; LANE_COUNT]) {
+        for (sum, lane) in sums.iter_mut().zip(self.to_array_i32(vector)) {
+            *sum = sum.wrapping_add(i64::from(lane) * i64::from(factor));
+        }
+    }
+
     /// Adds the lanes in a fixed tree: lane `i` and lane `i + 8`, then distances 4, 2 and 1.
     #[inline(always)]
     fn reduce_sum_f32(self, vector: Self::F32) -> f32 {

@@ -89,7 +89,7 @@ fn sums_equal_the_specification_for_any_grouping_of_slices() {
                 };
                 let (input, (mut sums, mut failures)) = (create_activations(kernels, &values, width), initial.clone());
                 let checksum = kernels.project_reduced(pool, &input, matrices.len(), get_job, &mut sums, &mut failures);
-                assert_eq!(checksum, sums.iter().map(|sum| sum - 5).fold(0, i64::wrapping_add));
+                assert_eq!(checksum, kernels.compute_sum_checksum(&Vec::from_iter(sums.iter().map(|sum| sum - 5))));
                 (sums, failures)
             });
             let mut expected = initial;
@@ -123,7 +123,7 @@ fn experts_that_share_rows_add_each_contribution_once() {
     let actual = configurations.compute_everywhere("experts", |kernels, pool| {
         let (input, (mut sums, mut failures)) = (create_activations(kernels, &values, width), expected.clone());
         let checksum = kernels.project_reduced(pool, &input, job_count, get_job, &mut sums, &mut failures);
-        assert_eq!(checksum, sums.iter().copied().fold(0, i64::wrapping_add));
+        assert_eq!(checksum, kernels.compute_sum_checksum(&sums));
         (sums, failures)
     });
     for index in 0..job_count {

@@ -25,7 +25,7 @@ pub fn advance_rows(
     norm_weight: &[f32],
 ) -> Outcome {
     let row_count = residual.len() / norm_weight.len();
-    let expected_checksum = sums.into_iter().flatten().copied().fold(0, i64::wrapping_add);
+    let expected_checksum = kernels.compute_sum_checksum(sums.unwrap_or_default());
     let (mut residual, mut sums) = (residual.to_vec(), sums.map(<[i64]>::to_vec));
     let (mut quanta, mut failed) = (vec![OLD_QUANTUM; row_count], vec![false; row_count]);
     let mut output = Activations::new(row_count, norm_weight.len(), ActivationForms::ALL);

@@ -209,9 +209,10 @@ impl PrefillTasks {
         let mut segments = SegmentList::default();
         segments.copy_rows(&all_segments, rows.clone());
 
-        let StageOutput { sums, overflow_counts, checksum, runner } = batch.residual.get_output();
+        let StageOutput { sums, overflow_counts, checksum, runner, .. } = batch.residual.get_output();
         let sums = &mut sums[rows.start * source.get_width()..];
-        let output = StageOutput { sums, overflow_counts: &mut overflow_counts[rows.start..], checksum, runner };
+        let overflow_counts = &mut overflow_counts[rows.start..];
+        let output = StageOutput { first_row: rows.start, sums, overflow_counts, checksum, runner };
         batch.mixers.plan_rows(context, &segments.list_segments(), false);
         let mut mixer = batch.mixers.select_layer(context, layer_index);
         mixer.project_input(input);

@@ -103,7 +103,7 @@ impl Residual {
     /// Returns the buffers to which a stage adds its output.
     pub fn get_output(&mut self) -> StageOutput<'_> {
         let (sums, checksum) = (&mut self.sums[..self.quanta.len() * self.hidden_size], &mut self.sum_checksum);
-        StageOutput { sums, overflow_counts: &mut self.overflow_counts, checksum, runner: None }
+        StageOutput { first_row: 0, sums, overflow_counts: &mut self.overflow_counts, checksum, runner: None }
     }
 
     /// Calls `add_product` for the last product of a stage, if it has one left, and begins the reduction of the stage's
@@ -148,7 +148,7 @@ impl Residual {
             let (shape, checksum) = (self.get_sum_shape(scattered_rows), *self.sum_checksum.get_or_insert(0));
             let is_first_call = !std::mem::replace(&mut self.is_reducing, true);
             if let Some(flag) = context.shard.sum_mismatch_flag.as_ref().filter(|_| is_first_call) {
-                flag.record_check(self.get_sums().iter().copied().fold(0, i64::wrapping_add) == checksum);
+                flag.record_check(context.shard.kernels.compute_sum_checksum(self.get_sums()) == checksum);
             }
             let sums = (&shape, self.get_sums(), checksum);
             let checksum = ready!(communicator.poll_row_major_reduction(context.pool, channel, sums, wait))?;
@@ -170,7 +170,7 @@ impl Residual {
     }
 
     /// Adds the sums of the previous stage to `rows`, unless a reduction has, and computes their input for `stage`.
-    /// The sums of the other rows must be zero. Returns the checksum less the total of the added sums.
+    /// The sums of the other rows must be zero. Returns the checksum less that of the added sums.
     pub fn add_and_normalize(
         &mut self,
         context: &LayerContext,
@@ -194,9 +194,9 @@ impl Residual {
             norm_weight: stage.get_norm_weight(context.shard),
             epsilon: config.norm_epsilon,
         };
-        let added_total = kernels.advance_residual(context.pool, update, &mut input.activations);
+        let added_checksum = kernels.advance_residual(context.pool, update, &mut input.activations);
         context.record_part(|times| &mut times.norm_ns);
-        checksum.unwrap_or(std::mem::take(&mut self.checksum_difference)).wrapping_sub(added_total)
+        checksum.unwrap_or(std::mem::take(&mut self.checksum_difference)).wrapping_sub(added_checksum)
     }
 
     /// Moves `rows`, which ascend, to the front and removes the others. The sums must be zero.

@@ -32,8 +32,8 @@ pub struct JointExperts {
     overflow_counts: Vec<i64>,
     /// The checksum of the contributions to `sums`, less that of the sums that `take_sums` has moved.
     checksum: Option<i64>,
-    /// For each thread, the checksum of the sums that it has just moved.
-    moved_checksums: Vec<CachePadded<i64>>,
+    /// For each thread, its last result of `Kernels::move_sums`.
+    moved_checksums: Vec<CachePadded<[i64; 2]>>,
     has_sums: [bool; 2],
     /// By layer and expert. They only order the work, so they may differ between ranks.
     selection_counts: Vec<Vec<u32>>,
@@ -123,6 +123,7 @@ impl JointExperts {
     pub fn project_down(&mut self, context: &LayerContext, layer_index: usize) {
         self.has_sums = self.is_routed;
         let output = StageOutput {
+            first_row: 0,
             sums: &mut self.sums,
             overflow_counts: &mut self.overflow_counts,
             checksum: &mut self.checksum,
@@ -137,26 +138,28 @@ impl JointExperts {
         let sums = &mut self.sums[rows.start * hidden_size..rows.end * hidden_size];
         let part_length = sums.len().div_ceil(context.pool.get_thread_count()).next_multiple_of(32);
         self.moved_checksums.clear();
-        self.moved_checksums.resize(context.pool.get_thread_count(), CachePadded::new(0));
+        self.moved_checksums.resize(context.pool.get_thread_count(), CachePadded::default());
         let parts = sums.chunks_mut(part_length).zip(output.sums.chunks_mut(part_length));
-        context.pool.run_with(parts.zip(&mut self.moved_checksums), |_, ((sums, totals), checksum)| {
-            **checksum = totals.iter_mut().zip(sums).fold(0, |checksum, (total, sum)| {
-                let sum = std::mem::take(sum);
-                *total = total.wrapping_add(sum);
-                sum.wrapping_add(checksum)
-            });
-        });
+        let kernels = context.shard.kernels;
+        context.pool.run_with(
+            parts.zip(&mut self.moved_checksums).enumerate(),
+            |_, (part_index, (part, checksums))| {
+                let offset = part_index * part_length;
+                **checksums = kernels.move_sums(part.0, part.1, [rows.start * hidden_size + offset, offset]);
+            },
+        );
         for (total, count) in output.overflow_counts.iter_mut().zip(&mut self.overflow_counts[rows]) {
             *total += std::mem::take(count);
         }
         (self.is_routed[index], self.has_sums[index]) = (false, false);
-        // One kernel serves both micro-batches, so only their total is known. The last one gets what remains of it, and
-        // so detects an error in the sums of either.
-        let checksum = match self.has_sums.contains(&true) {
-            true => self.moved_checksums.iter().fold(0, |total, checksum| checksum.wrapping_add(total)),
-            false => self.checksum.unwrap_or(0),
-        };
-        self.checksum = Some(self.checksum.unwrap_or(0).wrapping_sub(checksum));
-        output.add_checksum(checksum);
+        let [source_checksum, target_checksum] =
+            [0, 1].map(|side| self.moved_checksums.iter().fold(0, |total, terms| terms[side].wrapping_add(total)));
+        self.checksum = Some(self.checksum.unwrap_or(0).wrapping_sub(source_checksum));
+        output.add_checksum(target_checksum);
+        // One kernel serves both micro-batches, so only their total is known. The last one also gets what remains of it,
+        // and so detects an error in the sums of either.
+        if !self.has_sums.contains(&true) {
+            output.add_checksum(self.checksum.replace(0).unwrap_or(0));
+        }
     }
 }

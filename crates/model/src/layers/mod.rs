@@ -57,10 +57,12 @@ pub struct StageInput {
 
 /// The output of a stage. The sums are all zero between a residual update and the next stage.
 pub struct StageOutput<'a> {
+    /// The index in its micro-batch of the first row of `sums` and `overflow_counts`. It is 0 with a `runner`.
+    pub first_row: usize,
     pub sums: &'a mut [i64],
     /// Positive for a row to which this rank contributed an out-of-range value.
     pub overflow_counts: &'a mut [i64],
-    /// The wrapping total of all contributions, as the kernels computed them. It is `None` before the first.
+    /// The checksum of all contributions, as the kernels computed them. It is `None` before the first.
     pub checksum: &'a mut Option<i64>,
     /// `Some` for the last product of the stage, which then covers all panels and leaves the sums zero.
     pub runner: Option<&'a mut dyn ProductRunner>,
@@ -85,7 +87,7 @@ impl StageOutput<'_> {
         context: &LayerContext,
         jobs: impl Iterator<Item = (&'m Activations, ReducedProjection<'m>)>,
     ) {
-        let (Self { sums, overflow_counts: failures, checksum, runner }, kernels) = (self, context.shard.kernels);
+        let (Self { sums, overflow_counts: failures, checksum, runner, .. }, kernels) = (self, context.shard.kernels);
         let runner = runner.expect("the product is the last of its stage");
         let (range_count, bucket_count) = runner.count_column_parts();
         let target = StripedSums { sums, failures, checksum: *checksum, range_count, bucket_count };
@@ -103,8 +105,8 @@ impl StageOutput<'_> {
         if self.runner.is_some() {
             self.finish_products(context, (0..jobs.0).map(|index| (input, jobs.1(index))));
         } else if jobs.0 > 0 {
-            let (kernels, pool) = (context.shard.kernels, context.pool);
-            let checksum = kernels.project_reduced_panels(pool, input, jobs, panels, self.sums, self.overflow_counts);
+            let (kernels, pool, part) = (context.shard.kernels, context.pool, (self.first_row, panels));
+            let checksum = kernels.project_reduced_panels(pool, input, jobs, part, self.sums, self.overflow_counts);
             self.add_checksum(checksum);
         }
     }
