@@ -14,8 +14,9 @@ pub enum CollectiveError {
     StepAbandoned,
     #[error("link to rank {peer_rank}: {error}")]
     Link { peer_rank: usize, error: LinkError },
-    /// Reduced sums differ from the checksum that was reduced with them. Any rank may have caused that.
-    #[error("the partial sums of a layer fail their checksum, so a node has a memory or CPU error")]
+    /// Reduced sums differ from the checksum that was reduced with them, which any rank may have caused, or the rows of a
+    /// stage differ from theirs.
+    #[error("the partial sums or rows of a layer fail their checksum, so a node has a memory or CPU error")]
     ChecksumMismatch,
     #[error("invalid argument: {0}")]
     InvalidArgument(String),

@@ -322,6 +322,19 @@ impl QuantizedBlock {
 }
 
 impl Kernels {
+    /// Returns the checksum of `row` in `forms`. Panics if `input` lacks the float or quantized form that `forms` has.
+    pub fn compute_row_checksum(self, input: &Activations, row: usize, forms: ActivationForms) -> u32 {
+        let part_counts = [
+            (WeightType::F32, usize::from(forms.float)),
+            (WeightType::Q8_0, usize::from(forms.quantized) + usize::from(forms.remainder)),
+        ];
+        let parts = part_counts.into_iter().filter(|&(_, part_count)| part_count > 0);
+        parts.fold(0, |checksum, (weight_type, part_count)| {
+            let bytes = input.get_block_bytes(weight_type, row, 0..part_count * input.width / BLOCK_WIDTH);
+            self.compute_checksum(bytes).wrapping_add(checksum)
+        })
+    }
+
     /// Stores `values` as `row` of `output`. Panics if their count differs from the width of `output`.
     pub fn write_row(self, output: &mut Activations, row: usize, values: &[f32]) {
         assert_eq!(values.len(), output.width, "the value count differs from the width");

@@ -145,6 +145,10 @@ impl Dispatcher<'_> {
                     }
                 }
                 Task::Collective(collective) => {
+                    if let Collective::ReduceSums = collective {
+                        let joint_experts = batch.joint_experts.as_deref().map(|experts| (experts, active.pass_index));
+                        pass.verify_rows(&self.context, joint_experts)?;
+                    }
                     if !std::mem::replace(&mut active.has_started_collective, true) {
                         (self.on_progress)();
                     }

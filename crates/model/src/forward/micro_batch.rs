@@ -8,6 +8,7 @@ use caldera_kernels::Activations;
 use super::checksum::Checksum;
 use super::prefetch::Prefetcher;
 use super::residual::{Residual, verify_checksum_difference};
+use super::row_checksums::RowChecksums;
 use super::scattered_rows::ScatteredRows;
 use super::segment::SegmentList;
 use super::{Segment, Stage};
@@ -32,6 +33,8 @@ pub struct MicroBatch {
     pub prefetcher: Prefetcher,
     /// For each row, including those that the last layer removes. It is complete after `finish_rows`.
     failures: Vec<bool>,
+    /// `Some` from `record_row_checksums` until `verify_rows`.
+    row_checksums: Option<RowChecksums>,
 }
 
 impl MicroBatch {
@@ -51,6 +54,7 @@ impl MicroBatch {
             segments: SegmentList::default(),
             prefetcher: Prefetcher::default(),
             failures: Vec::new(),
+            row_checksums: None,
             checksum: Checksum::default(),
             experts: Experts::new(shard, row_capacity),
             expert_pairs: Vec::new(),
@@ -75,6 +79,7 @@ impl MicroBatch {
         self.input.rows.extend(0..rows.len() as u32);
         self.segments.copy_rows(segments, rows);
         self.failures.clear();
+        self.row_checksums = None;
         self.checksum = Checksum::from_weights(&context.shard.weights, &self.segments.token_ids);
         self.prefetcher.begin_batch(context.pool.get_thread_count());
         let first_rows =
@@ -136,6 +141,24 @@ impl MicroBatch {
                 experts.add_rows(context, index, &self.input, &self.expert_pairs);
             }
         }
+    }
+
+    /// Follows `finish_input`. The residual and the input must then stay unchanged until `verify_rows`.
+    pub fn record_row_checksums(&mut self, context: &LayerContext, stage: Stage) {
+        let rows = self.scattered_rows.as_ref().map_or(0..self.input.rows.len(), ScatteredRows::get_own_rows);
+        self.row_checksums = RowChecksums::for_stage(context, stage, &self.input.activations, &self.residual, rows);
+    }
+
+    /// Call it after the last read of a stage's input, and before the residual changes. `joint_experts` is `Some` if
+    /// they have a copy of that input.
+    pub fn verify_rows(
+        &mut self,
+        context: &LayerContext,
+        joint_experts: Option<(&JointExperts, usize)>,
+    ) -> Result<(), CollectiveError> {
+        let Some(checksums) = self.row_checksums.take() else { return Ok(()) };
+        let copy = joint_experts.map(|(experts, index)| experts.get_input(index));
+        checksums.verify_rows(context, [(&self.input.activations, 0)].into_iter().chain(copy), &self.residual)
     }
 
     fn has_only_output_rows(&self) -> bool {

@@ -17,6 +17,7 @@ mod prefetch;
 mod prefill_tasks;
 #[allow(unsafe_code)]
 mod residual;
+mod row_checksums;
 #[allow(unsafe_code)]
 mod scattered_rows;
 mod segment;

@@ -1,4 +1,5 @@
-//! A bit that flips in a partial sum, anywhere between its kernel and the residual, fails the pass.
+//! A bit that flips in a partial sum, anywhere between its kernel and the residual, fails the pass. So does one in
+//! the residual or the input of a stage that is long or paused.
 
 use std::cell::RefCell;
 use std::io;
@@ -14,8 +15,9 @@ use caldera_collective::{
 use caldera_kernels::Kernels;
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
+use super::micro_batch::MicroBatch;
 use super::{AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, Segment, StepTimer, count_stages};
-use crate::layers::LayerContext;
+use crate::layers::{JointExperts, LayerContext};
 use crate::{Assignment, LayerStates, LoadOptions, ModelShard, Numerics, Partition, RankWeights};
 
 const TOKEN_IDS: [u32; 12] = [5, 9, 2, 77, 31, 4, 18, 60, 3, 41, 8, 22];
@@ -35,6 +37,11 @@ enum Fault {
         row: usize,
         bit: u32,
     },
+    /// In the last rank's last row, while its batch is paused before a stage.
+    PausedRow {
+        stage_index: usize,
+        buffer: RowBuffer,
+    },
     /// In the bytes that the last rank reads from rank 0. The links have no cipher, as after decryption.
     ReceivedByte {
         offset: usize,
@@ -43,6 +50,13 @@ enum Fault {
     Abort {
         collective_index: usize,
     },
+}
+
+#[derive(Clone, Copy, Debug)]
+enum RowBuffer {
+    Residual,
+    Input,
+    JointInput,
 }
 
 #[derive(Debug)]
@@ -106,6 +120,19 @@ fn list_layouts() -> impl Iterator<Item = BatchLayout> {
     )
 }
 
+/// Flips the lowest bit of the residual, or replaces the input, whose blocks only the kernels can write.
+fn change_last_row(shard: &ModelShard, batch: &mut MicroBatch, experts: Option<&mut JointExperts>, buffer: RowBuffer) {
+    let (input, row) = match buffer {
+        RowBuffer::Residual => {
+            let value = batch.residual.get_values_mut().last_mut().unwrap();
+            return *value = f32::from_bits(value.to_bits() ^ 1);
+        }
+        RowBuffer::Input => (&mut batch.input.activations, batch.input.rows.len() - 1),
+        RowBuffer::JointInput => (&mut experts.unwrap().input, TOKEN_IDS.len() - 1),
+    };
+    shard.kernels.write_row(input, row, &vec![1.0; shard.config.hidden_size]);
+}
+
 fn run_rank(
     shard: &ModelShard,
     batch: &mut BatchState,
@@ -130,7 +157,7 @@ fn run_rank(
     let segment = Segment { token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 1 };
     executor.begin_batch(batch, &[segment], layout);
     let mut stages = 0..count_stages(shard.config.layer_count);
-    if let Fault::StageOutput { stage_index, .. } = fault {
+    if let Fault::StageOutput { stage_index, .. } | Fault::PausedRow { stage_index, .. } = fault {
         stages.start = stage_index + 1;
         executor.run_batches(&mut [(batch, 0..stages.start)])?;
     }
@@ -148,6 +175,10 @@ fn run_rank(
         }
         Fault::JointSums { row, bit } => {
             batch.split_parts().1.unwrap().sums[row * shard.config.hidden_size] ^= 1 << bit
+        }
+        Fault::PausedRow { buffer, .. } => {
+            let (micro_batches, joint_experts) = batch.split_parts();
+            change_last_row(shard, micro_batches.last_mut().unwrap(), joint_experts, buffer);
         }
         Fault::None | Fault::ReceivedByte { .. } | Fault::Abort { .. } => {}
     }
@@ -213,6 +244,21 @@ fn the_joint_sums_of_both_micro_batches_are_checked() {
     for layout in list_layouts().filter(|layout| layout.has_joint_experts) {
         let faults = [(0, 0), (SPLIT_ROW - 1, 63), (SPLIT_ROW, 40), (TOKEN_IDS.len() - 1, 0)];
         assert_detected(&mut ranks, layout, faults.into_iter().map(|(row, bit)| Fault::JointSums { row, bit }));
+    }
+}
+
+#[test]
+fn the_residual_and_the_input_of_a_paused_batch_are_checked() {
+    for mut ranks in [1, 3].map(load_ranks) {
+        for layout in list_layouts() {
+            // In the last stage, only the output row remains, and the last rank is not always its root.
+            let faults = (0..5).flat_map(|stage_index| {
+                let joint_input = (layout.has_joint_experts && stage_index == 3).then_some(RowBuffer::JointInput);
+                let buffers = [RowBuffer::Residual, RowBuffer::Input].into_iter().chain(joint_input);
+                buffers.map(move |buffer| Fault::PausedRow { stage_index, buffer })
+            });
+            assert_detected(&mut ranks, layout, faults);
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use caldera_collective::{CollectiveError, Communicator};
 
 use super::Stage;
 use super::micro_batch::MicroBatch;
+use super::row_checksums::MIN_CHECKED_ROW_COUNT;
 use crate::LayerStates;
 use crate::layers::{JointExperts, LayerContext};
 
@@ -148,12 +149,12 @@ impl<'a> ForwardPass<'a> {
             ComputeTask::MixTokens(layer_index) => {
                 match batch.mixers.select_layer(context, layer_index).mix_tokens(resources.states) {
                     Some(_) => Task::Collective(Collective::ExchangeSums(layer_index)),
-                    None => self.finish_mixing(layer_index),
+                    None => self.finish_mixing(context, layer_index)?,
                 }
             }
             ComputeTask::FinishExchange(layer_index) => {
                 batch.mixers.select_layer(context, layer_index).finish_exchange(resources.states)?;
-                self.finish_mixing(layer_index)
+                self.finish_mixing(context, layer_index)?
             }
             ComputeTask::ProjectOutput(layer_index) => {
                 let mut mixer = batch.mixers.select_layer(context, layer_index);
@@ -189,17 +190,33 @@ impl<'a> ForwardPass<'a> {
             ComputeTask::FinishInput => {
                 batch.finish_input(context, stage, resources.joint_experts);
                 self.stages.start += 1;
+                if batch.input.rows.len() >= MIN_CHECKED_ROW_COUNT || self.stages.is_empty() {
+                    batch.record_row_checksums(context, stage);
+                }
                 self.get_first_task()
             }
         })
     }
 
+    /// Verifies what the stage before the target stage has read, before its sums change the residual.
+    pub fn verify_rows(
+        &mut self,
+        context: &LayerContext,
+        joint_experts: Option<(&JointExperts, usize)>,
+    ) -> Result<(), CollectiveError> {
+        let is_mlp = matches!(Stage::from_index(self.stages.start - 1, self.layer_count), Stage::Mlp(_));
+        self.batch.verify_rows(context, joint_experts.filter(|_| is_mlp && !self.batch.mlp.routes.is_empty()))
+    }
+
     /// In the last layer, a row without an output only updates its sequence's state and then leaves the batch.
-    fn finish_mixing(&mut self, layer_index: usize) -> Task {
-        if layer_index + 1 == self.layer_count && self.batch.keep_output_rows() == 0 {
-            return Task::Finished;
+    fn finish_mixing(&mut self, context: &LayerContext, layer_index: usize) -> Result<Task, CollectiveError> {
+        if layer_index + 1 == self.layer_count {
+            self.batch.verify_rows(context, None)?;
+            if self.batch.keep_output_rows() == 0 {
+                return Ok(Task::Finished);
+            }
         }
-        Task::Compute(ComputeTask::ProjectOutput(layer_index))
+        Ok(Task::Compute(ComputeTask::ProjectOutput(layer_index)))
     }
 
     /// Groups the pairs of a run, and computes its first part.

@@ -23,7 +23,7 @@ pub struct JointExperts {
     /// For each micro-batch, its rows in the buffers below, and whether they are those of the current layer.
     rows: [Range<usize>; 2],
     is_routed: [bool; 2],
-    input: Activations,
+    pub(crate) input: Activations,
     /// The pairs of both micro-batches that have still to be computed, and those of the current run.
     pending_pairs: Vec<ExpertPair>,
     run_pairs: Vec<ExpertPair>,
@@ -85,6 +85,11 @@ impl JointExperts {
         context.shard.kernels.copy_rows(context.pool, &input.activations, 0..row_count, &mut self.input, first_row);
         self.pending_pairs.extend(pairs.iter().map(|&pair| ExpertPair { row: first_row as u32 + pair.row, ..pair }));
         context.record_part(|times| &mut times.mlp_ns);
+    }
+
+    /// Returns the buffer to which `add_rows` has copied the input of micro-batch `index`, and its first row there.
+    pub fn get_input(&self, index: usize) -> (&Activations, usize) {
+        (&self.input, self.rows[index].start)
     }
 
     /// Starts a run of experts that micro-batch `index` needs, for all routed rows. Returns whether it needs another.
