@@ -147,22 +147,35 @@ impl DiskCatalog {
         hashes.partition_point(|hash| self.find_sources(hash).is_some())
     }
 
-    /// Makes a request retain the pages of its `hashes` that are on any disk.
-    pub fn retain_pages(&mut self, request_tag: RequestTag, hashes: &[PageHash]) {
-        if self.files.is_empty() {
-            return;
-        }
+    /// Returns the last of `hashes` on each disk, with the number of pages up to it.
+    fn list_last_pages(&self, hashes: &[PageHash]) -> Vec<(PageLocator, usize)> {
         // The disks evict independently, so each can have another last page.
-        let mut remaining_nodes = self.disk_nodes;
-        for locator in hashes.iter().rev().map(PageLocator::from_hash) {
-            let nodes = self.files.get(&locator).into_iter().flatten().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes);
-            if !(nodes & remaining_nodes).is_empty() {
-                self.operations.push(DiskOperation::Retain { request_tag, locator });
-                remaining_nodes = remaining_nodes - nodes;
-            }
-            if remaining_nodes.is_empty() {
+        let (mut pages, mut remaining_nodes) = (Vec::new(), self.disk_nodes);
+        for (index, hash) in hashes.iter().enumerate().rev() {
+            if remaining_nodes.is_empty() || self.files.is_empty() {
                 break;
             }
+            let locator = PageLocator::from_hash(hash);
+            let nodes = self.files.get(&locator).into_iter().flatten().fold(NodeSet::EMPTY, |sum, &nodes| sum | nodes);
+            if !(nodes & remaining_nodes).is_empty() {
+                pages.push((locator, index + 1));
+                remaining_nodes = remaining_nodes - nodes;
+            }
+        }
+        pages
+    }
+
+    /// Makes a request retain the pages of its `hashes` that are on any disk.
+    pub fn retain_pages(&mut self, request_tag: RequestTag, hashes: &[PageHash]) {
+        for (locator, _) in self.list_last_pages(hashes) {
+            self.operations.push(DiskOperation::Retain { request_tag, locator });
+        }
+    }
+
+    /// Must follow `retain_pages` for the sequence `id`.
+    pub fn request_shared_counts(&mut self, id: GenerationId, request_tag: RequestTag, hashes: &[PageHash]) {
+        for (locator, page_count) in self.list_last_pages(hashes) {
+            self.operations.push(DiskOperation::CountSharedPages { id, request_tag, locator, page_count });
         }
     }
 

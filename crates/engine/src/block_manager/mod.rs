@@ -35,7 +35,7 @@ use self::page_pool::PagePool;
 pub use self::recovery::merge_reports;
 use self::replication::Replication;
 pub use self::replication::{get_background_transfer_ns, predict_transfer_ns};
-pub use self::retention::RetentionIndex;
+pub use self::retention::{RetentionIndex, find_exclusive_pages};
 pub use self::tails::merge_tails;
 use crate::api::Generation;
 use crate::protocol::{
@@ -118,14 +118,15 @@ impl BlockManager {
     }
 
     /// Returns the position from which only the request of the added `generation` has kept its KV cached, or `None` if
-    /// that request has no such KV. The leader does not know who retains a page on disk, so those all count as its own
-    /// if it may retain any.
-    pub fn find_exclusive_start(&self, &Generation { id, request_tag, .. }: &Generation) -> Option<usize> {
-        let exclusive_pages = self.pool.list_exclusive_pages(request_tag);
-        let count_shared_pages =
-            || self.tables[&id].count_cached_pages(&self.pool, |page| !exclusive_pages.contains(&page));
-        (!exclusive_pages.is_empty() || self.disks.retaining_tags.contains(&request_tag))
-            .then(|| PAGE_TOKEN_COUNT * count_shared_pages())
+    /// that request has no such KV. Only the nodes know who retains a page on disk, so those all count as its own if it
+    /// may retain any, and the nodes are asked for `DiskReport::shared_page_counts`.
+    pub fn find_exclusive_start(&mut self, &Generation { id, request_tag, .. }: &Generation) -> Option<usize> {
+        let (exclusive_pages, table) = (self.pool.list_exclusive_pages(request_tag), &self.tables[&id]);
+        if exclusive_pages.is_empty() && !self.disks.retaining_tags.contains(&request_tag) {
+            return None;
+        }
+        self.disks.request_shared_counts(id, request_tag, table.list_matchable_hashes());
+        Some(PAGE_TOKEN_COUNT * table.count_cached_pages(&self.pool, |page| !exclusive_pages.contains(&page)))
     }
 
     /// Its request retains the cached pages that it contains.

@@ -12,7 +12,7 @@ use caldera_system::{MAX_RANK_COUNT, NodeSet};
 
 use super::block_table::compute_tail_hash;
 use super::eviction::{EvictionQueue, PageUse};
-use super::retention::RetentionIndex;
+use super::retention::{RetentionIndex, find_exclusive_pages};
 use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageOperation, PageTail, RecoveredPage, RequestTag};
 
 /// The hash of the preceding tokens with the owner who computed a page, and the tokens of that page.
@@ -294,20 +294,10 @@ impl PagePool {
 
     /// Returns the cached pages that no other request retains, directly or through a descendant.
     pub fn list_exclusive_pages(&self, request_tag: RequestTag) -> HashSet<PageId> {
-        let (mut pages, mut exclusive_child_counts) = (HashSet::new(), HashMap::<PageId, u32>::new());
-        let mut candidates = self.retention.list_pages(request_tag);
-        while let Some(page) = candidates.pop() {
+        find_exclusive_pages(self.retention.list_pages(request_tag), |page| {
             let CacheEntry { parent, child_count, .. } = *self.get_entry(page);
-            if exclusive_child_counts.get(&page).copied().unwrap_or(0) == child_count
-                && self.retention.list_requests(page).all(|other_tag| other_tag == request_tag)
-                && pages.insert(page)
-                && let Some(parent) = parent
-            {
-                *exclusive_child_counts.entry(parent).or_default() += 1;
-                candidates.push(parent);
-            }
-        }
-        pages
+            (parent, child_count, self.retention.list_requests(page).all(|other_tag| other_tag == request_tag))
+        })
     }
 
     fn is_unneeded(&self, page: PageId) -> bool {

@@ -1,6 +1,7 @@
 //! Which saved requests contain which cached pages.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::Hash;
 
 use crate::protocol::{PageId, RequestTag};
 
@@ -92,6 +93,28 @@ impl RetentionIndex {
     pub fn list_requests(&self, page: PageId) -> impl Iterator<Item = RequestTag> {
         self.sets_by_page.get(&page).into_iter().flat_map(|set_id| self.sets[set_id].request_tags.iter().copied())
     }
+}
+
+/// Returns the pages that only one request retains, which ends in `last_pages`. `describe_page` returns a page's parent,
+/// its child count, and whether no other request ends in it.
+pub fn find_exclusive_pages<P: Copy + Eq + Hash>(
+    last_pages: Vec<P>,
+    describe_page: impl Fn(P) -> (Option<P>, u32, bool),
+) -> HashSet<P> {
+    let (mut pages, mut exclusive_child_counts, mut candidates) =
+        (HashSet::new(), HashMap::<P, u32>::new(), last_pages);
+    while let Some(page) = candidates.pop() {
+        let (parent, child_count, has_no_other_request) = describe_page(page);
+        if exclusive_child_counts.get(&page).copied().unwrap_or(0) == child_count
+            && has_no_other_request
+            && pages.insert(page)
+            && let Some(parent) = parent
+        {
+            *exclusive_child_counts.entry(parent).or_default() += 1;
+            candidates.push(parent);
+        }
+    }
+    pages
 }
 
 #[cfg(test)]

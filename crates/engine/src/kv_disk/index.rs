@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::block_manager::{EvictionQueue, PageUse};
+use crate::block_manager::{EvictionQueue, PageUse, find_exclusive_pages};
 use crate::protocol::{DiskInventory, FileChange, OwnerId, PageLocator, RequestTag, StateGroupId};
 
 pub type Slot = u32;
@@ -249,11 +249,26 @@ impl DiskIndex {
             && self.list_requests(locator).next().is_none()
     }
 
+    /// Returns the pages in which a request ends, and the slots of those entries.
+    fn list_retentions(&self, request_tag: RequestTag) -> impl Iterator<Item = (PageLocator, Slot)> {
+        let retentions = self.retentions.range((request_tag, PageLocator::MIN)..);
+        retentions.take_while(move |((tag, _), _)| *tag == request_tag).map(|(&(_, locator), &slot)| (locator, slot))
+    }
+
+    /// Returns how many of the page and its ancestors only `request_tag` retains, or `None` if the page is not in the index.
+    pub fn count_exclusive_pages(&self, request_tag: RequestTag, locator: PageLocator) -> Option<usize> {
+        let last_pages = self.list_retentions(request_tag).map(|(locator, _)| locator).collect();
+        let exclusive_pages = find_exclusive_pages(last_pages, |locator| {
+            let Page { parent, child_count, .. } = self.pages[&locator];
+            (parent, child_count, self.list_requests(locator).all(|other_tag| other_tag == request_tag))
+        });
+        let pages = std::iter::successors(Some(locator), |locator| self.pages[locator].parent);
+        self.contains_page(locator).then(|| pages.take_while(|locator| exclusive_pages.contains(locator)).count())
+    }
+
     /// Removes the pages that only this request has retained.
     pub fn release_request(&mut self, request_tag: RequestTag) {
-        let retentions = self.retentions.range((request_tag, PageLocator::MIN)..);
-        let retentions = retentions.take_while(|((tag, _), _)| *tag == request_tag);
-        for (locator, slot) in Vec::from_iter(retentions.map(|(&(_, locator), &slot)| (locator, slot))) {
+        for (locator, slot) in Vec::from_iter(self.list_retentions(request_tag)) {
             self.remove_entry(slot);
             let mut next_locator = Some(locator);
             while let Some(locator) = next_locator.filter(|&locator| self.is_unneeded(locator)) {

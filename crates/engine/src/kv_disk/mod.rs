@@ -191,6 +191,11 @@ impl KvDisk {
         self.update_state(|state| state.index.retain_page(request_tag, locator, time_ns));
     }
 
+    /// See `DiskIndex::count_exclusive_pages`.
+    pub(crate) fn count_exclusive_pages(&self, request_tag: RequestTag, locator: PageLocator) -> Option<usize> {
+        self.shared.lock_state().index.count_exclusive_pages(request_tag, locator)
+    }
+
     pub(crate) fn release_request(&self, request_tag: RequestTag) {
         self.update_state(|state| {
             state.index.release_request(request_tag);
@@ -263,6 +268,7 @@ impl KvDisk {
         DiskReport {
             changes: std::mem::take(&mut state.index.changes),
             loaded_counts: Vec::new(),
+            shared_page_counts: Vec::new(),
             sent_backup_id: None,
             has_load_backlog: false,
             failed_reads,

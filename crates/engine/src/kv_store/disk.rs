@@ -14,8 +14,8 @@ use crate::error::EpochError;
 use crate::kv_disk::{KvDisk, ReadJob, TAG_BYTE_COUNT};
 use crate::monitor::{DiskStatistics, RankMonitor};
 use crate::protocol::{
-    DiskInventory, DiskOperation, DiskReport, FileBackup, LoadId, PageHash, PageHeader, PageId, PageIdentity, PageLoad,
-    PageLocator, PageOperation, PageTransfer, ReadId, RecoveredPage, RequestTag, StepPlan,
+    DiskInventory, DiskOperation, DiskReport, FileBackup, GenerationId, LoadId, PageHash, PageHeader, PageId,
+    PageIdentity, PageLoad, PageLocator, PageOperation, PageTransfer, ReadId, RecoveredPage, RequestTag, StepPlan,
 };
 use crate::state::StateLayout;
 
@@ -65,6 +65,8 @@ pub struct DiskTier {
     loads: LocalLoads,
     backup_load: Option<BackupLoad>,
     has_load_backlog: bool,
+    /// For the next report.
+    shared_page_counts: Vec<(GenerationId, usize)>,
     /// Sealed pages that may lack a file.
     unsaved_hashes: VecDeque<PageHash>,
     exchange: PageExchange,
@@ -82,6 +84,7 @@ impl DiskTier {
             loads: LocalLoads::default(),
             backup_load: None,
             has_load_backlog: false,
+            shared_page_counts: Vec::new(),
             unsaved_hashes: VecDeque::new(),
             exchange: PageExchange::new(rank_count),
         }
@@ -97,6 +100,7 @@ impl DiskTier {
 
     pub fn take_inventory(&mut self) -> Option<DiskInventory> {
         self.loads.0.clear();
+        self.shared_page_counts.clear();
         self.backup_load = None;
         let mut inventory = self.disk.as_ref()?.take_inventory();
         // The leader merges sorted inventories faster.
@@ -205,6 +209,10 @@ impl DiskTier {
                 disk.iter().for_each(|disk| disk.get_reads().end_load(Some(*id)));
             }
             (DiskOperation::Retain { request_tag, locator }, Some(disk)) => disk.retain_page(*request_tag, *locator, 0),
+            (&DiskOperation::CountSharedPages { id, request_tag, locator, page_count }, Some(disk)) => {
+                let exclusive_count = disk.count_exclusive_pages(request_tag, locator);
+                self.shared_page_counts.extend(exclusive_count.map(|count| (id, page_count.saturating_sub(count))));
+            }
             (DiskOperation::Release { request_tag }, Some(disk)) => disk.release_request(*request_tag),
             (_, None) => {}
         }
@@ -341,6 +349,7 @@ impl DiskTier {
         let mut report = disk.as_ref().map(KvDisk::take_report).unwrap_or_default();
         report.has_load_backlog = std::mem::take(has_load_backlog);
         report.sent_backup_id = backup_load.as_ref().filter(|load| load.unsent_count == 0).map(|load| load.id);
+        report.shared_page_counts = std::mem::take(&mut self.shared_page_counts);
         report.is_writing |= !unsaved_hashes.is_empty();
         for (&id, load) in loads {
             load.loaded_count += load.pages[load.loaded_count..].iter().take_while(|page| page.1 == 0).count();

@@ -3,7 +3,7 @@
 use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
-use super::{PageHash, PageId, RequestTag};
+use super::{GenerationId, PageHash, PageId, RequestTag};
 
 /// A one-way hash of a page hash. A page's encryption key needs the page hash itself, which no file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +42,14 @@ pub enum DiskOperation {
     Retain {
         request_tag: RequestTag,
         locator: PageLocator,
+    },
+    /// Asks for an entry of `DiskReport::shared_page_counts`. `locator` is the last of the sequence's first `page_count`
+    /// pages, which `request_tag` retains.
+    CountSharedPages {
+        id: GenerationId,
+        request_tag: RequestTag,
+        locator: PageLocator,
+        page_count: usize,
     },
     /// Erases the pages that no other request retains.
     Release {
@@ -121,6 +129,8 @@ pub struct DiskReport {
     pub sent_backup_id: Option<LoadId>,
     /// Since the last report.
     pub failed_reads: Vec<ReadId>,
+    /// Since the last report, the leading pages of a sequence that another request retains on this disk.
+    pub shared_page_counts: Vec<(GenerationId, usize)>,
     /// The step took as many finished reads as it may.
     pub has_load_backlog: bool,
     /// Sealed pages remain to be written.

@@ -330,6 +330,7 @@ impl<'a> Scheduler<'a> {
         workload.blocks.commit_transfers(outcome.transfers);
         workload.statistics.copied_page_total += outcome.transfers.optional_count as u64;
         workload.blocks.apply_disk_reports(&outcome.disk_reports);
+        workload.record_shared_pages(&outcome.disk_reports, end_ns);
         let Some((work, is_timed)) = self.step.take() else { return };
         let elapsed_ns = end_ns - start_ns;
         self.repair_budget.record_step(&work, elapsed_ns - outcome.transfers.duration_ns);

@@ -177,6 +177,12 @@ impl Sequence {
         self.computed_count = computed_count;
     }
 
+    pub fn raise_max_hit_count(&mut self, token_count: usize) {
+        if token_count > self.max_hit_count {
+            (self.max_hit_count, self.last_progress) = (token_count, None);
+        }
+    }
+
     pub fn record_preemption(&mut self) {
         self.max_hit_count = self.max_hit_count.min(self.cached_token_count);
         (self.start, self.has_slot, self.has_had_chunk) = (None, false, false);

@@ -1,6 +1,9 @@
 //! The sequences of an epoch with their pages. The parts of the scheduler decide about it, and keep their own state.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_system::NodeId;
 
 use super::options::SchedulerOptions;
 use super::sequence::{MAX_SHORT_PROMPT_TOKEN_COUNT, Sequence};
@@ -8,7 +11,7 @@ use super::time_share::DecodeLoad;
 use crate::api::{GenerationEvent, GroupLimits};
 use crate::block_manager::BlockManager;
 use crate::monitor::SchedulerStatistics;
-use crate::protocol::{GenerationId, MAX_STEP_ROW_COUNT};
+use crate::protocol::{DiskReport, GenerationId, MAX_STEP_ROW_COUNT};
 
 /// Steps that only load pages may lengthen a gap to this time, plus one step.
 const MAX_LOAD_PAUSE_NS: u64 = 120_000_000;
@@ -134,6 +137,24 @@ impl Workload {
                     self.blocks.is_loading(id) || sequence.get_pending_count() <= MAX_SHORT_PROMPT_TOKEN_COUNT;
             }
         }
+    }
+
+    /// Counts the pages that other requests retain on any disk as cache hits. It must precede the tokens of the step of
+    /// `reports`, after which the coordinator accepts no higher count.
+    pub fn record_shared_pages(&mut self, reports: &[(NodeId, DiskReport)], now_ns: u64) {
+        let mut page_counts = HashMap::<GenerationId, usize>::new();
+        for &(id, page_count) in reports.iter().flat_map(|(_, report)| &report.shared_page_counts) {
+            page_counts.entry(id).and_modify(|count| *count = page_count.max(*count)).or_insert(page_count);
+        }
+        if page_counts.is_empty() {
+            return;
+        }
+        for sequence in &mut self.sequences {
+            if let Some(page_count) = page_counts.get(&sequence.generation.id) {
+                sequence.raise_max_hit_count(page_count.saturating_mul(PAGE_TOKEN_COUNT));
+            }
+        }
+        self.report_progress(now_ns);
     }
 
     /// Adds the `Progress` events that are due.

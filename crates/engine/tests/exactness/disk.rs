@@ -103,6 +103,19 @@ fn documents_that_leave_memory_before_their_backups_survive_the_loss_of_a_disk()
     });
 }
 
+/// Each epoch starts with empty memory. Request 1 has computed the document.
+#[test]
+fn restarted_request_counts_only_the_pages_that_another_request_retains_on_disk() {
+    let model = TestModel::generate("tiny");
+    let mut group = create_saved_document(&model, 2);
+    for (id, restored_count) in [(1, DOCUMENT_TOKEN_COUNT), (2, 0), (1, 0), (2, 0)] {
+        let stream = group.run_generations(&[create_question(1, id)]).remove(0);
+        let counts = (stream.cached_token_count, stream.restored_token_count);
+        assert_eq!(counts, (DOCUMENT_TOKEN_COUNT, restored_count), "request {id}");
+        group.restart_all_ranks(&model, Topology::mesh(2).unwrap());
+    }
+}
+
 #[test]
 fn document_survives_a_change_of_the_rank_count() {
     let model = TestModel::generate("tiny");

@@ -28,6 +28,8 @@ const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Stream {
     pub tokens: Vec<Token>,
     pub cached_token_count: u32,
+    /// The part of `cached_token_count` that no other request retains.
+    pub restored_token_count: u32,
     pub is_finished: bool,
     pub finished_at: Option<Instant>,
     pub failure: Option<Refusal>,
@@ -66,6 +68,7 @@ impl Client {
             match self.receive_event() {
                 Some(GenerationEvent::Progress { id, cached_token_count, restored_token_count, .. }) => {
                     streams[find_index(id)].cached_token_count = cached_token_count + restored_token_count;
+                    streams[find_index(id)].restored_token_count = restored_token_count;
                 }
                 Some(GenerationEvent::Token { id, index, token_id, logprobs, finish }) => {
                     let (generation, stream) = (&generations[find_index(id)], &mut streams[find_index(id)]);

@@ -4,7 +4,7 @@ use caldera_kernels::PAGE_TOKEN_COUNT;
 
 use super::disks::Disks;
 use super::simulation::*;
-use crate::api::SchedulerCommand;
+use crate::api::{CacheScope, Generation, SchedulerCommand};
 use crate::protocol::GenerationId;
 
 /// Returns (cached tokens, restored tokens) of the last `Progress` event.
@@ -72,20 +72,60 @@ fn a_restarted_request_whose_pages_are_only_on_disk_reports_no_cached_token() {
     assert_eq!(get_token_counts(&simulation, 0), (0, 256));
 }
 
-/// See journal/bug-own-kv-counted-as-cached.md.
-#[test]
-#[should_panic(expected = "the hit on disk is not reported")]
-fn known_issue_restarted_request_reports_the_pages_of_another_request_on_disk() {
-    let (mut simulation, prompt) = (Simulation::new(40, disable_speculation()), create_prompt(0, 315));
+/// Runs request 1, whose prompt continues a document that request 0 has sent in `cache_scope`, before and after
+/// `interrupt`. Returns its (cached tokens, restored tokens) after each run. Before each, the pages leave memory.
+fn restart_with_pages_on_disk(cache_scope: CacheScope, interrupt: impl FnOnce(&mut Simulation)) -> [(u32, u32); 2] {
+    let (mut simulation, document) = (Simulation::new(40, disable_speculation()), create_prompt(0, 315));
     simulation.disks = Some(Disks::new(0));
     simulation.restart_epoch(&[], 40);
-    simulation.run_request(0, 0, &prompt);
-    // Each filler request evicts `prompt` from memory.
-    let [first_count, second_count] = [2, 3].map(|filler_id| {
+    simulation.submit_generation(Generation { cache_scope, ..create_generation(0, 0, &document, 3) });
+    simulation.run_until_idle();
+    let (prompt, mut interrupt) = ([document, create_prompt(1, 100)].concat(), Some(interrupt));
+    [2, 3].map(|filler_id| {
+        // Each filler request evicts `prompt` from memory.
         simulation.run_request(filler_id, 0, &create_prompt(filler_id, 40 * PAGE_TOKEN_COUNT - 10));
+        if let Some(interrupt) = interrupt.take_if(|_| filler_id == 3) {
+            interrupt(&mut simulation);
+        }
         simulation.run_request(1, 0, &prompt);
-        get_token_counts(&simulation, 1).0
+        get_token_counts(&simulation, 1)
+    })
+}
+
+#[test]
+fn restarted_request_reports_the_pages_of_another_request_on_disk() {
+    assert_eq!(restart_with_pages_on_disk([0; 32], |_| {}), [(256, 0), (256, 128)]);
+    assert_eq!(
+        restart_with_pages_on_disk([0; 32], |simulation| simulation.restart_epoch(&[], 40)),
+        [(256, 0), (256, 128)]
+    );
+}
+
+/// Its first token follows in the step that brings the disks' answer.
+#[test]
+fn restarted_request_reports_the_pages_that_its_earlier_start_has_loaded_from_disk() {
+    let counts = restart_with_pages_on_disk([0; 32], |simulation| {
+        let prompt = simulation.records[&1].generation.prompt.clone();
+        simulation.run_request(1, 0, &prompt);
     });
-    assert_eq!(first_count, 256);
-    assert_eq!(second_count, 256, "the hit on disk is not reported");
+    assert_eq!(counts, [(256, 0), (256, 158)]);
+}
+
+#[test]
+fn restarted_request_reports_no_page_of_another_cache_scope_on_disk() {
+    assert_eq!(restart_with_pages_on_disk([1; 32], |_| {}), [(0, 0), (0, 384)]);
+}
+
+#[test]
+fn restarted_request_reports_no_page_of_a_deleted_request_on_disk() {
+    for has_new_epoch in [false, true] {
+        let counts = restart_with_pages_on_disk([0; 32], |simulation| {
+            simulation.delete_request(0);
+            simulation.run_until_idle();
+            if has_new_epoch {
+                simulation.restart_epoch(&[], 40);
+            }
+        });
+        assert_eq!(counts, [(256, 0), (0, 384)], "has_new_epoch {has_new_epoch}");
+    }
 }

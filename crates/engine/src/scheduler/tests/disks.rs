@@ -1,6 +1,6 @@
 //! The nodes' disks, whose reads finish after a random number of steps, and which lose files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
@@ -17,6 +17,12 @@ const MAX_READ_COUNT: usize = 8;
 pub struct Disks {
     generator: ChaCha8Rng,
     files: [BTreeMap<PageHash, [[u32; PAGE_TOKEN_COUNT]; 2]>; RANK_COUNT],
+    /// Each page and its parent.
+    parents: BTreeMap<PageLocator, Option<PageLocator>>,
+    /// Includes the ancestors of retained pages. A release removes no file.
+    retentions: BTreeMap<RequestTag, BTreeSet<PageLocator>>,
+    /// For the next reports.
+    shared_page_counts: Vec<(GenerationId, usize)>,
     /// The probability that a disk finishes any read in a step.
     read_probabilities: [f64; RANK_COUNT],
     /// No read of this page on this node finishes.
@@ -38,6 +44,9 @@ impl Disks {
         Self {
             generator,
             files: Default::default(),
+            parents: BTreeMap::new(),
+            retentions: BTreeMap::new(),
+            shared_page_counts: Vec::new(),
             read_probabilities,
             blocked_file: None,
             loads: BTreeMap::new(),
@@ -56,11 +65,31 @@ impl Disks {
     /// Ends all loads.
     pub fn take_inventories(&mut self, members: NodeSet) -> Vec<(NodeId, DiskInventory)> {
         self.loads.clear();
+        self.shared_page_counts.clear();
         let create_inventory = |node: NodeId| {
             let files = self.files[node].keys().map(|hash| (PageLocator::from_hash(hash), get_group_id(node)));
-            (node, DiskInventory { files: files.collect(), request_tags: Vec::new() })
+            (node, DiskInventory { files: files.collect(), request_tags: self.retentions.keys().copied().collect() })
         };
         members.iter().map(create_inventory).collect()
+    }
+
+    fn retain_page(&mut self, request_tag: RequestTag, locator: PageLocator) {
+        let (pages, mut next_page) = (self.retentions.entry(request_tag).or_default(), Some(locator));
+        while let Some(page) = next_page.filter(|&page| pages.insert(page)) {
+            next_page = self.parents[&page];
+        }
+    }
+
+    /// Adds the sealed pages of `node`, and the requests that retain them.
+    fn record_retentions(&mut self, node: &Node) {
+        let pages = node.table.list_sealed_pages(0);
+        for PageIdentity { hash, parent_hash, .. } in pages.iter().map(|page| &page.identity) {
+            self.parents.insert(PageLocator::from_hash(hash), parent_hash.as_ref().map(PageLocator::from_hash));
+        }
+        for page in &pages {
+            let locator = PageLocator::from_hash(&page.identity.hash);
+            page.request_tags.iter().for_each(|&request_tag| self.retain_page(request_tag, locator));
+        }
     }
 
     /// They hold even if the step is abandoned.
@@ -70,7 +99,17 @@ impl Disks {
                 DiskOperation::StartLoad { id, pages } => _ = self.loads.insert(*id, pages.clone()),
                 DiskOperation::EndLoad { id } => _ = self.loads.remove(id),
                 DiskOperation::StartBackups { id, .. } => self.sent_backup_id = Some(*id),
-                DiskOperation::Retain { .. } | DiskOperation::Release { .. } => {}
+                &DiskOperation::Retain { request_tag, locator } => self.retain_page(request_tag, locator),
+                DiskOperation::Release { request_tag } => _ = self.retentions.remove(request_tag),
+                &DiskOperation::CountSharedPages { id, request_tag, locator, .. } => {
+                    let is_shared = |page: &PageLocator| {
+                        self.retentions
+                            .iter()
+                            .any(|(&other_tag, pages)| other_tag != request_tag && pages.contains(page))
+                    };
+                    let pages = std::iter::successors(Some(locator), |page| self.parents[page]);
+                    self.shared_page_counts.push((id, pages.filter(is_shared).count()));
+                }
             }
         }
     }
@@ -80,6 +119,7 @@ impl Disks {
         self.apply_operations(plan);
         let mut reports = Vec::new();
         for node in plan.assignment.get_participants(RANK_COUNT) {
+            self.record_retentions(&nodes[node]);
             let (failed_reads, changes) = (self.finish_reads(nodes, node), self.save_pages(&nodes[node], node));
             reports.push((
                 node,
@@ -90,6 +130,7 @@ impl Disks {
             let is_loaded = |page: &&PageLoad| !page.reads.iter().any(|read| read.targets.contains(*node));
             let loaded_counts = self.loads.iter().map(|(&id, pages)| (id, pages.iter().take_while(is_loaded).count()));
             report.loaded_counts = loaded_counts.collect();
+            report.shared_page_counts = std::mem::take(&mut self.shared_page_counts);
         }
         reports
     }
