@@ -32,6 +32,11 @@ enum Fault {
         value_index: usize,
         bit: u32,
     },
+    /// Like `StageOutput`, but bit 20 is added to the first sum and subtracted from this one.
+    OppositeFlips {
+        stage_index: usize,
+        value_index: usize,
+    },
     /// In the buffer to which the last rank's joint experts add.
     JointSums {
         row: usize,
@@ -157,13 +162,16 @@ fn run_rank(
     let segment = Segment { token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 1 };
     executor.begin_batch(batch, &[segment], layout);
     let mut stages = 0..count_stages(shard.config.layer_count);
-    if let Fault::StageOutput { stage_index, .. } | Fault::PausedRow { stage_index, .. } = fault {
+    if let Fault::StageOutput { stage_index, .. }
+    | Fault::OppositeFlips { stage_index, .. }
+    | Fault::PausedRow { stage_index, .. } = fault
+    {
         stages.start = stage_index + 1;
         executor.run_batches(&mut [(batch, 0..stages.start)])?;
     }
     match fault {
         _ if shard.share.rank + 1 < shard.share.rank_count => {}
-        Fault::StageOutput { value_index, bit, .. } => {
+        Fault::StageOutput { value_index, .. } | Fault::OppositeFlips { value_index, .. } => {
             let context =
                 LayerContext { shard, pool, assignment: Assignment::default(), timer: RefCell::new(executor.timer) };
             BackgroundWork { batch, task_ns: u64::MAX, timer: &mut StepTimer::default() }
@@ -171,7 +179,10 @@ fn run_rank(
             assert!(!batch.has_prefill_tasks(shard));
             let sums = batch.buffers[0].residual.get_sums();
             assert!(sums.iter().any(|&sum| sum != 0));
-            sums[value_index % sums.len()] ^= 1 << bit;
+            match fault {
+                Fault::StageOutput { bit, .. } => sums[value_index % sums.len()] ^= 1 << bit,
+                _ => (sums[0], sums[value_index]) = (sums[0] + (1 << 20), sums[value_index] - (1 << 20)),
+            }
         }
         Fault::JointSums { row, bit } => {
             batch.split_parts().1.unwrap().sums[row * shard.config.hidden_size] ^= 1 << bit
@@ -234,6 +245,17 @@ fn each_bit_of_a_stage_output_is_checked() {
             let create_fault =
                 |bit| Fault::StageOutput { stage_index: bit as usize / 4 % 4, value_index: 397 * bit as usize, bit };
             assert_detected(&mut ranks, layout, (first_bit..i64::BITS).step_by(4).map(create_fault));
+        }
+    }
+}
+
+#[test]
+fn opposite_flips_in_two_lanes_vectors_panels_or_rows_are_detected() {
+    for mut ranks in [1, 3].map(load_ranks) {
+        let value_indexes = [1, 16, 32, ranks[0].0.config.hidden_size];
+        for layout in list_layouts().filter(|layout| !layout.has_joint_experts) {
+            let create_fault = |(stage_index, value_index)| Fault::OppositeFlips { stage_index, value_index };
+            assert_detected(&mut ranks, layout, value_indexes.into_iter().enumerate().map(create_fault));
         }
     }
 }
