@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use caldera_checkpoint::{Checkpoint, OpenOptions};
@@ -16,6 +17,7 @@ use caldera_kernels::Kernels;
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
 use super::micro_batch::MicroBatch;
+use super::row_checksums::MIN_CHECKED_ROW_COUNT;
 use super::{AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, Segment, StepTimer, count_stages};
 use crate::layers::{JointExperts, LayerContext};
 use crate::{Assignment, LayerStates, LoadOptions, ModelShard, Numerics, Partition, RankWeights};
@@ -282,6 +284,25 @@ fn the_residual_and_the_input_of_a_paused_batch_are_checked() {
             assert_detected(&mut ranks, layout, faults);
         }
     }
+}
+
+/// The residual of the second micro-batch changes while the first one ends its first stage.
+#[test]
+fn the_residual_of_a_large_batch_is_checked_without_a_pause() {
+    let (shard, batch) = &mut load_ranks(1)[0];
+    let (pool, timer) = (&ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
+    let states = &mut LayerStates::new(shard, 2).unwrap();
+    let (token_ids, attention_split) = (&[5; 2 * MIN_CHECKED_ROW_COUNT], AttentionSplit::Heads);
+    let segment = Segment { token_ids, first_position: 0, pages: &[0, 1], attention_split, output_row_count: 1 };
+    let layout = BatchLayout { split_row: Some(MIN_CHECKED_ROW_COUNT), ..BatchLayout::default() };
+    Executor::with_single_rank(shard, pool, states, timer).begin_batch(batch, &[segment], layout);
+    let value = &batch.buffers[1].residual.get_row(0)[0];
+    let (address, flipped_bits) = (std::ptr::from_ref(value).expose_provenance(), value.to_bits() ^ 1);
+    let (memory, flip) = (std::fs::File::options().write(true).open("/proc/self/mem").unwrap(), std::sync::Once::new());
+    let on_progress = &|| flip.call_once(|| memory.write_all_at(&flipped_bits.to_ne_bytes(), address as u64).unwrap());
+    let mut executor = Executor { on_progress, ..Executor::with_single_rank(shard, pool, states, timer) };
+    let result = executor.run_batches(&mut [(batch, 0..count_stages(shard.config.layer_count))]);
+    assert_eq!(result, Err(CollectiveError::ChecksumMismatch));
 }
 
 #[test]
