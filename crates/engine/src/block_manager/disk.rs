@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_system::{NodeId, NodeSet};
+use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
 use super::file_backups::FileBackups;
 use super::page_pool::PagePool;
@@ -67,17 +67,17 @@ pub struct DiskCatalog {
     counted_until_ns: u64,
     suspended_nodes: NodeSet,
     suspension_end_ns: u64,
-    /// Sealed pages that may need a backup.
-    backup_queue: VecDeque<PageHash>,
-    /// The pages of the backups in the step in progress.
-    planned_hashes: Vec<PageHash>,
+    /// By source, the sealed pages that may need a backup. Each source waits only for its own target.
+    backup_queues: BTreeMap<NodeId, VecDeque<PageHash>>,
+    /// The sources and pages of the backups in the step in progress.
+    planned_hashes: Vec<(NodeId, PageHash)>,
     file_backups: FileBackups,
     max_backup_count: usize,
     next_backup_ns: u64,
     next_poll_ns: u64,
     is_writing: bool,
-    /// A write queue is full, or may be.
-    is_congested: bool,
+    /// Their write queues are full, or may be.
+    congested_nodes: NodeSet,
     has_load_backlog: bool,
     operations: Vec<DiskOperation>,
 }
@@ -108,9 +108,11 @@ impl DiskCatalog {
     /// Delays the backups until the next reports. A write queue may have filled in an earlier epoch or while its node was
     /// excluded, and would drop them. Those of a step without reports are repeated.
     fn await_reports(&mut self) {
-        self.backup_queue.extend(self.planned_hashes.drain(..));
+        for (source, hash) in self.planned_hashes.drain(..) {
+            self.backup_queues.entry(source).or_default().push_back(hash);
+        }
         self.operations.extend(self.file_backups.cancel_batch());
-        self.is_congested = true;
+        self.congested_nodes = NodeSet::from_count(MAX_RANK_COUNT);
     }
 
     /// The loads in progress have reads for other participants.
@@ -230,7 +232,7 @@ impl DiskCatalog {
     fn plan_file_backups(&mut self, pool: &PagePool) {
         let (mut file_backups, now_ns) = (std::mem::take(&mut self.file_backups), pool.now_ns as u64);
         // Only a page that lacks a file after all writes have ended has missed one. Requests' loads have priority.
-        if !self.is_congested && !self.is_writing && self.loads.is_empty() && self.backup_queue.is_empty() {
+        if self.congested_nodes.is_empty() && !self.is_writing && self.loads.is_empty() && !self.has_page_backups() {
             let list_backups =
                 |hash| if pool.find_page(&hash).is_none() { self.list_file_backups(hash) } else { Vec::new() };
             let backups = file_backups.take_backups(now_ns, self.max_backup_count, list_backups);
@@ -247,9 +249,41 @@ impl DiskCatalog {
 
     fn queue_backup(&mut self, hash: PageHash) {
         self.file_backups.queue.extend((self.disk_nodes.len() > 1).then_some(hash));
-        if self.list_backup_routes().next().is_some() {
-            self.backup_queue.push_back(hash);
+        for source in NodeSet::from_iter(self.list_backup_routes().map(|(_, source, _)| source)) {
+            self.backup_queues.entry(source).or_default().push_back(hash);
         }
+    }
+
+    fn has_page_backups(&self) -> bool {
+        self.backup_queues.values().any(|queue| !queue.is_empty())
+    }
+
+    /// Takes the next backups of `source` from `queue`, unless their target is congested.
+    fn take_page_backups(
+        &mut self,
+        pool: &PagePool,
+        source: NodeId,
+        queue: &mut VecDeque<PageHash>,
+    ) -> Vec<PageBackup> {
+        let routes = Vec::from_iter(self.list_backup_routes().filter(|route| route.1 == source));
+        let (mut backups, max_planned_count) = (Vec::new(), self.planned_hashes.len() + self.max_backup_count);
+        if routes.iter().any(|&(_, _, target)| self.congested_nodes.contains(target)) {
+            return backups;
+        }
+        while self.planned_hashes.len() < max_planned_count
+            && let Some(hash) = queue.pop_front()
+        {
+            let page = pool.find_page(&hash).filter(|&page| !pool.get_missing_nodes(page).contains(source));
+            let Some(page) = page else { continue };
+            let (files, backup_count) = (self.files.get(&PageLocator::from_hash(&hash)), backups.len());
+            for &(group_id, _, target) in &routes {
+                if files.is_none_or(|files| files[usize::from(group_id)].without(source).is_empty()) {
+                    backups.push(PageBackup { page, hash, group_id, source, target });
+                }
+            }
+            self.planned_hashes.extend((backups.len() > backup_count).then_some((source, hash)));
+        }
+        backups
     }
 }
 
@@ -337,7 +371,8 @@ impl BlockManager {
         let (disks, now_ns) = (&mut self.disks, self.pool.now_ns as u64);
         disks.planned_hashes.clear();
         disks.is_writing = reports.iter().any(|(_, report)| report.is_writing);
-        disks.is_congested = reports.iter().any(|(_, report)| report.is_congested);
+        disks.congested_nodes =
+            reports.iter().filter(|(_, report)| report.is_congested).map(|&(node, _)| node).collect();
         disks.has_load_backlog = reports.iter().any(|(_, report)| report.has_load_backlog);
         disks.operations.extend(disks.file_backups.apply_reports(reports, now_ns));
         let elapsed_ns = now_ns.saturating_sub(std::mem::replace(&mut disks.counted_until_ns, now_ns));
@@ -401,35 +436,21 @@ impl BlockManager {
                 _ => {}
             }
         }
-        // With a disk that hangs, most of the queued pages have left the memory.
-        if disks.backup_queue.len() > 2 * self.pool.get_page_count() {
-            let mut kept_hashes = HashSet::new();
-            disks.backup_queue.retain(|hash| self.pool.find_page(hash).is_some() && kept_hashes.insert(*hash));
+        let (mut backups, mut queues) = (Vec::new(), std::mem::take(&mut disks.backup_queues));
+        for (&source, queue) in &mut queues {
+            // With a disk that hangs, most of the queued pages have left the memory.
+            if queue.len() > 2 * self.pool.get_page_count() {
+                let mut kept_hashes = HashSet::new();
+                queue.retain(|hash| self.pool.find_page(hash).is_some() && kept_hashes.insert(*hash));
+            }
+            if now_ns >= disks.next_backup_ns {
+                backups.extend(disks.take_page_backups(&self.pool, source, queue));
+            }
         }
-        let mut backups = Vec::new();
-        if now_ns >= disks.next_backup_ns && !disks.is_congested {
-            while disks.planned_hashes.len() < disks.max_backup_count
-                && let Some(hash) = disks.backup_queue.pop_front()
-            {
-                let Some(page) = self.pool.find_page(&hash) else { continue };
-                let (files, backup_count) = (disks.files.get(&PageLocator::from_hash(&hash)), backups.len());
-                let routes = disks.list_backup_routes().filter(|&(group_id, source, _)| {
-                    files.is_none_or(|files| files[usize::from(group_id)].without(source).is_empty())
-                        && !self.pool.get_missing_nodes(page).contains(source)
-                });
-                backups.extend(routes.map(|(group_id, source, target)| PageBackup {
-                    page,
-                    hash,
-                    group_id,
-                    source,
-                    target,
-                }));
-                disks.planned_hashes.extend((backups.len() > backup_count).then_some(hash));
-            }
-            if !backups.is_empty() {
-                let interval_ns = if disks.backup_queue.is_empty() { BACKUP_INTERVAL_NS } else { BACKLOG_INTERVAL_NS };
-                disks.next_backup_ns = now_ns + interval_ns;
-            }
+        disks.backup_queues = queues;
+        if !backups.is_empty() {
+            disks.next_backup_ns =
+                now_ns + if disks.has_page_backups() { BACKLOG_INTERVAL_NS } else { BACKUP_INTERVAL_NS };
         }
         let has_remote_read = |load: &Load| {
             let reads = load.pages[load.loaded_count..].iter().flat_map(|page| &page.reads);
@@ -437,8 +458,8 @@ impl BlockManager {
         };
         let has_exchange =
             !backups.is_empty() || disks.file_backups.has_batch() || disks.loads.values().any(has_remote_read);
-        let has_queued_backup = !disks.backup_queue.is_empty() || !disks.file_backups.queue.is_empty();
-        let awaits_report = disks.is_writing || disks.is_congested && has_queued_backup;
+        let has_queued_backup = disks.has_page_backups() || !disks.file_backups.queue.is_empty();
+        let awaits_report = disks.is_writing || !disks.congested_nodes.is_empty() && has_queued_backup;
         let is_poll_due = awaits_report && now_ns >= disks.next_poll_ns;
         if is_poll_due {
             disks.next_poll_ns = now_ns + POLL_INTERVAL_NS;

@@ -40,6 +40,19 @@ fn backups_of_a_new_epoch_wait_for_a_report_of_room() {
     assert_eq!(plan_backups(blocks, 13), (0, false));
 }
 
+/// A congested source drops its own write, so the backup may be the only file of that head.
+#[test]
+fn backups_do_not_wait_for_a_congested_node_that_is_not_their_target() {
+    for node in [0, 3] {
+        let blocks = &mut begin_epoch_with_pending_backup().scheduler.workload.blocks;
+        blocks.apply_disk_reports(&[(
+            node,
+            DiskReport { is_congested: true, is_writing: true, ..DiskReport::default() },
+        )]);
+        assert_eq!(plan_backups(blocks, 10), (1, true), "node {node}");
+    }
+}
+
 #[test]
 fn backups_of_an_abandoned_step_are_planned_again() {
     let blocks = &mut begin_epoch_with_pending_backup().scheduler.workload.blocks;
