@@ -150,6 +150,12 @@ impl Checkpoint {
         Ok(manifest)
     }
 
+    /// Returns the name of a text file that only `previous` has.
+    pub fn find_lost_text_file<'a>(&self, previous: &'a Manifest) -> Option<&'a str> {
+        let TokenizerSource::Directory(text_files) = &self.model.tokenizer else { return None };
+        previous.text_files.keys().map(String::as_str).find(|&name| !text_files.contents.contains_key(name))
+    }
+
     /// Opens a model without its files. Reads of tensors need [`Self::with_row_source`].
     pub fn open_manifest(manifest: &Manifest, options: OpenOptions) -> Result<Self> {
         // The path only selects an entry of the manifest, and appears in error messages.

@@ -57,11 +57,6 @@ impl Manifest {
         self.content_hash == other.content_hash
     }
 
-    /// Returns the name of a text file that only `previous` has.
-    pub fn find_lost_text_file<'a>(&self, previous: &'a Self) -> Option<&'a str> {
-        previous.text_files.keys().map(String::as_str).find(|&name| !self.text_files.contains_key(name))
-    }
-
     pub(crate) fn find_file(&self, path: &Path) -> Result<&FileExcerpt> {
         let file = self.files.iter().find(|file| path.ends_with(&file.name));
         file.ok_or_else(|| refusal!("{}: the model's manifest has no such file", path.display()))

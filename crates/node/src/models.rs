@@ -167,17 +167,22 @@ impl ModelEntry {
         result.with_context(|| format!("{} lacks files of hf:{reference}", path.display()))
     }
 
-    /// Returns `None` if the model must come from slices or from the hub.
-    fn open_local_files(&self, has_peers: bool) -> Result<Option<Arc<Checkpoint>>> {
+    /// Returns the path of the model's files, and whether nothing is there.
+    fn find_local_path(&self) -> Option<(PathBuf, bool)> {
         let path = match self.get_hub_reference() {
-            Some(reference) => self.find_hub_cache(reference).map(|(_, path)| path),
-            None => Some(self.location.clone()),
+            Some(reference) => self.find_hub_cache(reference)?.1,
+            None => self.location.clone(),
         };
-        let Some(path) = path else { return Ok(None) };
         // Downloads and clones leave hidden files, such as `.gitattributes`.
         let is_hidden = |entry: DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".");
         let is_empty_directory = path.read_dir().is_ok_and(|entries| entries.flatten().all(is_hidden));
         let is_absent = !is_generated_model(&path) && (is_empty_directory || matches!(path.try_exists(), Ok(false)));
+        Some((path, is_absent))
+    }
+
+    /// Returns `None` if the model must come from slices or from the hub.
+    fn open_local_files(&self, has_peers: bool) -> Result<Option<Arc<Checkpoint>>> {
+        let Some((path, is_absent)) = self.find_local_path() else { return Ok(None) };
         if is_absent && has_peers {
             return Ok(None);
         }
@@ -203,10 +208,12 @@ impl ModelEntry {
 
     fn open_files(&self, path: &Path) -> Result<Arc<Checkpoint>> {
         let checkpoint = Checkpoint::open(path, self.options.open_options).map(Arc::new);
-        match self.options.is_draft {
-            true => checkpoint.with_context(|| describe_draft_failure(path)),
-            false => Ok(checkpoint?),
-        }
+        let checkpoint = match self.options.is_draft {
+            true => checkpoint.with_context(|| describe_draft_failure(path))?,
+            false => checkpoint?,
+        };
+        self.options.verify_text_files(&checkpoint)?;
+        Ok(checkpoint)
     }
 
     /// Checks that a new model and its tokenizer are supported before it downloads any weight. An update omits that,
@@ -250,6 +257,7 @@ impl ModelEntry {
                 provider.offer_files(Arc::clone(&checkpoint));
                 return Ok(checkpoint);
             }
+            provider.set_unusable_files(matches!(self.find_local_path(), Some((_, false))));
             let is_outdated = self.is_outdated();
             let (problem, may_download) = match (!is_outdated).then(|| provider.discover_model()) {
                 Some(Discovery::Found(checkpoint)) => {

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use caldera_checkpoint::{Checkpoint, Manifest, OpenOptions};
 
 use crate::protocol::{encode_message, read_message};
@@ -213,7 +213,26 @@ impl ModelOptions {
         Ok(())
     }
 
-    /// Returns whether the node read this model from its own files in its previous run, and had peers without them.
+    /// Fails if `checkpoint`, which reads the model's own files, lacks a text file of the revision that this node opened
+    /// last, unless the operator has written other weights since.
+    pub fn verify_text_files(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let Some(last) = self.list_saved_revisions().pop().filter(|last| last.is_configured(&self.settings)) else {
+            return Ok(());
+        };
+        let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
+        let Some(name) = checkpoint.find_lost_text_file(&previous) else { return Ok(()) };
+        let [weight_stamp, _] = checkpoint.hash_modification_times();
+        let has_new_weights = last.source_stamp.is_none_or(|[last_weight_stamp, _]| last_weight_stamp != weight_stamp)
+            && !checkpoint.create_manifest(Some(&self.cache_directory))?.has_same_weights(&previous);
+        ensure!(
+            has_new_weights,
+            "the files of {} lack {name} (restore that file, or give the model a new name)",
+            self.settings.name.display()
+        );
+        Ok(())
+    }
+
+    /// Returns whether the node had this model's own files in its previous run, and had peers without them.
     pub fn was_source(&self) -> bool {
         let last = self.list_saved_revisions().pop();
         last.is_some_and(|last| last.is_configured(&self.settings) && last.source_stamp.is_some())

@@ -12,7 +12,7 @@ use crate::maintenance::spawn_maintenance;
 use crate::manifests::ModelOptions;
 use crate::model_slices::ModelSlices;
 use crate::protocol::{Offer, Query};
-use crate::revision::{Candidate, Digest, Revision, SavedRevision, SourceStamp, select_revisions};
+use crate::revision::{Candidate, Digest, Revision, select_revisions};
 use crate::share::Share;
 use crate::store::SliceStore;
 
@@ -34,6 +34,7 @@ struct ProviderState {
     source: Option<Arc<Checkpoint>>,
     /// A source cuts and stores no slices before a node without the files needs them.
     is_requested: bool,
+    has_unusable_files: bool,
 }
 
 pub struct ModelProvider {
@@ -67,6 +68,11 @@ impl ModelProvider {
             tracing::warn!("{error:#}");
         }
         self.update_state(|state| state.source = Some(checkpoint));
+    }
+
+    /// Records whether the model's path has files that this node cannot use. A source then remains one for its next start.
+    pub fn set_unusable_files(&self, has_unusable_files: bool) {
+        lock_mutex(&self.state).has_unusable_files = has_unusable_files;
     }
 
     /// Tells the peers to wait while `download` runs, and afterwards whether it has failed.
@@ -123,28 +129,12 @@ impl ModelProvider {
     pub(crate) fn open_source(&self, checkpoint: &Arc<Checkpoint>) -> Result<Arc<ModelSlices>> {
         let manifest = checkpoint.create_manifest(Some(&self.options.cache_directory))?;
         let (saved, stamp) = (self.options.list_saved_revisions(), checkpoint.hash_modification_times());
-        let is_replacement = saved.last().is_some_and(|last| self.is_replaced_by_files(last, &manifest, stamp));
+        // Other bytes with equal modification times are damage.
+        let is_replacement = saved.last().and_then(|last| last.source_stamp).is_some_and(|last| last != stamp);
         let revision =
             Revision::from_files(manifest.compute_digest(), is_replacement, self.options.settings.clone(), &saved);
         self.options.save_manifest(&revision, Some(stamp), &manifest, &saved)?;
         self.open_slices(revision, Arc::clone(checkpoint), true)
-    }
-
-    /// Returns whether the operator has written the files of `manifest` since this node read `last` from its files. Other
-    /// bytes with equal modification times are damage, and so is a lost text file, unless the weights are new.
-    fn is_replaced_by_files(&self, last: &SavedRevision, manifest: &Manifest, stamp: SourceStamp) -> bool {
-        let Some(last_stamp) = last.source_stamp.filter(|&last_stamp| last_stamp != stamp) else { return false };
-        let Some(previous) = self.options.load_manifest(&last.revision.digest) else { return false };
-        let ([weight_stamp, _], [last_weight_stamp, _]) = (stamp, last_stamp);
-        let has_new_weights = weight_stamp != last_weight_stamp && !manifest.has_same_weights(&previous);
-        let lost_name = manifest.find_lost_text_file(&previous).filter(|_| !has_new_weights);
-        if let Some(name) = lost_name {
-            tracing::error!(
-                "the files of {} lack {name}, so they replace no slices; restore that file, or give the model a new name",
-                self.options.settings.name.display()
-            );
-        }
-        lost_name.is_none()
     }
 
     fn open_slices(
@@ -234,7 +224,9 @@ impl ModelProvider {
         };
         revision.is_accepted |= holder.is_some();
         let checkpoint = Checkpoint::open_manifest(&manifest, options.open_options)?;
-        options.save_manifest(&revision, None, &manifest, &saved)?;
+        let has_unusable_files = lock_mutex(&self.state).has_unusable_files;
+        let stamp = saved.last().and_then(|last| last.source_stamp).filter(|_| has_unusable_files);
+        options.save_manifest(&revision, stamp, &manifest, &saved)?;
         Ok(Some((revision, checkpoint)))
     }
 

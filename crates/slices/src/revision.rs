@@ -44,7 +44,7 @@ pub struct SavedRevision {
     pub revision: Revision,
     /// `ModelSettings::name` in this node's cluster file at that time. Release 0.7.0 did not save it.
     pub local_name: Option<PathBuf>,
-    /// Present if this node read the model's own files.
+    /// Present if this node read the model's own files, or has only had unusable ones since.
     pub source_stamp: Option<SourceStamp>,
     /// The revision that this node opened last has the greatest.
     pub sequence_number: u64,

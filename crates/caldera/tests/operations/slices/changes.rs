@@ -57,17 +57,24 @@ fn read_recording(format: &str) -> Value {
         .unwrap()
 }
 
-/// Compares a reply with that of release 0.7.0.
 #[track_caller]
-fn assert_recorded_reply(site: &Site, format: &str) {
-    let (expected, mut reply) = (read_recording(format), Value::Null);
+fn wait_for_reply(site: &Site, body: &Value) -> Value {
+    let mut reply = Value::Null;
     wait_until(TIMEOUT, "the group answers", || {
-        let response = site.send_completion(0, &expected["body"]);
+        let response = site.send_completion(0, body);
         response.status() != 503 && {
             reply = response.json().unwrap();
             true
         }
     });
+    reply
+}
+
+/// Compares a reply with that of release 0.7.0.
+#[track_caller]
+fn assert_recorded_reply(site: &Site, format: &str) {
+    let expected = read_recording(format);
+    let reply = wait_for_reply(site, &expected["body"]);
     let choice = &reply["choices"][0];
     assert_eq!((&choice["text"], &choice["token_ids"]), (&expected["text"], &expected["token_ids"]), "{reply}");
     assert_eq!(choice["logprobs"]["token_logprobs"], expected["token_logprobs"]);
@@ -192,12 +199,47 @@ fn source_that_has_lost_a_text_file_replaces_no_slices() {
     fs::remove_file(&path).unwrap();
     site.start_node(0);
     wait_until(TIMEOUT, "the source names the file", || read_log(&site, 0).contains("lack generation_config.json"));
+    assert_recorded_reply(&site, "safetensors");
     // A node that starts decides at once.
     site.stop_node(1, Signal::KILL);
     site.start_node(1);
-    site.wait_for_problem(1, TIMEOUT, "default sampling differs");
+    assert_recorded_reply(&site, "safetensors");
     restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
     assert_recorded_reply(&site, "safetensors");
+}
+
+fn get_fingerprint(site: &Site) -> Value {
+    wait_for_reply(site, &read_recording("safetensors")["body"])["system_fingerprint"].take()
+}
+
+/// Restarts all nodes after the first `source_count` have lost a text file, and checks that the reply is unchanged.
+fn restart_without_text_file(site: &mut Site, source_count: usize) {
+    restart_nodes(site, |site| {
+        let paths = (0..source_count).map(|index| get_model_path(site, index).join("generation_config.json"));
+        paths.for_each(|path| fs::remove_file(path).unwrap());
+    });
+    assert_recorded_reply(site, "safetensors");
+}
+
+#[test]
+fn sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_file() {
+    restart_without_text_file(&mut start_site(4, 3, "max_missing_nodes = 1"), 3);
+}
+
+#[test]
+fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
+    let mut site = start_site(2, 1, "");
+    restart_without_text_file(&mut site, 1);
+    let fingerprint = get_fingerprint(&site);
+    restart_nodes(&mut site, |site| {
+        let path = get_model_path(site, 0).join("model.safetensors");
+        let mut bytes = fs::read(&path).unwrap();
+        let index = bytes.len() - 2;
+        bytes[index] ^= 1;
+        fs::write(path, bytes).unwrap();
+    });
+    let new_fingerprint = get_fingerprint(&site);
+    assert!(new_fingerprint.is_string() && new_fingerprint != fingerprint, "{new_fingerprint}");
 }
 
 #[test]
