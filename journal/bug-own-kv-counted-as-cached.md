@@ -49,8 +49,12 @@ Preemption, a resumed request and a new epoch can inflate the count in the same 
 | Record who computed each page | 16 more bytes for each page in every report and inventory |
 | **Count only KV that another request retains** | Chosen. The retention index already knows, also across epochs |
 
-A deletion frees exactly the pages that do not count. The leader does not know who retains a page on disk. So a request
-that starts again before its count is saved reports no hit from the disks, even a true one.
+A deletion frees exactly the pages that do not count.
+
+The leader does not know who retains a page on disk, so a request that started again before its count was saved at first reported no hit from
+the disks. The leader now asks the nodes, whose indexes know, and their answer precedes the first token. That costs one operation in a plan and one walk
+over the request's own pages on each node. A first attempt sent the page's first request with each file. It enlarged every inventory, and
+missed a hit after the deletion of that request. The tests are `restarted_request_*` in `scheduler/tests/cache_hits.rs` and `tests/exactness/disk.rs`.
 
 The rank now also reports its recovered cache before the coordinator exists. A submission passes the leader's store after
 the query for deleted requests, so the purge precedes it. That query first followed the start of restored requests, which
@@ -69,3 +73,7 @@ while any node reports a full queue, so a slow disk alone drops nothing. Three c
 No token was wrong: the page was recomputed if its only disk was lost too. Backups now wait for a report after each of
 those events, and are repeated. Both tests in `scheduler/tests/backups.rs` failed before. A page that is evicted from
 memory while its backup waits still gets none, since no step may wait for a disk.
+
+A model that tested the disks found that this lost 20 of 40 evicted documents beside one slow disk, with one holder for each head. The slow node dropped
+its own writes, and its backups to a healthy disk waited too. Each source now has its own queue, which waits only for its target. The test is
+`backups_do_not_wait_for_a_congested_node_that_is_not_their_target`.

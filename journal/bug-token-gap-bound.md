@@ -23,6 +23,9 @@ the same rows take longer than before, no rule that sizes the step in advance ho
 also exceed the pause, while a prompt must progress. In the sweep, the longest gap is now 16% above its limit, for rows
 of up to 2 ms.
 
+**A failed attempt.** Planning only 9% of the pause, instead of 90%, held the limit when rows became ten times slower: the gap was 196 ms instead of 854 ms
+in the simulation. But a document beside 15 streams then took 13.8 times as long as alone, instead of 4.2, and a greater slowdown would exceed the limit again.
+
 **Tests.** `long_and_short_prompts_together_lengthen_a_gap_to_200_ms_or_by_a_fifth` and
 `known_issue_gap_stays_within_its_limit_when_prefill_becomes_slower_than_predicted`, in
 `crates/engine/src/scheduler/tests/timing.rs`.

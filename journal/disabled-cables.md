@@ -37,6 +37,11 @@ measured again. In a fault history, cuts gave gaps of 1.1 to 1.2 s, and a cable'
 while. Retransmissions and damaged frames were not tested on a lossy link, and false verdicts under load only in a unit
 test and the fault histories.
 
+**Failed attempts at that limit.** The second cable that loses data cannot show whether the node or only that cable is faulty. With a detour for every
+such cable, a faulty node stayed a member: `healed_cables_do_not_hide_a_node_whose_cables_lose_data` failed, and in one seed of
+`others_serve_without_a_node_whose_cables_lose_data` the others served in only 15 of 30 intervals. Excluding a node once a third or a half of its cables have lost data
+passed those tests and the expected failure. That only moves the limit to 3 or 4 of 7 cables, and adds a failed epoch for each to the outage that a faulty node causes.
+
 **Ports in one subnet.** The routing table uses one of them. The dialer now also tries a socket that is bound to the
 cable's port, and the acceptor has a listener on it. Binding alone could break two ports on one switch. `.ci/cable` fails
 without the change.

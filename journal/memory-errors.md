@@ -117,8 +117,7 @@ that reads it, so earlier KV is right and stays cached. A test of the divergence
 
 ## What remains unchecked
 
-- Activations, logits and new KV before its store. Most last for less than a step, but the residual of a prefill chunk waits
-  in memory for several.
+- Logits, new KV before its store, and [the activations](bug-unchecked-transient-data.md#activations) of decode and within a stage.
 - The arithmetic itself. Replicas could compare the checksums of their new KV, and standby holders could repeat some experts.
 - Page tables, matrix descriptors, the model's configuration and other program state.
 - A draft model's errors are reported, but not repaired.
@@ -132,7 +131,7 @@ A [second review](memory-error-check.md) confirmed the repair by reading, and ad
 | Weights, standby copies, norms or biases | The node reads the damaged parts, and 2 MiB on each side, from the model again |
 | A KV page | It comes from a replica or a disk, or is computed again. If several are damaged, so do all of the node's pages. If one arrives damaged, all cached KV is discarded |
 | The ranks' hidden states | All cached KV is discarded. The nodes outside the majority, or all if there is none, reload their embedding, norms and routers |
-| Partial sums | The step is repeated, and `sum_mismatches` counts it. Any node may be the cause, so for the next hour each verifies its own sums, and one that fails again is named |
+| Partial sums, or the residual and stage input of a prefill | The step is repeated, and `sum_mismatches` counts it. Any node may be the cause, so for the next hour each verifies its own sums, and one that fails again is named |
 | Rows, logits, plans or reports in a link's buffers | The step is repeated, and `sum_mismatches` counts it. For the next hour frames have digests, so a link that fails again is disabled |
 | A draft model's weights, KV or sums | None, since no token changes. The step continues, and drafts may be worse until the node restarts |
 

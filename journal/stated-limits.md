@@ -38,8 +38,9 @@ Those entries have since been corrected.
 | Limit | Verdict | Evidence |
 |---|---|---|
 | Two flips in weights or KV cancel in the checksum | Fixed | `checksum_detects_flips_of_the_top_bit_of_two_words` and `fewer_than_one_in_a_million_pairs_of_flips_cancel`. Two exchanged words still pass |
-| A flip in activations, logits, new KV or program state is not detected | Open | [The proof](bug-unchecked-transient-data.md) that some flip always escapes holds. It does not exclude checks of these buffers, and none was tried |
-| Two opposite flips in partial sums cancel | Open | [The proof](bug-unchecked-transient-data.md) holds only for two top bits and a checksum modulo 2^64. The expected failure flips bit 20, which factors by position would detect |
+| A flip in the residual or a stage's input of a prefill is not detected | Fixed | `the_residual_and_the_input_of_a_paused_batch_are_checked` |
+| A flip in other activations, logits, new KV or program state is not detected | Open | [The proof](bug-unchecked-transient-data.md#activations) that some flip always escapes holds. These buffers have about a fifth of a running chunk's exposure, and checks of them were not built |
+| Two opposite flips in partial sums cancel | Fixed | `no_two_flips_below_bit_32_cancel`. Pairs in higher bits can still cancel, and [the proof](bug-unchecked-transient-data.md) for two top bits holds for any linear checksum modulo 2^64 |
 | Headers of exchanged KV pages have no checksum | No defect | They have one: `flips_in_exchanged_kv_pages_and_their_headers_reach_no_disk` |
 | `caldera reference` ignores a memory error | Fixed | `reference_gives_no_logits_from_damaged_weights` |
 | A schema changes a number or a duration that the model has begun, as `4.5` to `45`, `-5` to `-0`, or `PT1.5H` to `PT15H` | Fixed | `no_substitute_changes_a_value_that_the_model_has_begun`. [Other notations](bug-foreign-number-is-cut.md) are covered by a list, which is not complete |
@@ -57,7 +58,7 @@ Those entries have since been corrected.
 | The balancing of `all8` misses outliers that come from the residual's mean | Attempted | [A calibration text](attention-8bit.md) was no better in a simulation of one model, which may lack such outliers. `caldera init` still selects `all8` for models that were not measured |
 | Parts of two quantizations load as one model | Impossible | [They have the bytes of a valid mixed one](bug-split-with-mixed-quantizations.md) |
 | One automaton both masks and validates `pattern` | No defect | No failure is known, and `an_accepted_pattern_matches_the_same_texts_as_in_an_ecmascript_engine` is an independent check. The few runs of the DeepSeek format are a gap in testing |
-| A request that starts again reports no `cached_tokens` for a hit on disk | Open | [A fix was rejected for its size](bug-own-kv-counted-as-cached.md#fix), and not tried. The count is only too low |
+| A request that starts again reports no `cached_tokens` for a hit on disk | Fixed | `restarted_request_reports_the_pages_of_another_request_on_disk` |
 | A request that 0.5.0 cancelled gains tokens, or its key is free without choice 0 | Impossible | The old rows lack [the count](run-counts.md#limits-without-a-fix) and [the key](upgrade-completion.md#limits-without-a-fix) |
 | An emptied node replies with an empty `system_fingerprint` | Fixed, no test | The server now computes it from the node's setup instead of its status, by reading |
 | Behind a gateway that drops `X-Stainless-*`, the SDKs' stream helpers repeat a log-probability | Fixed | `each_choice_with_log_probabilities_has_an_opening_chunk_without_the_sdk_headers` |

@@ -25,12 +25,35 @@ A mismatch fails the pass before its next stage and closes the links, which ends
 
 - **The first mismatch names no node**, since every rank sees the same total. For the next hour, each rank totals its own sums before each reduction, which
   [locates a recurring fault](memory-error-check.md#defects), except one in the buffers of the links.
-- Two flips of one bit position in opposite directions cancel within a stage, as do two of the highest bit, or two exchanged values.
-- An indexer's selections, the activations and the logits are not checked.
+- Two flips of one [high bit](#factors) can cancel within a stage.
+- [Some activations and the logits](bug-unchecked-transient-data.md#activations) are not checked.
 - The reference has no epoch, so a mismatch there is a panic.
 
 The kernels' private 32-bit buffers were first checked modulo 2^32, so two flips of bit 31 in one stripe cancelled. A tile now adds its vectors in 32 bits where
 that cannot overflow, and widens the result once. That also removes a pass over the buffer, except while a rank checks its own sums.
+
+## Factors
+
+In the plain total, opposite flips of one bit in two sums cancelled, and so did two exchanged sums. Each sum is now multiplied by a factor for its
+index in the stage's rows. That is the product of a constant for its lane, which is applied once at the end, and `1 + 64 * vector index`. Every rank, thread
+and kernel set gives a sum the same index, and the reductions only add the checksums, so they did not change.
+
+| Two flips of bit `b` | They cancel |
+|---|---|
+| In the same direction | Only in bit 63 |
+| Opposite, in different lanes | At the earliest in bit 59 |
+| Opposite, in one lane | From bit 58, less the trailing zero bits of the vectors' distance: never below bit 32, and with 1,024 rows of `full-width` never below bit 40 |
+
+Flips of two different bits never cancel. A tile needs one widening multiplication for each row and panel. These are the ratios of `caldera bench layer
+--model generated:full-width,layers=2 --threads 3 --no-standby-copies --rounds 9 --variant`, with the [row checksums](bug-unchecked-transient-data.md#activations), to the build without
+both. They are from three runs of development builds with AVX-512 on a busy Zen 5 machine, where the rounds of one build differed by 10% or more.
+
+| `short-1` | `patents-16` | `prefill-1024` |
+|---|---|---|
+| 1.03, 1.00, 0.96 | 1.03, 0.99, 1.03 | 1.02, 1.09, 1.02 |
+
+A first version with two multiplications for each row and panel gave 1.06 for the prefill, and 1.12 with AVX2, in one run each. The logits of five test
+models equal those of 0.7.0 on 1, 3 and 4 ranks, with both precisions and the three kernel sets of x86-64.
 
 ## Tests
 
