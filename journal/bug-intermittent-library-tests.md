@@ -45,7 +45,7 @@ depend on the model, so the model now has 104 layers instead of 96. Both bounds 
 |---|---|---|
 | `time_without_a_computing_group_is_an_outage` | It took a listing for the acknowledgement. In 12 of 200 runs on busy cores, the group stopped between the two, and the call was rightly refused | It also reads the request, which waits for the acknowledgement |
 | `node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup` | It removed the bundle while the node wrote to it | The node is stopped meanwhile |
-| `known_issue_one_oversized_result_stays_within_the_memory_limit` | It measured the peak after the headers, which a slow result follows | It reads the body first |
+| `known_issue_one_oversized_result_stays_within_the_memory_limit` | Its call was admitted only before the leader had learned its memory limit, and the test took a 429 for a result | The call fits that limit, and must succeed |
 
 ## Other tests that were suspected
 

@@ -341,8 +341,8 @@ fn concurrent_results_with_log_probabilities_stay_within_the_memory_limit() {
 #[should_panic(expected = "the node used")]
 fn known_issue_one_oversized_result_stays_within_the_memory_limit() {
     let site = start_small_site();
-    // The headers can precede the result.
-    let result: Value = build_scoring(&site, 64, 1500).send().unwrap().json().unwrap();
+    // The leader admits these within its memory for requests, which does not cover the rendering.
+    let result: Value = build_scoring(&site, 16, 5000).send().unwrap().json().unwrap();
     assert!(result["choices"].is_array(), "{result}");
     assert_peak_within_small_limit(&site);
 }
