@@ -65,3 +65,27 @@ fn longer_retention_of_a_node_without_a_store_applies_also_in_its_absence() {
     cluster.start_nodes(&[1]);
     wait_until(TIMEOUT, "the request has expired", || cluster.get_status_code(0, &path) == 404);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn state_of_every_group_follows_the_disks_of_the_store() {
+    use caldera_cluster::GroupState;
+    for (full_index, expected_state, expected_status) in [(0, GroupState::DiskFull, 503), (1, GroupState::Serving, 200)]
+    {
+        let mut cluster = GroupSite::install(2, 1, &[0]);
+        let site = &mut cluster.site;
+        let script = "mkdir -p data/$1 && mount -t tmpfs -o size=200m,mode=700 tmpfs data/$1 && \
+            exec \"$0\" node --config site/bundles/$1/cluster.toml --name $1 --exit-with-parent 2> $1.log";
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--mount", "--map-root-user", "sh", "-c", script, env!("CARGO_BIN_EXE_caldera")]);
+        command.arg(format!("ws{full_index}")).current_dir(site.directory.path()).stdin(std::process::Stdio::piped());
+        site.processes[full_index] = Some(command.spawn().unwrap());
+        site.start_node(1 - full_index);
+        wait_until(TIMEOUT, "ws1 reports the full disk, and the state that its calls have", || {
+            let status =
+                site.send_get(1, "/v1/cluster").and_then(|reply| reply.json::<caldera_cluster::ClusterStatus>());
+            status.is_ok_and(|status| status.nodes[full_index].is_disk_nearly_full && status.state == expected_state)
+                && site.send_completion(1, &json!({"prompt": [5], "max_tokens": 1})).status() == expected_status
+        });
+    }
+}

@@ -24,12 +24,18 @@ pub fn compute_system_fingerprint(identity: &[(String, String)]) -> String {
 
 impl Membership {
     pub fn get_status(&self) -> ClusterStatus {
+        // With several groups, only the disks of the store's members refuse requests.
+        let store_client = self.get_store_client().filter(|_| !self.config.is_store());
+        let admission = store_client.map(|client| client.get_admission());
         let (state, now_ns) = (self.lock_state(), get_monotonic_ns());
         let own = state.formation.get_own_announcement();
         let nodes = self.list_node_statuses(&state);
         let (leader_rank, excluded_nodes) = (state.formation.get_leader(), state.formation.get_excluded_nodes());
         let excluded_rank = excluded_nodes.first();
-        let full_names: Vec<_> = self.list_full_members(&state).collect();
+        let full_names = match &admission {
+            Some(admission) => Vec::from_iter(admission.full_node.as_deref()),
+            None => self.list_full_members(&state).collect(),
+        };
         let group_state = match state.formation.is_serving(now_ns) {
             false => GroupState::Forming,
             true if self.find_drain_command(&state).is_draining => GroupState::Draining,
