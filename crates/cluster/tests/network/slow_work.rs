@@ -96,6 +96,38 @@ async fn no_node_leaves_if_all_stores_stall_at_different_times() {
     assert_eq!(run_store_stalls([0, 2, 1, 1].chunks(1)).await, None, "a node left although all stores stall");
 }
 
+#[tokio::test]
+async fn stall_under_a_raised_timeout_is_refused_without_a_new_epoch() {
+    let cases: [fn(&mut ScriptedRank, bool); 2] = [
+        |rank, is_busy| rank.progress.store.is_busy = is_busy,
+        |rank, is_busy| rank.progress.space_check.is_busy = is_busy,
+    ];
+    let run_case = async |set_activity: fn(&mut ScriptedRank, bool)| {
+        let (config, _directory) = create_failover_config();
+        let nodes = start_group(&config).await;
+        let set_busy = |rank: usize, is_busy| set_activity(&mut nodes[rank].rank.0.lock().unwrap(), is_busy);
+        // Two expired timeouts raise the third to 5.6 s. Node 1 stalls too, since the only slow store would be excluded.
+        for (ended_count, rank) in (1..).zip([1, 2, 1, 2]) {
+            set_busy(rank, true);
+            wait_until(TIMEOUT, "the epoch ends", || {
+                nodes.iter().all(|node| node.get_status().ended_epoch_count == ended_count)
+            })
+            .await;
+            set_busy(rank, false);
+            wait_until_serving(&nodes).await;
+        }
+        set_busy(2, true);
+        wait_until(HALT_TIMEOUT, "all nodes refuse", || nodes.iter().all(|node| !node.membership.is_serving())).await;
+        // The lease admits resumes, reads, cancellations and deletions.
+        assert!(nodes.iter().all(|node| !node.membership.has_lease(node.get_epoch_id())));
+        assert_eq!(nodes[0].get_problem(), "no progress in a write or a step: node-2 (rank 2)");
+        set_busy(2, false);
+        wait_until_serving(&nodes).await;
+        assert!(nodes.iter().all(|node| node.get_status().ended_epoch_count == 4));
+    };
+    futures_util::future::join_all(cases.map(run_case)).await;
+}
+
 /// Streams stop with their epoch. See journal/token-sync.md.
 #[tokio::test]
 async fn store_stall_ends_no_epoch_if_no_group_can_form_without_the_node() {
