@@ -14,6 +14,7 @@ mod failover;
 mod faults;
 mod group_maintenance;
 mod hung_disks;
+mod joining_nodes;
 mod keys;
 mod maintenance;
 mod memory;

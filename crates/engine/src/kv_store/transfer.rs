@@ -144,3 +144,64 @@ impl PageCopier {
         memory.check_integrity().map(|()| messages[group.leader].last() == Some(&1))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use caldera_checkpoint::{Checkpoint, GeneratedShape, OpenOptions, generate_model};
+    use caldera_collective::{LinkEmulation, Topology, connect_local_group};
+    use caldera_model::{LoadOptions, Partition};
+    use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+
+    use super::*;
+    use crate::context::EpochGroup;
+    use crate::protocol::{MAX_STEP_ROW_COUNT, OptionalTransfers};
+    use crate::shard::load_shard;
+
+    /// Returns one of two ranks that both hold every state group.
+    fn create_replica(checkpoint: &Checkpoint, rank: usize) -> (RankContext, KvMemory) {
+        let members = NodeSet::from_count(2);
+        let partition = Partition::with_max_absent_count(checkpoint.get_config(), &[1; 2], members, 1).unwrap();
+        let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
+        let arithmetic = (caldera_kernels::Kernels::detect(), Default::default());
+        let shard = load_shard(checkpoint, &partition, rank, arithmetic, options).unwrap();
+        let pool = ThreadPool::new(&PoolOptions::with_parked_threads(1));
+        let memory = KvMemory::new(&shard, 32 << 20, &pool).unwrap();
+        let group = EpochGroup::new(&shard, members, partition, MAX_STEP_ROW_COUNT);
+        (RankContext { pool, monitor: Default::default(), group }, memory)
+    }
+
+    /// Streams get no token meanwhile. The test counts pages instead of time, since a busy machine only lowers their count.
+    #[test]
+    fn optional_transfers_on_a_slow_link_end_near_their_time_limit() {
+        const PAGE_TRANSFER_NS: u64 = 10_000_000;
+        const FITTING_PAGE_COUNT: usize = 12;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        generate_model(&file, &GeneratedShape::from_name("tiny").unwrap(), 0).unwrap();
+        let checkpoint = Checkpoint::open(&file, OpenOptions::default()).unwrap();
+        let replicas = [0, 1].map(|rank| create_replica(&checkpoint, rank));
+        let page_byte_count: usize = replicas[0].0.group.state.list_groups().map(|(_, group)| group.byte_count).sum();
+        let gbps = Some(8.0 * page_byte_count as f64 / PAGE_TRANSFER_NS as f64);
+        let emulation = LinkEmulation { latency_us: 0.0, gbps };
+        let communicators = connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Park);
+        let create_transfer = |page| PageTransfer { page, missing_nodes: NodeSet::from_node(1) };
+        let optional_transfers = OptionalTransfers {
+            transfers: (0..4 * FITTING_PAGE_COUNT as PageId).map(create_transfer).collect(),
+            commit_end_page: None,
+            max_duration_ns: FITTING_PAGE_COUNT as u64 * PAGE_TRANSFER_NS,
+        };
+        let plan = &StepPlan { optional_transfers, ..StepPlan::default() };
+        std::thread::scope(|scope| {
+            let spawn_rank = |((context, mut memory), mut communicator)| {
+                scope.spawn(move || {
+                    let outcome = PageCopier::new(2).transfer_pages(&context, &mut communicator, &mut memory, plan);
+                    // The links stay open until both ranks have finished.
+                    (outcome.unwrap().optional_count, communicator)
+                })
+            };
+            let threads = Vec::from_iter(replicas.into_iter().zip(communicators).map(spawn_rank));
+            for (page_count, _) in Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap())) {
+                assert!((1..=FITTING_PAGE_COUNT + 3).contains(&page_count), "one step copied {page_count} pages");
+            }
+        });
+    }
+}
