@@ -115,6 +115,18 @@ fn unquoted_values_are_typed_by_the_resolved_schema() {
     }
 }
 
+/// Two arguments have the same text. See journal/bug-changed-tool-arguments.md.
+#[test]
+#[should_panic(expected = r#"the argument is split: ["{\"a\":\"x\",\"b\":\"y\"}"]"#)]
+fn known_issue_unquoted_string_with_an_end_tag_and_a_new_key_stays_one_argument() {
+    let model = create_model(GLM_BODY);
+    let arguments = json!({"a": "x</arg_value><arg_key>b</arg_key><arg_value>y"}).to_string();
+    let message = json!({"role": "assistant", "tool_calls": [{"function": {"name": "f", "arguments": arguments}}]});
+    let prompt = encode_message(&model, message, json!({"properties": {"a": {"type": "string"}}}));
+    let decoded_arguments = decode_arguments(&model, &prompt.output_options, &prompt.token_ids[1..]);
+    assert!(decoded_arguments == [arguments], "the argument is split: {decoded_arguments:?}");
+}
+
 /// Generates (schema type, compact JSON).
 fn generate_value() -> impl Strategy<Value = (&'static str, String)> {
     // A tagged format cannot write a value that has its end tag directly before another tag.

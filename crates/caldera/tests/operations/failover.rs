@@ -222,22 +222,34 @@ fn restart_without_current_stores(site: &mut Site) {
     (1..3).for_each(|index| site.wait_for_problem(index, TIMEOUT, "caldera failover --without ws0"));
 }
 
-#[test]
-fn retry_after_failover_on_stale_stores_gets_a_new_id_and_its_deletion_erases_both_requests() {
-    let mut site = start_site(3, "mesh", 1);
+/// Returns the paths of a request that only ws0 has kept, and of its retry after a failover without ws0.
+fn retry_request_on_stale_stores(site: &mut Site) -> [String; 2] {
     let submit_request = |site: &Site| {
         let request = site.http.post(site.get_url(1, "/v1/completions")).header("Idempotency-Key", "draft-1");
         let response = request.json(&serde_json::json!({"prompt": [5], "max_tokens": 1})).send().unwrap();
         response.error_for_status().ok().map(|response| response.headers()["x-request-id"].clone())
     };
     site.stop_node(2, Signal::KILL);
-    wait_until_reduced(&site, 2);
-    let first_id = submit_request(&site).unwrap();
-    restart_without_current_stores(&mut site);
+    wait_until_reduced(site, 2);
+    let first_id = submit_request(site).unwrap();
+    restart_without_current_stores(site);
     get_text(site.run_on_machine(1, "failover --without ws0 --accept-stale-stores"), true);
     site.wait_until_serving();
-    let paths = [first_id, submit_request(&site).unwrap()].map(|id| format!("/v1/requests/{}", id.to_str().unwrap()));
-    assert_ne!(paths[0], paths[1]);
+    [first_id, submit_request(site).unwrap()].map(|id| format!("/v1/requests/{}", id.to_str().unwrap()))
+}
+
+/// See journal/bug-failover-on-stale-stores.md.
+#[test]
+#[should_panic(expected = "the retry has created a second request")]
+fn known_issue_retry_after_failover_on_stale_stores_joins_the_first_request() {
+    let [first_path, retry_path] = retry_request_on_stale_stores(&mut start_site(3, "mesh", 1));
+    assert_eq!(first_path, retry_path, "the retry has created a second request");
+}
+
+#[test]
+fn deletion_of_a_retry_after_failover_on_stale_stores_erases_both_requests() {
+    let mut site = start_site(3, "mesh", 1);
+    let paths = retry_request_on_stale_stores(&mut site);
     site.start_node(0);
     let get_codes = || paths.each_ref().map(|path| site.send_get(1, path).unwrap().status());
     wait_until(TIMEOUT, "the group has both requests", || get_codes() == [200; 2]);

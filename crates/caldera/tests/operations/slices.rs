@@ -141,3 +141,19 @@ fn changed_model_replaces_the_slices_and_full_copies_remove_them() {
     run_request(&mut site);
     site.verify_outputs();
 }
+
+/// See journal/bug-returning-node-replaces-model.md.
+#[test]
+#[should_panic(expected = "the group serves the damaged copy")]
+fn known_issue_damaged_copy_over_the_file_of_the_only_source_changes_no_model() {
+    let mut site = start_with_one_copy("tiny", 2, "mesh", false);
+    let fingerprint = site.get_status(SOURCE_INDEX).system_fingerprint;
+    site.stop_node(SOURCE_INDEX, Signal::KILL);
+    let mut bytes = fs::read(site.get_path("source.gguf")).unwrap();
+    let offset = bytes.len() / 2;
+    bytes[offset..offset + 4096].fill(0);
+    fs::write(site.get_path("source.gguf"), bytes).unwrap();
+    site.start_node(SOURCE_INDEX);
+    site.wait_until_serving();
+    assert_eq!(site.get_status(SOURCE_INDEX).system_fingerprint, fingerprint, "the group serves the damaged copy");
+}

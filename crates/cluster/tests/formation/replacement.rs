@@ -200,3 +200,31 @@ fn any_one_disk_restores_a_group_whose_machines_were_replaced() {
         assert_eq!(installation.history.repair_cuts(false).list_serving_nodes(), [0, 1, 2, 3]);
     }
 }
+
+/// See journal/bug-emptied-machines-form-second-group.md.
+#[test]
+#[should_panic(expected = "two groups serve")]
+fn known_issue_successors_of_all_machines_do_not_serve_beside_their_predecessors() {
+    let mut installation = Installation::start(3, 1);
+    let successors = installation.replace_machines(&[0, 1, 2]).history.world.find_serving_members();
+    let predecessors = installation.find_group_of_predecessors(&[]);
+    assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
+}
+
+/// Node 0 stays connected only to the old node 2. See journal/bug-replaced-machine-forms-second-group.md.
+#[test]
+#[should_panic(expected = "two groups serve")]
+fn known_issue_failover_for_a_node_that_still_serves_forms_no_second_group() {
+    let mut replaced_side = Installation::start(3, 1);
+    replaced_side.history.isolate_nodes(&[0, 1, 2]);
+    let mut successor_side = replaced_side.clone();
+    let replaced_members = replaced_side.history.isolate_node(1).world.find_serving_members();
+    successor_side.install_machine(2, 100);
+    assert!(successor_side.history.isolate_node(0).list_serving_nodes().is_empty());
+    successor_side.history.world.apply_event(Event::Failover { absent_node: 0 });
+    let successor_members = successor_side.history.isolate_node(0).world.find_serving_members();
+    assert!(
+        replaced_members.is_none() || successor_members.is_none(),
+        "two groups serve: {replaced_members:?} and {successor_members:?}"
+    );
+}

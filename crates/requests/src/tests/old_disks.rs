@@ -396,3 +396,32 @@ fn deletion_gets_503_until_every_member_has_erased_its_damaged_files() {
     group.call_operation(id, Operation::Delete).unwrap();
     assert_eq!(group.get_snapshot(id).err(), Some(RequestError::NotFound));
 }
+
+/// Takes a backup of every disk, runs `change`, and restarts the group on that backup.
+fn restore_backup_after<T>(group: &mut Group, change: impl FnOnce(&mut Group) -> T) -> T {
+    let disks = Vec::from_iter((0..group.machines.len()).map(|rank| group.get_disk(rank).clone()));
+    let result = change(group);
+    disks.into_iter().enumerate().for_each(|(rank, disk)| group.restart_node(rank, Some(disk)));
+    group.form_epoch();
+    result
+}
+
+/// See journal/bug-failover-on-stale-stores.md.
+#[test]
+#[should_panic(expected = "the retry has created a second request")]
+fn known_issue_retry_on_disks_from_one_backup_joins_the_first_request() {
+    let submit_request = |group: &mut Group| group.submit_request(0, create_keyed_request()).unwrap().0;
+    let mut group = Group::start(3);
+    let first_id = restore_backup_after(&mut group, submit_request);
+    assert_eq!(submit_request(&mut group), first_id, "the retry has created a second request");
+}
+
+/// See journal/bug-merge-changes-final-output.md.
+#[test]
+#[should_panic(expected = "the deleted request has returned")]
+fn known_issue_disks_from_one_backup_serve_no_deleted_request() {
+    let mut group = Group::start(3);
+    let (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
+    restore_backup_after(&mut group, |group| group.call_operation(id, Operation::Delete).unwrap());
+    assert!(group.get_snapshot(id).is_err(), "the deleted request has returned");
+}

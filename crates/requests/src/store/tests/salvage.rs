@@ -342,14 +342,36 @@ fn cancellation_from_a_join_survives_the_loss_of_its_tokens() {
     assert!(salvage_without_later_tokens(interrupted_record, cancelled_record).is_cancelled());
 }
 
-/// The destroyed row could as well have raised the release limit. See journal/damaged-files.md.
-#[test]
-fn request_returns_to_its_last_readable_state_if_the_only_store_loses_its_latest_row() {
+/// Returns the salvaged record of a request after the loss of both copies of its cancellation, and the saved one.
+fn salvage_without_cancellation() -> [Update; 2] {
     let mut cancelled_record = create_running_record();
     cancelled_record.state.phase = Phase::Failed(RequestError::Cancelled);
     cancelled_record.state.increment_version(1);
-    let record = salvage_log_without([create_running_record(), cancelled_record], b"Cancelled");
-    assert!(is_same_record(&record, &create_running_record()));
+    [salvage_log_without([create_running_record(), cancelled_record.clone()], b"Cancelled"), cancelled_record]
+}
+
+#[test]
+fn request_has_one_of_its_saved_states_if_the_only_store_loses_its_latest_row() {
+    let [record, cancelled_record] = salvage_without_cancellation();
+    assert!([create_running_record(), cancelled_record].iter().any(|saved| is_same_record(&record, saved)));
+}
+
+/// The destroyed row could as well have raised the release limit. See journal/damaged-files.md.
+#[test]
+#[should_panic(expected = "the cancelled request runs again")]
+fn known_issue_cancellation_survives_the_loss_of_both_copies_in_the_only_store() {
+    let [record, _] = salvage_without_cancellation();
+    assert!(record.state.is_cancelled(), "the cancelled request runs again");
+}
+
+#[test]
+#[should_panic(expected = "the request is lost")]
+fn known_issue_request_survives_two_flipped_bits_in_the_only_store() {
+    let (directory, saved_record) = (tempdir().unwrap(), create_canary_record(1, 3));
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![saved_record.clone()]));
+    damage_body(directory.path(), 1);
+    let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap().expect("the request is lost");
+    assert!(is_same_record(&record, &saved_record));
 }
 
 /// An imported cancellation, and the group's own copy of its request, which has fewer tokens.
