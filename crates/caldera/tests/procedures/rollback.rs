@@ -6,8 +6,9 @@ fn check_rollback(site: &mut Site, earlier_id: &str) {
     check_rollback_after_change(site, earlier_id, |_| {});
 }
 
-/// Takes the copies, runs `change`, saves one more request, and rolls back. Checks that only that request is gone.
-fn check_rollback_after_change(site: &mut Site, earlier_id: &str, change: impl FnOnce(&Site)) {
+/// Takes the copies, runs `change`, saves one more request, and rolls back. Checks that `earlier_id` stays, and returns
+/// the ID of the later request.
+fn check_rollback_after_change(site: &mut Site, earlier_id: &str, change: impl FnOnce(&Site)) -> String {
     let indexes = 0..site.processes.len();
     let get_paths =
         |site: &Site, index: usize| ["data", "copies"].map(|name| site.get_path(&format!("{name}/ws{index}")));
@@ -28,7 +29,19 @@ fn check_rollback_after_change(site: &mut Site, earlier_id: &str, change: impl F
     }
     start_nodes(site, indexes);
     site.wait_until_serving();
-    assert_eq!([earlier_id, &later_id].map(|id| get_request_status_code(site, 0, id)), [200, 404]);
+    assert_eq!(get_request_status_code(site, 0, earlier_id), 200);
+    later_id
+}
+
+/// The earlier release cannot read a store of a later format, so the steps put the copies back.
+#[test]
+#[should_panic(expected = "the later request gets 404")]
+fn known_issue_rollback_keeps_a_request_from_after_the_copies() {
+    let mut site = Site::start(2, "mesh", "");
+    let earlier_id = complete_request(&site, 0, "earlier", 5);
+    let later_id = check_rollback_after_change(&mut site, &earlier_id, |_| {});
+    let status_code = get_request_status_code(&site, 0, &later_id);
+    assert_eq!(status_code, 200, "the later request gets {status_code}");
 }
 
 #[test]

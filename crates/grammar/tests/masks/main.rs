@@ -443,14 +443,29 @@ fn a_reply_without_calls_may_be_json_in_every_format() {
     }
 }
 
-#[test]
-fn markup_without_a_start_marker_is_text_if_calls_are_forbidden() {
+const CALL_WITHOUT_START_MARKER: &str = r#"</tool_call>{"name": "chart"}"#;
+
+/// Returns the reply of a model that writes `text` under `tool_choice: "none"`, or `None` if that is masked.
+fn force_reply_without_calls(text: &str) -> Option<Reply> {
     let (fixture, rules) = (Fixture::new(), OutputRules { tool_choice: ToolChoice::None, ..OutputRules::default() });
     let chat = create_chat_options(Some(ToolCallFormat::Hermes), 0);
     let (definition, chat) = fixture.define_chat(&rules, &create_tools(), &chat).unwrap();
-    let (constraint, text) = (fixture.compiler.start_constraint(&definition), r#"</tool_call>{"name": "chart"}"#);
-    let reply = fixture.decode_reply(&chat, force_text(&constraint, text).unwrap());
-    assert!(reply.text == text && reply.calls.is_empty() && !is_text_allowed(&constraint, "<tool_call>"));
+    let token_ids = force_text(&fixture.compiler.start_constraint(&definition), text)?;
+    Some(fixture.decode_reply(&chat, token_ids))
+}
+
+#[test]
+fn markup_becomes_no_call_if_calls_are_forbidden() {
+    assert!(force_reply_without_calls("<tool_call>").is_none());
+    assert!(force_reply_without_calls(CALL_WITHOUT_START_MARKER).is_none_or(|reply| reply.calls.is_empty()));
+}
+
+/// See journal/bug-tool-choice-none-returns-markup.md.
+#[test]
+#[should_panic(expected = "the text is a call with another marker")]
+fn known_issue_reply_without_calls_has_no_call_markup() {
+    let text = force_reply_without_calls(CALL_WITHOUT_START_MARKER).map(|reply| reply.text);
+    assert_ne!(text.as_deref(), Some(CALL_WITHOUT_START_MARKER), "the text is a call with another marker");
 }
 
 #[test]

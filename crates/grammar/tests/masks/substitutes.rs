@@ -269,6 +269,10 @@ fn a_comma_after_a_number_fails_the_reply_only_before_a_masked_digit_outside_an_
         let result = fixture.generate_until_substitute(&constraint, &encode_bytes(text));
         assert_eq!(result.is_err(), is_expected_to_fail, "{text}");
     }
+    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&array).unwrap());
+    let token_ids = fixture.generate_until_substitute(&constraint, &encode_bytes("[0,1, 500]")).unwrap();
+    assert!(token_ids.len() == 5 && token_ids[4] != u32::from(b','), "{token_ids:?}");
+    assert_eq!(generate_item(&integer, "1,500"), "1,500");
 }
 
 #[test]
