@@ -23,7 +23,7 @@ An argument that cannot be a string is read as JSON first, so tags inside its st
 
 No parser can fix the embedded end tag in general: `{a: "x</arg_value><arg_key>b</arg_key><arg_value>y"}` and `{a: "x",
 b: "y"}` are the same text. Token IDs do not decide either, since Qwen3-Coder's tags are ordinary tokens. The second
-reading is kept.
+reading is kept (`known_issue_unquoted_string_with_an_end_tag_and_a_new_key_stays_one_argument`).
 
 ## Test
 

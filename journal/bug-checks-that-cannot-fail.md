@@ -31,5 +31,8 @@ In 1 of 4 runs of `combined` on a busy machine, `apply` beside a cut cable
 | 503 between a closed data link and the handover's announcement | `calls_are_held_only_briefly_after_a_data_link_has_closed` |
 | 503 for a relayed deletion | `relayed_deletion_is_confirmed_although_a_planned_change_loses_its_reply` |
 | 503 for a submission at a handover, and a KV shortage that restarted a request forever | They had got tests meanwhile, in `resubmission.rs` and `waiting.rs` |
-| An empty `system_fingerprint` | Only the scenario `combined`, which needs a lucky interleaving |
-| Gaps during a KV repair on slow links, and when a node is added | None. Both show only as a gap's length |
+| An empty `system_fingerprint` | `emptied_node_has_the_fingerprint_of_its_group_while_it_adopts_a_configuration`. A named pipe as the weight cache keeps the adoption from ending |
+| Gaps during a KV repair on slow links | `optional_transfers_on_a_slow_link_end_near_their_time_limit`. Without the fix, a step with time for 12 pages copied 48 |
+| The gap when a node is added | `added_node_ends_no_epoch_directly_after_the_change`. Without the fix, the node ended the next epoch after 0.3 to 0.4 s, and it must wait at least 1 s |
+
+The last two bound a page count from above and a time from below, instead of a gap's length, so a busy machine cannot fail them.

@@ -24,6 +24,7 @@ fix exists. It assumed that a machine keeps nothing but its data directory.
 
 **Limit.** New machines for all nodes, with unchanged bundles, are indistinguishable from a first start. So is a reinstalled
 first machine with a bundle from before the others were added.
+`known_issue_successors_of_all_machines_do_not_serve_beside_their_predecessors` shows the first case.
 
 **Tests.** `emptied_first_machine_rejoins_the_machines_that_were_added`,
 `retired_machine_stays_fenced_without_its_data_directory_and_without_peers`,

@@ -42,3 +42,6 @@ and prompt it lacks. That leaves these choices:
 
 The SDKs' retry counter does not separate the histories either: it is 0 when an application repeats its call, and above 0
 for a new call that met the outage.
+
+The expected failures are `known_issue_retry_after_failover_on_stale_stores_joins_the_first_request` and
+`known_issue_retry_on_disks_from_one_backup_joins_the_first_request`.

@@ -18,6 +18,7 @@ superseded processes misses a node that has restarted since.
 
 **Limit.** `caldera failover` for a node that is cut off but still serves with the old process still makes two groups.
 No node can observe that. The new group then answers 503 for unknown IDs.
+`known_issue_failover_for_a_node_that_still_serves_forms_no_second_group` shows it.
 
 **Cost.** None. The check that the model finds a lost write without the caught-up rule needs four steps instead of
 three, because this rule stops the shorter histories.

@@ -14,7 +14,8 @@ modification times have changed. So neither a reinstalled node, nor a node that 
 file can change the model. A successor is accepted only while every peer answers and no source has the predecessor.
 
 **What remains.** An operator who overwrites the file on the only source, and restarts it, changes the model, as the
-manual says. Nothing but `model_sha256` can tell that this new file is a bad copy.
+manual says. Nothing but `model_sha256` can tell that this new file is a bad copy
+(`known_issue_damaged_copy_over_the_file_of_the_only_source_changes_no_model`).
 
 **Tests.** `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` in `operations/slices/changes.rs`, and
 `slices/src/tests/revisions.rs`. `slices_and_manifests_of_release_0_7_0_give_the_same_reply_without_the_model_files`

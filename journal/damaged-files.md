@@ -65,7 +65,8 @@ in another file may belong to another database. So expiry is late.
 runs again. The same bytes result if the destroyed row only raised the release limit, and that request must continue.
 A checkpoint after each cancellation would remove the earlier row, but the same damage would then lose the whole request,
 and so would damage to its last tokens, which are now generated again. A second copy of the row only makes the case
-rarer, and any second node is such a copy.
+rarer, and any second node is such a copy. The expected failure is
+`known_issue_cancellation_survives_the_loss_of_both_copies_in_the_only_store`.
 
 ## The disk reserve
 

@@ -45,7 +45,7 @@ the repair gave the reference's tokens. A node's readmission is delayed after re
 - A batch of a whole exchange ignored the time limit on slow links. On eight nodes with 20 Mbit/s and 170 to 450 missing pages,
   four repairs (plain, and beside deletions, a long prompt or a burst) had longest gaps of 335 to 686 ms. With at least 32 batches in
   each list they had 144 to 219 ms, in one run of each version. A test that counted a stream's tokens did not separate the versions clearly
-  (17 to 18 against 11 to 14), so none covers this.
+  (17 to 18 against 11 to 14), so `optional_transfers_on_a_slow_link_end_near_their_time_limit` counts the pages of one step.
 - Hashing took a third as long as the page faults, so a faster hash was not tried.
 
 **The target of twice the link's time is missed with steps over 105 ms, and with links faster than about 8 Gbit/s.** So the

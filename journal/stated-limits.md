@@ -60,7 +60,7 @@ Those entries have since been corrected.
 | One automaton both masks and validates `pattern` | No defect | No failure is known, and `an_accepted_pattern_matches_the_same_texts_as_in_an_ecmascript_engine` is an independent check. The few runs of the DeepSeek format are a gap in testing |
 | A request that starts again reports no `cached_tokens` for a hit on disk | Fixed | `restarted_request_reports_the_pages_of_another_request_on_disk` |
 | A request that 0.5.0 cancelled gains tokens, or its key is free without choice 0 | Impossible | The old rows lack [the count](run-counts.md#limits-without-a-fix) and [the key](upgrade-completion.md#limits-without-a-fix) |
-| An emptied node replies with an empty `system_fingerprint` | Fixed, no test | The server now computes it from the node's setup instead of its status, by reading |
+| An emptied node replies with an empty `system_fingerprint` | Fixed | `emptied_node_has_the_fingerprint_of_its_group_while_it_adopts_a_configuration` |
 | Behind a gateway that drops `X-Stainless-*`, the SDKs' stream helpers repeat a log-probability | Fixed | `each_choice_with_log_probabilities_has_an_opening_chunk_without_the_sdk_headers` |
 
 ## Confidentiality
