@@ -34,3 +34,37 @@ A model that had not written these changes compared each test with its earlier v
 | 3eaf761: a merge beside current stores must wait for a file without an epoch counter | As strict, by reading. The earlier expectation was the bug. All five cases expect the same erasure as before |
 | c4a2830: the test of an absent node's key file waits for `/health` instead of a reduced group | The earlier version read the status without a key. The new condition is weaker in principle, since it also holds before the kill is noticed. Without the fix, the test still failed in 21 of 21 runs, so it is unchanged |
 | The checker of API histories accepts a lost cursor | Too broad, and narrowed. It accepted `invalid_parameter` with any status and `param`. Two new planted defects passed the earlier checker and fail this one, and the documented case still passes |
+
+## Changes of 0.8.0
+
+Another model that had not written these changes compared each test with its earlier version. A verdict is by reading unless it names a run.
+
+| Change | Verdict |
+|---|---|
+| 6a5e9398: the test of a stall under a raised timeout became one of a required disk | Weaker, and restored beside it as `stall_under_a_raised_timeout_is_refused_without_a_new_epoch`, for the store and the check of free space. It failed with the doubling removed |
+| 55b01702, 48b2ab64: a 503 without a fault fails a history, unless the recorder measured an overload | Stricter. Each such 503 had been a speed limit, and one near maintenance still is |
+| 55b01702: a failover lasts until its streams continue | Stricter. It only prolongs a fault, and adds a failure |
+| cf552f2c: the rules of an outage cover several groups | Stricter, and unchanged for one group. While only the store serves, `late_halt` counts the tokens of earlier streams alone, since a later one replays saved tokens |
+| cf552f2c: with several groups, a cache probe may miss once for each other group | Weaker: a leader that ignored cached prefixes would pass. The earlier rule was wrong, since the load also decides. `repeated_prompt_finds_its_group_after_an_epoch_of_the_store_or_of_the_groups` failed with that defect planted |
+| 415e5412, 1326e54e: a `logit_bias` suppresses the tokens of numbers under a schema | The histories regain a number, and still allow no failed request. Its digits are all substitutes, so no history checks a number that the model chose. That also narrows the upgrade's schema |
+| ba575999, 48b2ab64: a restart keeps a cluster file that `apply` has rewritten | No assertion changed. The harness had undone the node's own write |
+| 80bd3a51, a165cda3, ad752c44: the stages of CI | Stricter. Every earlier command still runs, and the two exhaustive flip tests now run on real AArch64 machines |
+| 3882fd4f: `CalderaGroupUnstable` | Stricter. It checks both sides of the threshold, while planned ends keep rising. Planned ends fire no alert by intent |
+| 7546678e: the test of an oversized call shares its helpers | As strict, with the same limit and calls |
+| 6f6152c0: the backup of an evicted page | Stricter. It also checks the source and the target. The simulated disks confirm such a backup without a copy, so only the tests of real ranks check its bytes |
+| dd00fd65 | It only adds tests |
+| f6705160: `[1,500]` no longer fails under `maxItems` | That is [the fix](bug-foreign-number-is-cut.md), and the cancellation test asserts the same with an object. Two valid assertions were dropped too, and are restored |
+| 68ea9d39: the histories and one SDK test have an `enum` instead of `maxLength`, and prompts or a bias keep other strings valid | Narrower, since a violated restriction now fails its request. No assertion changed, but no history has a string that the model writes freely under a schema. `test_structured_output.py` still continues a date and a duration across a crash |
+| 68ea9d39: the server's test of a custom tool checks only that a constraint exists | As strict together with `input_of_a_custom_tool_matches_its_grammar`. `"P1D."` and `1e999` moved to the tests of their new results |
+| 84c59bb0: the checker accepts an opening chunk | As strict. It accepts one, only first, with log-probabilities and with exactly the role, and reports its absence |
+| c28874dc: `/health` of an isolated node must name no cause | The earlier expectation was the bug. `status` must still name it |
+| b63851c3, d2b987d7, 21352d7e, 689e87f9, 1e0bc586: expected failures became tests | Stricter. Each keeps its case and adds others, and the model of retention lost an exemption. The salvaged row has 200 runs, since they no longer have a maximum |
+| a3b67fd2: a rollback keeps `applied-certificates` | No assertion changed. It follows the manual's corrected steps |
+| 612a2f5c: the kernels' checksums are compared with `compute_sum_checksum` | As strict. That function has its own tests, and uses none of the kernels' vector code |
+| ce49ecac: a source without a text file must serve the recorded reply instead of being refused | Stricter |
+| e80baf8f: the idle scrub's generation has six tokens, a listing is no acknowledgement, and a bundle changes only while its node is stopped | As strict. Each change establishes a precondition that the test had assumed |
+| e80baf8f: the model of the memory plan's test has 104 layers | **Weaker, and not restored.** The bound of 95% of the model was 165.6 MiB, and the plan's 10% now binds at 174.1 MiB, for under 2 MiB more weights. One run peaked at 164 to 166 MiB. With 96 layers the test [fails now and then](bug-intermittent-library-tests.md) until a node needs less for its tokenizer |
+| 92cd377b: the expected failure of an oversized result makes a smaller call | Stricter. The call must now succeed, and the limit is the same |
+
+Four ordinary tests asserted a known issue: the second request of a retry, the request that a rollback loses, the undone cancellation, and call
+markup as text. Each such assertion is now an expected failure that uses the same helper, and the ordinary tests keep the others.
