@@ -52,6 +52,8 @@ both. They are from three runs of development builds with AVX-512 on a busy Zen 
 |---|---|---|
 | 1.03, 1.00, 0.96 | 1.03, 0.99, 1.03 | 1.02, 1.09, 1.02 |
 
+One run with AVX2 gave 1.01, 0.99 and 1.08.
+
 A first version with two multiplications for each row and panel gave 1.06 for the prefill, and 1.12 with AVX2, in one run each. The logits of five test
 models equal those of 0.7.0 on 1, 3 and 4 ranks, with both precisions and the three kernel sets of x86-64.
 
