@@ -39,8 +39,61 @@ these figures show no cost, but cannot exclude one of a few percent.
 
 Every request equalled the reference. The host was so busy that these runs neither show nor exclude a cost of 20%.
 
+## A layer on 1326e54e
+
+`caldera bench layer` ran three times for each version, alternately, on an idle Intel Xeon machine with 32 cores. The logits were equal. Times are in µs.
+
+| Kernels | Case | 0.7.0 | 1326e54e | Ratio of medians |
+|---|---|---|---|---|
+| AVX-512 | `short-1` | 618, 635, 730 | 647, 667, 666 | 1.05 |
+| | `patents-16` | 4,100, 4,172, 4,116 | 3,811, 4,159, 3,817 | 0.93 |
+| | `patents-16x3` | 8,194, 8,390, 8,118 | 8,519, 8,568, 8,419 | 1.04 |
+| | Prefill | 52,145, 53,382, 53,116 | 55,953, 54,223, 47,386 | 1.02 |
+| AVX2 | `short-1` | 647, 684, 639 | 692, 693, 685 | 1.07 |
+| | `patents-16` | 5,832, 5,587, 5,390 | 5,709, 5,750, 5,903 | 1.03 |
+| | `patents-16x3` | 12,173, 15,430, 13,438 | 14,306, 14,002, 12,152 | 1.04 |
+| | Prefill | 105,414, 111,154, 114,099 | 106,900, 111,853, 101,240 | 0.96 |
+
+The ranges overlap, except that `patents-16x3` with AVX-512 and `short-1` with AVX2 were slower in every run. A cost of a few percent is likely.
+
+## The served workloads on 1326e54e
+
+Release builds alternated as 8 ranks on an otherwise idle machine with 32 AMD EPYC vCPUs (Zen 3, AVX2). Each round had a fresh seed, which both versions shared.
+Steal was at most 0.2%, and no run had an error or a refusal. `drafting` ran with the command above. `peak-16` had all four layers of `full-width`, a drafter whose
+agreement is 68% by construction, and [these commands](where-the-time-goes.md).
+
+| Workload | Quantity | 0.7.0 | 1326e54e |
+|---|---|---|---|
+| `drafting` | **Slowest request, tokens/s** | 21.0, 23.1, 22.6 | 22.8, 23.2, 22.7 |
+| | Median request, tokens/s | 25.1, 28.3, 27.2 | 27.0, 27.5, 27.3 |
+| | Median first token, s | 0.54, 0.37, 0.36 | 0.37, 0.37, 0.36 |
+| | Latest first token, s | 1.34, 1.04, 1.02 | 1.08, 1.08, 1.11 |
+| | p99 gap, ms | 70, 63, 64 | 64, 64, 64 |
+| | Longest gap, ms | 73, 70, 70 | 71, 68, 71 |
+| `peak-16` | **Slowest request, tokens/s** | 9.22, 8.51, 8.08 | 9.02, 8.02, 8.37 |
+| | Median request, tokens/s | 9.58, 9.09, 8.61 | 9.35, 8.51, 8.98 |
+| | Rows of a request in a step, with drafts | 2.45, 1.89, 1.87 | 1.96, 1.41, 1.85 |
+| | Median first token, s | 0.73, 0.82, 0.88 | 0.92, 0.88, 0.86 |
+| | Latest first token, s | 2.64, 2.74, 2.99 | 2.81, 2.78, 2.90 |
+| | p99 gap, ms | 231, 219, 221 | 226, 223, 221 |
+| | Longest gap, ms | 305, 235, 234 | 268, 273, 271 |
+| | Gaps over 250 ms, of 12,768 | 17, 0, 0 | 15, 15, 15 |
+| | Prefill of the documents, in the first round, s | 544 | 459 |
+| | Warm-up after a restart, s | 2.4, 2.5 | 2.5, 2.8 |
+| | Load with standby copies and without a weight cache, s | 39, 20, 21 | 38, 39, 37 |
+
+**The rates show no cost.** The ratios of the medians are 1.00 and 0.98, and the rounds of `peak-16` give 0.98, 0.94 and 1.04, so a cost of a few percent is not excluded.
+In its worst round, 1326e54e chose fewer drafts. Two figures are worse:
+
+- **Every `peak-16` run of 1326e54e has gaps over the target of 250 ms**, against one run of 0.7.0. Their count fits one long step in each run. The cause was not examined.
+  Both versions also miss the target of 1.5 s for a first token on this host.
+- **A load without the weight cache took 1.8 to 1.9 times as long** in the last two rounds. It now [reads and packs everything twice](bug-flips-outside-checksums.md), and
+  here each read generates the weights. The first load of 0.7.0, on the fresh machine, was as slow.
+
+Every `drafting` request equalled the reference. In each round of both workloads, the versions gave the same tokens for every request. Eight of the 32 records of the
+last `peak-16` run of 1326e54e, with both of the longest document, were compared with the reference, and were equal. The other `peak-16` runs were not compared with it.
+
 ## Not measured
 
-- The AVX-512 kernels, whose block loop has been [sensitive to a branch](memory-errors.md#where-the-kernels-add-the-lines), and now has one more.
-- `peak-16`, and a load without the weight cache.
-- The fixes after 963f73ab, among them the sync of each token on two nodes, and the check of the disk's quota at a submission.
+- A served workload with the AVX-512 kernels, and a load from a model file.
+- The fixes after 1326e54e, among them further changes to the checksums of sums and of prefill rows.
