@@ -33,6 +33,7 @@ the expiry must erase the first and keep the second.
 `return_of_a_node_with_a_partial_expiry_changes_no_answer_after_a_raise` in `tests/raised_retention.rs`, and rules 14 and 15 in
 `tests/counterexamples.rs`, all in `crates/requests/src`. The oracle of `fault_sequences.rs` no longer excepts a partial expiry, a
 resume in both histories, or a run on restored disks after a raise. Three tests that asserted the old limits are gone.
+On real nodes, the last two symptoms each gave 404 before their fix and 200 after it, in one run each.
 
 **Cost.** Store format 6. An expiry takes two synced writes instead of one, and a merge rewrites a local expiry twice. Each epoch with a run
 after the first adds about 8 bytes to the state, in each write and in the tombstone. A request that outranks a foreign expiry restarts its retention. Expired text in the

@@ -14,7 +14,8 @@ refused. Stores from before 0.5.0 have no epochs, so two legacy directories with
 upgraded. Comparing request IDs would tell them apart if the stores have any, and was not tried. The expected failure is
 `known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys`.
 
-**Cost.** A legacy node scans its store once more at its start. A site's own directory of 0.4.0 needs the import if its node has been absent since before the first key.
+**Cost.** A legacy node scans its store once more at its start. A site's own directory of 0.4.0 needs the import if its node has been absent since before the first key,
+or if its key list is unreadable.
 
 **Tests.** `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete`, `legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys`
 and `legacy_directories_with_a_common_epoch_join_if_only_one_has_keys`. The test of an absent node gave each directory unrelated keys, and now gives them a common one.

@@ -15,9 +15,10 @@ backup resume it. When both histories join, the [later run wins](run-counts.md#d
 | The tombstone or the deletion saves a hash of the label | Anyone with the disk can confirm a guess, and labels such as matter numbers are easy to guess |
 | The hash has a key that all stores share | The key is on the same disk |
 | The tombstone has a public key whose private key is in the body, and each deletion encrypts its label to it | Each deletion adds a permanent value to every expired request of the owner. Unless the private key is saved at submission, it derives from guessable text, so no existing request has one |
+| The stores share a key that each deletion uses for a hash of its label, and then replaces with the key's own hash. A backup derives every later key | A backup together with a current disk confirms guesses of all later deleted labels. A merge must keep an old key until it has applied those deletions, and only to revived requests |
 
-The last option would work for new requests, if each submission saved a private key. It changes the store format, and was
-rejected for its size. For requests that are already saved, none of the four keeps the other guarantees.
+The last two options would work for new requests. The fourth costs a key exchange and a saved value for each expired request at each deletion,
+and the fifth one marker. Both were designed, and neither was built. For requests that are already saved, no option keeps the other guarantees.
 
 **Test.** `known_issue_deletion_by_label_keeps_an_expired_request_from_reviving`.
 

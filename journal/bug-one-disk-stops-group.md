@@ -6,6 +6,7 @@
 |---|---|---|
 | A quota, or a restart on a full disk | The pause of generation needed a flag in memory and a low `statvfs`. It also began only when the store had used all its own blocks | Each process derives the pause from its files, and it begins while 4 MiB of them are left |
 | One large submission at a quota | `statvfs` shows no quota, so it reached the other stores, and no merge could complete | After each 2 MiB of submissions, every node first tries to allocate twice the submission and 16 MiB |
+| Concurrent submissions that each fit in the rest of a quota, found by reading | No check counted those that had passed theirs and were not yet written | The leader sends their size with each check, and the allocation includes it |
 | A write-ahead log that cannot grow | The retry of a write appended to the same log | The retry first checkpoints it |
 | A power failure with less free space than the store's size | A torn commit looks like damage, whose only repair was a copy of the store | Only the log's last frames move to a quarantined file. The salvage joins them with the records in the store |
 | An unwritable sector | Each checkpoint or erasure failed, and with it each formation | Three failures beside a successful write to a new file rebuild the store. An erasure finds such blocks by bisection and skips up to 32. The token log gets new files once the store has its runs |
@@ -28,13 +29,13 @@ borrows the blocks after the database's end, and returns all but 1 MiB. It also 
 without blocks, so deletions failed. That log now takes the reserve's at once.
 
 **Cost.** At a quota, or with under 32 MiB free, running requests pause after 4 MiB instead of about 16 MiB. An unwritable block keeps
-its bytes on the disk after its file is unlinked, which the log reports. The check of the free space carries the submission's size in protocol 8, and its
+its bytes on the disk after its file is unlinked, which the log reports. The check of the free space carries both sizes in protocol 8, which takes a pass over the leader's requests. Its
 allocation was not timed. No format changed.
 
 ## What stays open
 
 With `max_missing_nodes = 0`, a disk that takes no write at all stops the group, as a lost machine does. So does a catch-up that exceeds
-what its disk can hold, and by reading, a burst of concurrent submissions that each fit in the rest of a quota but exceed it together.
+what its disk can hold.
 
 **For deletions, no fix is possible.** That setting promises that any one disk of the last group restores every confirmed write. If a
 deletion were confirmed without that disk, and the other disks were lost, the request would return. Leaving the disk out is a reduced

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::entry::Entry;
-use super::resources::count_record_bytes;
+use super::resources::count_submission_bytes;
 use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId};
@@ -68,17 +68,11 @@ impl Leader {
     /// The check precedes the write, so a refusal has nothing to undo. A tombstone for a refused request could return on
     /// an old disk after a retry with the same idempotency key was acknowledged.
     fn check_disk_space(&mut self, submission: RankCall) {
-        let byte_count = match &submission.call.operation {
-            Operation::Submit(request, later_choices) => {
-                let requests = [request].into_iter().chain(later_choices.iter().map(|(_, request)| request));
-                requests.map(|request| count_record_bytes(request, 0)).sum()
-            }
-            _ => 0,
-        };
+        let (byte_count, unsaved_byte_count) = (count_submission_bytes(&submission), self.count_unsaved_bytes());
         let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
         self.pending
             .insert(correlation_id, Pending::CheckSpace { submission, awaited_count, space: Default::default() });
-        self.broadcast_command(correlation_id, StoreCommand::CheckSpace { byte_count: byte_count as u64 });
+        self.broadcast_command(correlation_id, StoreCommand::CheckSpace { byte_count, unsaved_byte_count });
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {

@@ -3,12 +3,13 @@
 //! Any member may lead the next epoch, and must then hold them all. The estimates are fitted to the measurements in
 //! journal/request-memory.md.
 
-use super::Leader;
 use super::entry::Entry;
 use super::runs::RunStage;
+use super::{Leader, Pending, RankCall};
 use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::epoch::GroupResources;
 use crate::memory_limits::CallMemoryLimits;
+use crate::message::Operation;
 
 /// The entry, the sequence, the stream and its connection.
 const FIXED_BYTE_COUNT: usize = 96 << 10;
@@ -37,6 +38,13 @@ pub(super) fn count_record_bytes(request: &NewRequest, token_count: usize) -> us
         + request.output_options_json.len()
         + request.constraint_json.as_ref().map_or(0, String::len)
         + label_byte_count
+}
+
+/// Returns `count_record_bytes` for all choices of a submission, or 0 for another call.
+pub(super) fn count_submission_bytes(call: &RankCall) -> u64 {
+    let Operation::Submit(request, later_choices) = &call.call.operation else { return 0 };
+    let requests = [request].into_iter().chain(later_choices.iter().map(|(_, request)| request));
+    requests.map(|request| count_record_bytes(request, 0) as u64).sum()
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +90,19 @@ impl Entry {
 }
 
 impl Leader {
+    /// Returns the size of the submissions between their check of the disk space and the confirmation of their first write.
+    pub(super) fn count_unsaved_bytes(&self) -> u64 {
+        let checked_calls = self.pending.values().filter_map(|pending| match pending {
+            Pending::CheckSpace { submission, .. } => Some(submission),
+            _ => None,
+        });
+        let calls =
+            checked_calls.chain(self.key_calls.values().flatten()).chain(&self.groups.absences.held_submissions);
+        let entries = self.entries.values().filter(|entry| entry.state.is_provisional);
+        let entry_byte_counts = entries.map(|entry| count_record_bytes(&entry.body.request, 0) as u64);
+        calls.map(count_submission_bytes).chain(entry_byte_counts).sum()
+    }
+
     pub fn set_resources(&mut self, resources: GroupResources) {
         let was_exhausted = std::mem::replace(&mut self.resources, resources).is_disk_exhausted;
         if was_exhausted != resources.is_disk_exhausted && self.serving_since.is_some() {

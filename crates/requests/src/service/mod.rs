@@ -75,7 +75,7 @@ struct Shared {
     store_counters: Arc<StoreCounters>,
     store_files: StoreFiles,
     /// `CheckSpace` has its own thread, so that a submission does not wait for a slow disk's syncs twice.
-    space_checks: mpsc::Sender<(ReplyAddress, u64)>,
+    space_checks: mpsc::Sender<(ReplyAddress, u64, u64)>,
     space_check_counters: StoreCounters,
     /// So has `LogTokens`, so that no token waits for those syncs.
     token_log: Arc<TokenLog>,
@@ -127,8 +127,8 @@ impl Shared {
                 (Output::Send(..) | Output::Deliver(_) | Output::StopServing, None) => {}
                 (Output::Store(job), _) => {
                     let is_queued = match (&job.command, job.address) {
-                        (&StoreCommand::CheckSpace { byte_count }, Some(address)) => {
-                            self.space_checks.send((address, byte_count)).is_ok()
+                        (&StoreCommand::CheckSpace { byte_count, unsaved_byte_count }, Some(address)) => {
+                            self.space_checks.send((address, byte_count, unsaved_byte_count)).is_ok()
                         }
                         (StoreCommand::LogTokens(runs), address) => {
                             self.token_log.queue_runs(runs, address);
@@ -313,9 +313,11 @@ impl RequestService {
         std::thread::Builder::new().name("disk-space".into()).spawn(move || {
             let _guard = PanicGuard::new();
             loop {
-                let (address, byte_count) = match space_check_receiver.recv_timeout(SPACE_POLL_INTERVAL) {
-                    Ok((address, byte_count)) => (Some(address), byte_count),
-                    Err(mpsc::RecvTimeoutError::Timeout) if files.space_state.is_growth_blocked() => (None, 0),
+                let (address, byte_count, unsaved_byte_count) = match space_check_receiver
+                    .recv_timeout(SPACE_POLL_INTERVAL)
+                {
+                    Ok((address, byte_count, unsaved_byte_count)) => (Some(address), byte_count, unsaved_byte_count),
+                    Err(mpsc::RecvTimeoutError::Timeout) if files.space_state.is_growth_blocked() => (None, 0, 0),
                     Err(mpsc::RecvTimeoutError::Timeout) => continue,
                     Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 };
@@ -323,7 +325,8 @@ impl RequestService {
                 shared.space_check_counters.is_busy.store(true, Ordering::Relaxed);
                 let reusable_byte_count = shared.store_counters.reusable_byte_count.load(Ordering::Relaxed);
                 let result = files.is_nearly_full(reusable_byte_count).and_then(|is_nearly_full| {
-                    let is_nearly_full = is_nearly_full || files.exceeds_quota(byte_count, reusable_byte_count);
+                    let is_nearly_full =
+                        is_nearly_full || files.exceeds_quota(byte_count, unsaved_byte_count, reusable_byte_count);
                     let scarce_byte_count = files.find_scarce_space(reusable_byte_count)?;
                     Ok(StoreReply::Space { is_nearly_full, scarce_byte_count })
                 });

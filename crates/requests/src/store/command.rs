@@ -47,6 +47,8 @@ pub(crate) enum StoreCommand {
     /// Returns `Space`, for a submission of about `byte_count` bytes.
     CheckSpace {
         byte_count: u64,
+        /// Of the earlier submissions that the disks may not have yet.
+        unsaved_byte_count: u64,
     },
     Write(Vec<Update>),
     /// Keeps tokens until a `Write` has them or the next epoch begins. Returns `TokensSynced`, unless a later one does.

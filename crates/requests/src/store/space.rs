@@ -76,7 +76,7 @@ pub(super) fn get_allocated_byte_count(metadata: &Metadata) -> u64 {
 
 fn allocate_blocks(file: &File, flags: FallocateFlags, offset: u64, byte_count: u64) -> io::Result<()> {
     #[cfg(test)]
-    super::tests::write_faults::check_quota()?;
+    super::tests::write_faults::check_quota(byte_count)?;
     Ok(rustix::fs::fallocate(file, flags, offset, byte_count)?)
 }
 
@@ -161,17 +161,18 @@ impl StoreFiles {
         result
     }
 
-    /// Returns whether a submission of `byte_count` bytes may not fit, although `is_nearly_full` is false. Only an allocation
-    /// shows a quota, so this tries one after each `MAX_UNPROBED_BYTE_COUNT` of submissions.
-    pub fn exceeds_quota(&self, byte_count: u64, reusable_byte_count: u64) -> bool {
+    /// Returns whether a submission of `byte_count` bytes may not fit beside `unsaved_byte_count` of earlier ones, although
+    /// `is_nearly_full` is false. Only an allocation shows a quota, so this tries one after each
+    /// `MAX_UNPROBED_BYTE_COUNT` of submissions.
+    pub fn exceeds_quota(&self, byte_count: u64, unsaved_byte_count: u64, reusable_byte_count: u64) -> bool {
         let unprobed_byte_count = &self.space_state.unprobed_byte_count;
         if unprobed_byte_count.fetch_add(byte_count, Ordering::Relaxed) + byte_count < MAX_UNPROBED_BYTE_COUNT
-            || byte_count < MAX_UNPROBED_BYTE_COUNT && reusable_byte_count >= MAX_CALL_BYTE_COUNT
+            || byte_count + unsaved_byte_count < MAX_UNPROBED_BYTE_COUNT && reusable_byte_count >= MAX_CALL_BYTE_COUNT
         {
             return false;
         }
-        // The WAL and the database each hold the submission, and then allocate in advance again.
-        let result = self.probe_allocation(2 * (byte_count + PREALLOCATED_BYTE_COUNT));
+        // The WAL and the database each hold the submissions, and then allocate in advance again.
+        let result = self.probe_allocation(2 * (byte_count + unsaved_byte_count + PREALLOCATED_BYTE_COUNT));
         let is_exceeded = result.is_err_and(|error| is_out_of_space(&error));
         if is_exceeded {
             self.space_state.is_growth_blocked.store(true, Ordering::Relaxed);

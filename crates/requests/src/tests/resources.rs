@@ -99,3 +99,29 @@ fn users_of_one_gateway_leave_scarce_disk_space_to_other_keys() {
     assert_eq!((0..20).filter(|&owner| submit_mebibyte("portal", owner)).count(), 17);
     assert!(submit_mebibyte("alice", 20));
 }
+
+#[test]
+fn check_of_the_disk_space_counts_each_submission_until_every_member_has_written_it() {
+    let mut group = Group::start(2);
+    // Returns the two sizes of the submission's check.
+    let start_submission = |group: &mut Group, tag| {
+        group.start_submission(0, create_request(tag, 5)).unwrap();
+        group.deliver_all_except(1);
+        let checks = group.list_queued_commands(1).filter_map(|command| match command {
+            &store::StoreCommand::CheckSpace { byte_count, unsaved_byte_count } => {
+                Some((byte_count, unsaved_byte_count))
+            }
+            _ => None,
+        });
+        checks.last().unwrap()
+    };
+    let (byte_count, unsaved_byte_count) = start_submission(&mut group, 1);
+    assert!(byte_count > 0 && unsaved_byte_count == 0);
+    assert_eq!(start_submission(&mut group, 2), (byte_count, byte_count));
+    // Rank 1 answers both checks, and then stalls on the writes.
+    group.commit_jobs(1, 2);
+    group.deliver_all_except(1);
+    assert_eq!(start_submission(&mut group, 3), (byte_count, 2 * byte_count));
+    group.deliver_all();
+    assert_eq!(start_submission(&mut group, 4), (byte_count, 0));
+}

@@ -130,7 +130,7 @@ fn files_are_readable_only_by_their_owner() {
     let mut worker = open_worker(&directory);
     execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(1, 1)]));
     assert!(matches!(
-        execute_command(&mut worker, StoreCommand::CheckSpace { byte_count: 0 }),
+        execute_command(&mut worker, StoreCommand::CheckSpace { byte_count: 0, unsaved_byte_count: 0 }),
         StoreReply::Space { is_nearly_full: false, .. }
     ));
     let paths: Vec<_> = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()).collect();
@@ -198,7 +198,7 @@ fn nearly_full_disk_is_reported_and_accepts_writes() {
     let files = StoreFiles { min_free_byte_count: u64::MAX, ..get_files(directory.path()) };
     let mut worker = StoreWorker::open(files, Arc::default()).unwrap();
     assert!(matches!(
-        execute_command(&mut worker, StoreCommand::CheckSpace { byte_count: 0 }),
+        execute_command(&mut worker, StoreCommand::CheckSpace { byte_count: 0, unsaved_byte_count: 0 }),
         StoreReply::Space { is_nearly_full: true, scarce_byte_count: Some(0) }
     ));
     execute_command(&mut worker, StoreCommand::Write(vec![create_canary_record(2, 3)]));

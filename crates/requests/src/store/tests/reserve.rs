@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use tempfile::TempDir;
 
-use super::write_faults::{IS_QUOTA_EXHAUSTED, QUOTA_BLOCKING_PATH};
+use super::write_faults::{IS_QUOTA_EXHAUSTED, QUOTA_BLOCKING_PATH, QUOTA_BYTE_COUNT};
 use super::*;
 use crate::store::files::get_wal_path;
 
@@ -115,12 +115,12 @@ fn free_pages_end_the_refusal_and_the_pause_at_a_quota() {
 fn quota_is_found_before_submissions_exceed_the_preallocated_blocks() {
     let directory = create_preallocating_directory();
     let files = get_files(directory.path());
-    assert!(!files.exceeds_quota(10 << 20, 0));
+    assert!(!files.exceeds_quota(10 << 20, 0, 0));
     IS_QUOTA_EXHAUSTED.set(true);
-    assert_eq!([(); 3].map(|()| files.exceeds_quota(1 << 20, 0)), [false, true, true]);
+    assert_eq!([(); 3].map(|()| files.exceeds_quota(1 << 20, 0, 0)), [false, true, true]);
     assert!(files.is_nearly_full(0).unwrap());
     // The free pages help only a submission that fits in the WAL.
-    assert_eq!([1 << 20, 10 << 20].map(|byte_count| files.exceeds_quota(byte_count, 1 << 30)), [false, true]);
+    assert_eq!([1 << 20, 10 << 20].map(|byte_count| files.exceeds_quota(byte_count, 0, 1 << 30)), [false, true]);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
@@ -147,4 +147,15 @@ fn start_on_a_full_disk_moves_the_reserve_to_a_log_that_a_clean_stop_has_removed
     QUOTA_BLOCKING_PATH.set(Some(directory.path().join("requests.reserve")));
     let _worker = open_worker(directory.path());
     assert!(512 * get_wal_path(&files.get_database_path()).metadata().unwrap().blocks() >= 7 << 20);
+}
+
+#[test]
+fn submissions_that_each_fit_in_a_quota_are_refused_if_they_exceed_it_together() {
+    let directory = create_preallocating_directory();
+    let files = get_files(directory.path());
+    QUOTA_BYTE_COUNT.set(40 << 20);
+    let results = [0, 5 << 20, 10 << 20].map(|unsaved_byte_count| files.exceeds_quota(5 << 20, unsaved_byte_count, 0));
+    assert_eq!(results, [false, false, true]);
+    // Free pages do not enlarge the WAL, which holds all submissions of one commit.
+    assert!(files.exceeds_quota(1 << 20, 20 << 20, 1 << 30));
 }

@@ -17,15 +17,21 @@ use crate::tests::compute_token;
 
 thread_local! {
     pub static IS_QUOTA_EXHAUSTED: Cell<bool> = const { Cell::new(false) };
+    /// A larger allocation fails.
+    pub static QUOTA_BYTE_COUNT: Cell<u64> = const { Cell::new(u64::MAX) };
     /// Allocations also fail while this file exists.
     pub static QUOTA_BLOCKING_PATH: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
     /// The open file prevents the reuse of its inode number.
     pub(super) static UNWRITABLE_RANGE: RefCell<Option<(fs::File, Range<u64>)>> = const { RefCell::new(None) };
 }
 
-pub fn check_quota() -> io::Result<()> {
+pub fn check_quota(byte_count: u64) -> io::Result<()> {
     let is_blocked = QUOTA_BLOCKING_PATH.with_borrow(|path| path.as_ref().is_some_and(|path| path.exists()));
-    if IS_QUOTA_EXHAUSTED.get() || is_blocked { Err(Errno::DQUOT.into()) } else { Ok(()) }
+    if IS_QUOTA_EXHAUSTED.get() || byte_count > QUOTA_BYTE_COUNT.get() || is_blocked {
+        Err(Errno::DQUOT.into())
+    } else {
+        Ok(())
+    }
 }
 
 /// Returns 0 if there is no such file.
