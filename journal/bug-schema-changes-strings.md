@@ -15,7 +15,7 @@ Grammars that 0.7.0 saved have no such name, and their `DecodingVersion` disable
 |---|---|---|
 | `pattern`, `format`, and a key under `patternProperties` | Fails | A substitute gives another identifier or date |
 | The first token of such a string | Fails | Otherwise `US7654321` becomes `EP7654321`. The model chose the quote, so it has begun a string |
-| `maxLength` | Fails | A cut claim reads like a whole one. Unlike `max_tokens` and a stop string, it leaves valid JSON and no other sign |
+| `maxLength` | Ends the string, unless it has a `pattern` or `format`, or equals `minLength` | The first fix failed it too, which broke its ordinary use: see the last two rows below. The manual of 0.7.0 promises that a long string fails no reply, the result is the model's own prefix, and its length shows the cut. In a DSML call, any `minLength` makes it fail |
 | `minLength` | Fails | The substitute invents text |
 | `enum`, `const`, and property names | Substitute | The client asks for a selection from a list that is not in the prompt. After the first substitute, a mask cannot tell it from the model's own choice, so the rule would fail a selection that the model is completing |
 
@@ -31,7 +31,7 @@ temperature 0.7, under a `pattern`, three formats and bounds on the length:
 
 In the four new failures, the model began prose or digits for a duration, and a substitute had led it to the right value. The twelve other values
 were not examined singly. Without the keyword, the greedy model itself corrects two of the four host names. An `enum` gave the same counts before and after.
-Prompts that leave the string to the model gave these replies, 12 for each row:
+Both tables were measured with the first fix, in which `maxLength` failed. Prompts that leave the string to the model gave these replies, 12 for each row:
 
 | Request | Before | After |
 |---|---|---|
@@ -40,11 +40,10 @@ Prompts that leave the string to the model gave these replies, 12 for each row:
 | "One sentence" under `maxLength: 100` | 12 at exactly 100 characters | 12 failed |
 | The same under `maxLength: 400` | 6 shorter, 2 cut, 4 at the token limit | 6 shorter, 3 failed, 3 at the token limit |
 
-So a prompt must state the form and the length. A control character that the model does not escape also fails such a string.
-A generated model violates every restriction, so the histories' schemas now have an `enum` in place of `maxLength`.
+So a prompt must state the form. A control character that the model does not escape also fails such a string.
 
 **Limit.** If a masked token has punctuation before its valid closing quote, as in `.",`, the model's next choice among the closing tokens
 decides about that punctuation, as it does in an unrestricted string.
 
-**Tests.** `no_substitute_changes_a_string_that_the_model_has_begun`, `no_substitute_changes_a_string_argument_that_the_model_has_begun` and
+**Tests.** `max_length_ends_a_string_without_a_pattern_or_format`, `no_substitute_changes_a_string_that_the_model_has_begun`, `no_substitute_changes_a_string_argument_that_the_model_has_begun` and
 `a_masked_token_fails_the_reply_only_if_its_forbidden_byte_is_in_a_restricted_string`.

@@ -44,7 +44,7 @@ Those entries have since been corrected.
 | Headers of exchanged KV pages have no checksum | No defect | They have one: `flips_in_exchanged_kv_pages_and_their_headers_reach_no_disk` |
 | `caldera reference` ignores a memory error | Fixed | `reference_gives_no_logits_from_damaged_weights` |
 | A schema changes a number or a duration that the model has begun, as `4.5` to `45`, `-5` to `-0`, or `PT1.5H` to `PT15H` | Fixed | `no_substitute_changes_a_value_that_the_model_has_begun`. [Other notations](bug-foreign-number-is-cut.md) are covered by a list, which is not complete |
-| A schema changes a string that the model has begun | Fixed | `no_substitute_changes_a_string_that_the_model_has_begun`. An `enum` [remains a selection](bug-schema-changes-strings.md) |
+| A schema changes a string that the model has begun | Fixed | `no_substitute_changes_a_string_that_the_model_has_begun`. An `enum` [remains a selection, and `maxLength` a cut](bug-schema-changes-strings.md) |
 | A local time gets an offset | No defect | RFC 3339 requires one for `date-time` and `time` |
 | A property or a call's key appears twice, and one value wins | Fixed | `a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_the_request` and `call_with_a_repeated_key_is_never_delivered` |
 | An unquoted argument with an end tag and a new key is split | Impossible | [Two arguments have the same text](bug-changed-tool-arguments.md) |

@@ -7,11 +7,9 @@ from typing import Any
 from entries import Json
 from number_bias import NUMBER_BIAS
 
-# A generated model violates any other restriction of a string, which fails its request.
-STRINGS = ["", "a", "ab cd", "ij, kl}", 'g"h\\', "m\nn", "é€𝄞", "<p></p>"]
 SCHEMA = {
     "type": "object",
-    "properties": {"a": {"enum": STRINGS}, "b": {"enum": [1, 2]}},
+    "properties": {"a": {"type": "string", "maxLength": 8}, "b": {"enum": [1, 2]}},
     "required": ["a", "b"],
     "additionalProperties": False,
 }
@@ -108,7 +106,7 @@ def matches_schema(text: str) -> bool:
         return False
     match value:
         case {"a": str(string), "b": 1 | 2}:
-            return list(value) == ["a", "b"] and string in STRINGS
+            return list(value) == ["a", "b"] and len(string) <= 8
     return False
 
 

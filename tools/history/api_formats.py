@@ -12,12 +12,10 @@ MESSAGES_PATH = "/v1/messages"
 BLOCK_PATHS = (RESPONSES_PATH, MESSAGES_PATH)
 FINAL_EVENT_TYPES = ("response.completed", "response.incomplete", "message_stop")
 CLAIM_KINDS = ["method", "apparatus", "composition", "système"]
-# A generated model violates any other restriction of a string, which fails its request.
-TITLES = ["x", 'A bell with a "striker" and a spring,\nfor the handlebar', "Soupape à membrane, 弁, 𝄞 and a\\b"]
 OUTPUT_SCHEMA = {
     "type": "object",
     "properties": {
-        "title": {"enum": TITLES},
+        "title": {"type": "string", "maxLength": 60},
         "claims": {"type": "array", "items": {"enum": CLAIM_KINDS}, "minItems": 4, "maxItems": 20},
     },
     "required": ["title", "claims"],
@@ -77,7 +75,7 @@ def parse_result(path: str, result: JsonObject) -> tuple[list[int], str]:
 def matches_output_schema(value: Any) -> bool:
     return (
         list(value) == ["title", "claims"]
-        and value["title"] in TITLES
+        and len(value["title"]) <= 60
         and 4 <= len(value["claims"]) <= 20
         and set(value["claims"]) <= set(CLAIM_KINDS)
     )

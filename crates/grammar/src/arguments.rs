@@ -176,7 +176,6 @@ pub fn write_dsml_arguments(writer: &mut GrammarWriter, parameters: &Value) -> S
         let mut texts = list_constant_strings(&shapes);
         texts.retain(|text| !text.contains(DSML_TOKEN));
         let mut texts = Vec::from_iter(texts.into_iter().map(quote_literal));
-        let constant_count = texts.len();
         for shape in shapes.iter().filter(|shape| shape.json_type == JsonType::String && shape.is_restricted) {
             if let Structure::Scalar(terminal) = shape.structure {
                 let unquoted = writer.terminals.add_unquoted_form(terminal);
@@ -189,7 +188,7 @@ pub fn write_dsml_arguments(writer: &mut GrammarWriter, parameters: &Value) -> S
             return Ok((json_value, terminators.clone()));
         } else {
             let text = writer.add_terminal(&texts.join(" | "));
-            match texts.len() > constant_count {
+            match shapes.iter().any(|shape| shape.protected_strings.is_some()) {
                 true => writer.add_restricted_text(&text, &[DSML_PARAMETER_END]),
                 false => writer.add_marked_rule(&text, &[DSML_PARAMETER_END]),
             }

@@ -1,4 +1,4 @@
-//! Finds the restricted strings that a model has begun: those with a `pattern`, a `format` or bounds on their length.
+//! Finds the restricted strings that a model has begun: those with a `pattern`, a `format` or an unmet `minLength`.
 //! See journal/bug-schema-changes-strings.md.
 //!
 //! The grammar gives their lexemes a name, which is the only property of a lexeme that changes no mask of llguidance.

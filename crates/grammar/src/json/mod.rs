@@ -106,10 +106,10 @@ impl CompiledSchema {
         let (mut constants, mut restricted_strings) = (Vec::new(), Vec::new());
         for shape in shapes {
             match &shape.structure {
-                Structure::Scalar(terminal) if shape.json_type == JsonType::String && shape.is_restricted => {
-                    restricted_strings.push(*terminal)
+                &Structure::Scalar(terminal) => {
+                    restricted_strings.extend(shape.protected_strings);
+                    scalars.extend((shape.protected_strings != Some(terminal)).then_some(terminal));
                 }
-                Structure::Scalar(terminal) => scalars.push(*terminal),
                 Structure::Number(ranges) => numbers.extend(ranges.iter().cloned().map(NumberSet::Range)),
                 Structure::ConstantString(text) => constants.push(text.as_str()),
                 Structure::Array(array) => alternatives.push(self.format_array(writer, array)),

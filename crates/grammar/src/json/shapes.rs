@@ -60,6 +60,8 @@ pub struct Shape {
     pub json_type: JsonType,
     /// It may lack some values of its type.
     pub is_restricted: bool,
+    /// The strings that no substitute may change while the reply can still become one of them.
+    pub protected_strings: Option<Terminal>,
     pub structure: Structure,
 }
 
@@ -181,7 +183,8 @@ impl<'a> GraphBuilder<'a> {
 
     fn create_shape(&mut self, alternative: &Alternative<'a>, json_type: JsonType) -> SchemaResult<Option<Shape>> {
         let create = |structure, is_restricted: bool| {
-            Ok(Some(Shape { json_type, is_restricted: is_restricted || alternative.constant.is_some(), structure }))
+            let is_restricted = is_restricted || alternative.constant.is_some();
+            Ok(Some(Shape { json_type, is_restricted, protected_strings: None, structure }))
         };
         let (any_value, mut restrictions) = match json_type {
             JsonType::Array => {
@@ -197,7 +200,7 @@ impl<'a> GraphBuilder<'a> {
             }
             JsonType::Null => {
                 let structure = Structure::Scalar(self.terminals.add_regex("null"));
-                return Ok(Some(Shape { json_type, is_restricted: false, structure }));
+                return Ok(Some(Shape { json_type, is_restricted: false, protected_strings: None, structure }));
             }
             JsonType::Boolean => (self.terminals.add_regex("true|false"), Vec::new()),
             JsonType::Integer | JsonType::Number => {
@@ -222,7 +225,24 @@ impl<'a> GraphBuilder<'a> {
             Some(Value::String(text)) => Structure::ConstantString(text.clone()),
             Some(value) => Structure::Scalar(self.terminals.add_regex(value.to_string())),
         };
-        create(structure, is_restricted)
+        let protected_strings = match (json_type, &structure) {
+            (JsonType::String, Structure::Scalar(_)) => self.select_protected_strings(alternative, terminal)?,
+            _ => None,
+        };
+        Ok(create(structure, is_restricted)?.map(|shape| Shape { protected_strings, ..shape }))
+    }
+
+    /// Without a `pattern` or `format`, only the shortest of `strings` are protected, so `maxLength` ends a longer one.
+    fn select_protected_strings(
+        &mut self,
+        alternative: &Alternative<'a>,
+        strings: Terminal,
+    ) -> SchemaResult<Option<Terminal>> {
+        if alternative.has_any_keyword("pattern format") {
+            return Ok(Some(strings));
+        }
+        let min = alternative.read_counts("minLength", "maxLength", None)?.min;
+        Ok((min > 0).then(|| add_string_of_length(self.terminals, CountRange { min, max: Some(min) })))
     }
 
     fn list_string_restrictions(&mut self, alternative: &Alternative<'a>) -> SchemaResult<Vec<Terminal>> {

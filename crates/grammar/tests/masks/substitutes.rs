@@ -327,7 +327,7 @@ fn list_restricted_strings() -> [(Value, &'static str, &'static [&'static str]);
         (json!({"pattern": r#"^a"\\[0-9]$"#}), r#"a"\1"#, &[r#"a"\x"#, r#"a"\12"#]),
         (json!({"format": "hostname"}), "example.com", &["example.com.", "my_host", "*.example.com"]),
         (json!({"format": "date"}), "2024-02-29", &["2023-02-29", "2024-02", "12/31/1999"]),
-        (json!({"maxLength": 2}), "é1", &["Germany"]),
+        (json!({"minLength": 2, "maxLength": 2}), "é1", &["Germany", "G"]),
         (json!({"minLength": 3}), "USA", &["UK", ""]),
     ]
 }
@@ -346,6 +346,16 @@ fn no_substitute_changes_a_string_that_the_model_has_begun() {
     }
     let schema = json!({"type": "string", "pattern": "^AB-[0-9]{3}$"});
     assert_eq!(generate_saved_item(&schema, r#""AB-12x""#), r#""AB-129""#);
+}
+
+#[test]
+fn max_length_ends_a_string_without_a_pattern_or_format() {
+    for min_length in [0, 1, 3] {
+        let schema = json!({"type": "string", "minLength": min_length, "maxLength": 7});
+        assert_eq!(generate_item(&schema, r#""Germany1""#), r#""Germany""#, "{schema}");
+        let result = try_generate_item(&schema, r#""UK""#, DecodingVersion::default());
+        assert_eq!(result.is_err(), min_length == 3, "{schema}");
+    }
 }
 
 #[test]
