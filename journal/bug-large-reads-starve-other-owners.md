@@ -11,6 +11,9 @@ effect at once, and its reply waits as a read. One owner gets half of the slots.
 
 **Wrong guess.** Preferring the owners that were held in the last round fails, because a load can outlast many rounds.
 
-**Cost.** While any read waits, a small one takes one more round trip.
+**Regression.** The first fix gave each owner one read for each turn. A model that tested it saw 282 of 300 small deletions get 503 beside the large reads of
+eight owners. A turn now has 1 MiB, and replies of at most 16 KiB have a limit of their own.
+
+**Cost.** Up to 8 MiB of replies, and one more, can precede a barrier.
 
 **Tests.** `reads_of_a_large_request_take_turns_with_those_of_another_owner` and `concurrent_cancellations_of_one_large_response_stay_within_the_memory_limit`.

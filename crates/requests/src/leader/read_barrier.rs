@@ -13,6 +13,11 @@ use crate::message::{CallId, Message, ProtocolError};
 /// replies on each connection, so a burst of reads delays no heartbeat and fills no send queue.
 const MAX_REPLY_BYTE_COUNT: usize = 4 << 20;
 
+/// Replies of at most this size have a limit of their own, so they do not wait for large ones.
+const MAX_SMALL_REPLY_BYTE_COUNT: usize = 16 << 10;
+/// An owner's turn ends with the reply that reaches this size.
+const TURN_BYTE_COUNT: usize = 1 << 20;
+
 /// A call that has passed a barrier, and waits for room for its reply.
 struct WaitingRead {
     call: RankCall,
@@ -28,6 +33,8 @@ pub(super) struct ReadBarrier {
     later_calls: Vec<RankCall>,
     awaited_count: usize,
     pub reply_byte_count: usize,
+    /// Of the small replies that were sent beyond the limit of `reply_byte_count`.
+    small_reply_byte_count: usize,
     /// One queue for each owner, none of them empty. They take turns.
     waiting_reads: VecDeque<VecDeque<WaitingRead>>,
     /// The request of each read whose turn has come, by its call's key. It keeps that turn while the request loads.
@@ -41,10 +48,14 @@ impl ReadBarrier {
         while byte_count < MAX_REPLY_BYTE_COUNT
             && let Some(mut queue) = self.waiting_reads.pop_front()
         {
-            let WaitingRead { call, id, reply_byte_count } = queue.pop_front().expect("no queue is empty");
-            byte_count += reply_byte_count;
-            self.admitted_reads.insert(call.get_key(), id);
-            calls.push((id, call));
+            let turn_end = MAX_REPLY_BYTE_COUNT.min(byte_count + TURN_BYTE_COUNT);
+            while byte_count < turn_end
+                && let Some(WaitingRead { call, id, reply_byte_count }) = queue.pop_front()
+            {
+                byte_count += reply_byte_count;
+                self.admitted_reads.insert(call.get_key(), id);
+                calls.push((id, call));
+            }
             self.waiting_reads.extend((!queue.is_empty()).then_some(queue));
         }
         calls
@@ -73,6 +84,10 @@ impl Leader {
         let request = &self.entries[&id].body.request;
         let (owner, reply_byte_count) =
             (call.call.owner, request.presentation.len() + request.output_options_json.len());
+        if reply_byte_count <= MAX_SMALL_REPLY_BYTE_COUNT && barrier.small_reply_byte_count < MAX_REPLY_BYTE_COUNT {
+            barrier.small_reply_byte_count += reply_byte_count;
+            return Some(call);
+        }
         let read = WaitingRead { call, id, reply_byte_count };
         match barrier.waiting_reads.iter_mut().find(|queue| queue[0].call.call.owner == owner) {
             Some(queue) => queue.push_back(read),
@@ -85,7 +100,7 @@ impl Leader {
     pub fn handle_barrier_reply(&mut self) -> Result<(), ProtocolError> {
         self.barrier.awaited_count = self.barrier.awaited_count.checked_sub(1).ok_or(ProtocolError)?;
         if self.barrier.awaited_count == 0 {
-            self.barrier.reply_byte_count = 0;
+            (self.barrier.reply_byte_count, self.barrier.small_reply_byte_count) = (0, 0);
             // A read that has ended with an error is still in the map.
             self.barrier.admitted_reads.retain(|_, id| self.loading_calls.contains_key(id));
             let covered_calls = std::mem::take(&mut self.barrier.covered_calls);

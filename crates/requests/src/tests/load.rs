@@ -10,7 +10,7 @@ use super::engine::{OWNER, compute_reference, create_request};
 use super::group::Group;
 use super::service::{RunningEpoch, create_directories, open_services, read_tokens};
 use super::{create_id, create_record};
-use crate::api::{Admission, NewRequest, Owner, RequestBackend, RequestError, StreamEvent};
+use crate::api::{Admission, NewRequest, Owner, RequestBackend, RequestError, RequestStatus, StreamEvent};
 use crate::message::Operation;
 use crate::options::{RequestOptions, WINDOW_TOKEN_COUNT};
 use crate::record::Phase;
@@ -83,22 +83,35 @@ fn listing_has_a_submission_that_preceded_it_and_is_not_yet_saved() {
     }
 }
 
-#[tokio::test]
-async fn reads_of_a_large_request_take_turns_with_those_of_another_owner() {
+/// Returns how many of 30 reads of 4 MiB end before the last of another owner's `read_count` reads of `byte_count`.
+async fn count_preceding_reads(read_count: usize, byte_count: usize) -> usize {
     let directories = create_directories(2);
     let services = open_services(&directories);
     let epoch = RunningEpoch::start(&services).await;
-    let mut targets = Vec::new();
-    for owner in [OWNER, Owner([9; 32])] {
-        let request = NewRequest { owner, presentation: vec![1; 4 << 20], ..create_request(1, 1) };
+    let (mut targets, mut streams) = (Vec::new(), Vec::new());
+    // Its unread tokens keep the first request in the leader's memory, so only the second waits for a load.
+    for (owner, token_count, byte_count) in [(OWNER, 3 * WINDOW_TOKEN_COUNT, 4 << 20), (Owner([9; 32]), 1, byte_count)]
+    {
+        let request = NewRequest { owner, presentation: vec![1; byte_count], ..create_request(1, token_count) };
         let mut stream = services[0].submit(request, Admission::Open).await.unwrap();
         read_tokens(&mut stream, &mut Vec::new(), 1).await;
         targets.push((owner, stream.info.id));
+        streams.push(stream);
     }
+    let (owner, id) = targets[1];
+    while services[0].get_request(owner, id).await.unwrap().status == RequestStatus::Running {}
     let read_request = async |(owner, id)| services[1].get_request(owner, id).await.map(|_| owner).unwrap();
-    let reads = FuturesUnordered::from_iter([targets[0]; 30].into_iter().chain([targets[1]]).map(read_request));
+    let reads =
+        FuturesUnordered::from_iter([targets[0]; 30].into_iter().chain(vec![targets[1]; read_count]).map(read_request));
     let owners: Vec<_> = reads.collect().await;
-    let position = owners.iter().position(|&owner| owner != OWNER).unwrap();
-    assert!(position < 10, "{position} reads of one owner preceded the other's");
     epoch.end_epoch().await;
+    owners.iter().rposition(|&owner| owner != OWNER).unwrap() + 1 - read_count
+}
+
+#[tokio::test]
+async fn reads_of_a_large_request_take_turns_with_those_of_another_owner() {
+    for (read_count, byte_count) in [(1, 4 << 20), (30, 100), (30, 32 << 10)] {
+        let count = count_preceding_reads(read_count, byte_count).await;
+        assert!(count < 15, "{count} large reads preceded {read_count} of {byte_count} bytes");
+    }
 }
