@@ -5,11 +5,13 @@
 
 **Cause.** The call had dropped the tokens that exceeded its optional charge, and read them again only after its last choice. By then the first had expired.
 
-**Fix.** When such a choice ends while others run, the call reads it at once, under a required charge, which one call at a time may exceed. Without room, it retries
+**Fix.** If others still run a quarter of the retention after such a choice has ended, or 225 s, the call reads it under a required charge, which one call at a time may exceed. Without room, it retries
 until the last choice ends. Keeping the saved request instead would have kept text beyond its retention.
 
 The same model found that the optional charges of 16 owners could take nearly the whole budget, so that a 17th got 429 or 503. Each left half of its
 owner's share, but that is a fraction of what the others leave. They now also leave half of the node's budget.
+
+**Wrong guess.** Reading a choice as soon as it ended filled the budget again, as a model that tested the fix showed.
 
 **Cost.** One more read for each such choice. The call still fails if the node has no room for it during a whole retention.
 

@@ -10,6 +10,6 @@ also counted only commas, and gave 240 kB.
 
 **Wrong guess.** Deciding by the estimate refused concurrent prompts of 4,000 token IDs, which are parsed compactly. A small schema with thousands of numbers thus stays exempt.
 
-**Cost.** Under a tight limit, such a burst gets 429, and results with large schemas are charged more.
+**Cost.** Such a burst gets 429 beyond its owner's share, also without a limit: 257 of 500 such chats did, which the SDKs retry. And results with large schemas are charged more.
 
 **Test.** `small_bodies_with_many_values_are_refused_before_the_memory_limit`.

@@ -418,6 +418,9 @@ pub trait RequestBackend: Send + Sync {
     /// Returns for how long this node has been outside a serving group, since it started.
     fn get_outage_duration(&self) -> Duration;
 
+    /// Returns this node's `RequestOptions::retention`. That of its group is no shorter.
+    fn get_retention(&self) -> Duration;
+
     /// Returns `RequestEpoch::may_lack_writes` of the latest epoch.
     fn may_lack_writes(&self) -> bool;
 

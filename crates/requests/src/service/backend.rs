@@ -176,6 +176,10 @@ impl RequestBackend for RequestService {
         self.shared.router.update_clients(|clients, now| clients.get_outage_duration(now))
     }
 
+    fn get_retention(&self) -> Duration {
+        self.shared.lock_node().node.get_settings().options.retention
+    }
+
     async fn list_usage(&self, filter: UsageFilter) -> Result<Vec<Usage>, RequestError> {
         let operation = Operation::ListUsage(filter);
         let (call, _) = self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::response::Response;
 use caldera_requests::{Owner, RequestSnapshot};
 use futures_util::future::try_join_all;
+use tokio_util::sync::CancellationToken;
 
 use crate::Services;
 use crate::codec::render_result;
@@ -19,6 +20,7 @@ use crate::memory::{
 };
 use crate::parse::Endpoint;
 use crate::submission::compaction::extract_summary;
+use crate::submission::prepare::UNSTORED_RETENTION_S;
 
 /// An element of a vector that is half full, and the allocations of its text. It excludes the alternatives.
 const COLLECTED_TOKEN_BYTE_COUNT: usize = 2 * size_of::<OutputToken>() + 64;
@@ -45,6 +47,7 @@ async fn decode_tokens(state: &ServerState, snapshot: RequestSnapshot) -> Result
 /// What the choices of one call share.
 struct CallProgress {
     running_count: AtomicUsize,
+    all_finished: CancellationToken,
     /// Covers the tokens that `restore_tokens` has read, and has their size.
     restored_charge: Mutex<(BufferCharge, usize)>,
 }
@@ -55,10 +58,21 @@ impl CallProgress {
         charge.grow_to(*total + byte_count).map(|()| *total += byte_count).is_ok()
     }
 
-    /// Reads the dropped tokens of a finished choice while others run, because its request may expire before they end.
+    /// Returns when `choice` has its tokens, or when all choices have finished.
+    async fn finish_choice(&self, state: &ServerState, owner: Owner, choice: &mut CollectedChoice) {
+        if self.running_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.all_finished.cancel();
+        } else if choice.tokens.is_none() {
+            self.all_finished.run_until_cancelled(self.restore_tokens(state, owner, choice)).await;
+        }
+    }
+
+    /// Reads the dropped tokens of a finished choice after a quarter of the least time for which its request is kept.
     async fn restore_tokens(&self, state: &ServerState, owner: Owner, choice: &mut CollectedChoice) {
+        let retention = state.get_services().map_or(Duration::ZERO, |services| services.backend.get_retention());
+        tokio::time::sleep(retention.min(Duration::from_secs(UNSTORED_RETENTION_S.into())) / 4).await;
         let mut is_charged = false;
-        while choice.tokens.is_none() && self.running_count.load(Ordering::Relaxed) > 0 {
+        while choice.tokens.is_none() {
             is_charged =
                 is_charged || self.charge_bytes(count_collected_bytes(choice.token_count, choice.alternative_count));
             let id = choice.summary.request.id;
@@ -115,12 +129,12 @@ pub async fn collect_result(
     let choice_ids = Vec::from_iter(sources.iter().map(|source| source.request.id));
     let progress = CallProgress {
         running_count: sources.len().into(),
+        all_finished: CancellationToken::new(),
         restored_charge: Mutex::new((state.get_memory().buffers.create_empty_charge(&account), 0)),
     };
     let choices = try_join_all(sources.into_iter().map(|source| async {
         let mut choice = collect_choice(&state, &account, source).await?;
-        progress.running_count.fetch_sub(1, Ordering::Relaxed);
-        progress.restore_tokens(&state, owner, &mut choice).await;
+        progress.finish_choice(&state, owner, &mut choice).await;
         Ok::<_, ApiError>(choice)
     }))
     .await;

@@ -30,7 +30,7 @@ use crate::{KeyLimits, Services};
 const MIN_CREATION_TIME: Duration = Duration::from_secs(86_400);
 
 /// How long a request with `store: false` can be resumed after it stops running, unless its key allows a longer cache hint.
-const UNSTORED_RETENTION_S: u32 = 900;
+pub const UNSTORED_RETENTION_S: u32 = 900;
 
 /// Returns (`RequestMetadata::min_retention_s`, `NewRequest::max_retention_s`). Clients send cache hints by default, so only
 /// the administrator's limit lets `hint_s` keep text longer.
