@@ -28,7 +28,7 @@ mod validation;
 mod vocabulary;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use caldera_sampling::Constraint;
@@ -43,7 +43,6 @@ use crate::matcher::GrammarConstraint;
 use crate::parser::create_factory;
 use crate::tool_calls::{get_function_name, is_strict};
 use crate::validation::Validation;
-pub use crate::validation::{GrammarSyntax, InputGrammar};
 use crate::vocabulary::MaskFactory;
 
 /// A request that was saved with another version fails instead of continuing with other masks.
@@ -65,8 +64,6 @@ pub struct OutputRules {
     pub reasoning_budget: Option<u32>,
     /// The parsed values of the request's integers whose digits the parser has changed. No constant may equal one.
     pub rounded_integers: Vec<f64>,
-    /// By function name. Such a function is strict, and a call whose input violates its grammar fails the reply.
-    pub input_grammars: BTreeMap<String, InputGrammar>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -94,24 +91,6 @@ impl ToolChoice {
 impl OutputRules {
     /// Returns whether a request with these rules and `tools` needs a grammar.
     pub fn needs_compilation(&self, tools: &[Value]) -> bool {
-        self.applies_schemas(tools) || tools.iter().any(|tool| self.has_input_grammar(tool))
-    }
-
-    fn has_input_grammar(&self, tool: &Value) -> bool {
-        self.input_grammars.contains_key(get_function_name(tool))
-    }
-
-    /// Returns `tools`, in which those with an input grammar are strict.
-    fn mark_strict_tools<'a>(&self, tools: &'a [Value]) -> Cow<'a, [Value]> {
-        let mut marked_tools = Cow::Borrowed(tools);
-        for index in (0..tools.len()).filter(|&index| self.has_input_grammar(&tools[index])) {
-            marked_tools.to_mut()[index]["function"]["strict"] = true.into();
-        }
-        marked_tools
-    }
-
-    /// Returns whether the schemas of all `tools` apply. An input grammar alone leaves the other tools' arguments free.
-    fn applies_schemas(&self, tools: &[Value]) -> bool {
         let restricts_calls = self.tool_choice != ToolChoice::Auto || self.forbids_parallel_calls;
         self.json_schema.is_some() || tools.iter().any(|tool| restricts_calls || is_strict(tool))
     }
@@ -238,9 +217,8 @@ impl GrammarCompiler {
         }
         let (mut grammar, mut validation, mut parser_byte_count) = (None, None, 0);
         if rules.needs_compilation(tools) {
-            let (enforces_all_tools, tools) = (rules.applies_schemas(tools), &*rules.mark_strict_tools(tools));
             let CompiledGrammar { source, argument_table, schemas, memory_byte_count } =
-                self.select_grammar(rules, tools, enforces_all_tools, chat, choice_count)?;
+                self.select_grammar(rules, tools, chat, choice_count)?;
             parser_byte_count = memory_byte_count + memory_byte_count.max(parser::MAX_CACHE_BYTE_COUNT);
             if let Some(chat) = &mut output_options.chat {
                 rules.configure_decoder(chat, tools, argument_table);
@@ -268,12 +246,11 @@ impl GrammarCompiler {
         Constraint::start(Box::new(GrammarConstraint::new(Arc::clone(self), definition_json.to_owned())))
     }
 
-    /// With `enforces_all_tools`, a tool that is not strict gets its schema too, unless that would refuse the request.
+    /// A tool that is not strict gets its schema too, unless that would refuse the request.
     fn select_grammar(
         &self,
         rules: &OutputRules,
         tools: &[Value],
-        enforces_all_tools: bool,
         chat: &ChatOutputOptions,
         choice_count: usize,
     ) -> Result<CompiledGrammar, GrammarError> {
@@ -288,7 +265,7 @@ impl GrammarCompiler {
             special_token_ids: Cow::Borrowed(
                 self.special_token_ids.get_or_init(|| list_special_tokens(&self.text_model)),
             ),
-            enforces_all_tools,
+            enforces_all_tools: true,
         };
         let mut result = compile_grammar(&input)?;
         if result.is_err() && !tools.is_empty() {
@@ -296,7 +273,7 @@ impl GrammarCompiler {
                 compile_grammar(&GrammarInput { tools: Cow::Borrowed(&[]), ..input.clone() })?
                     .map_err(GrammarError::Schema)?;
             }
-            if enforces_all_tools && !tools.iter().all(is_strict) {
+            if !tools.iter().all(is_strict) {
                 result = compile_grammar(&GrammarInput { enforces_all_tools: false, ..input })?;
             }
         }

@@ -26,7 +26,7 @@ use crate::terminators::TagSuffix;
 use crate::vocabulary::MaskFactory;
 
 /// Bounds the Earley items of a reply. Unlike the lexer's work, their number depends only on the tokens.
-pub const MAX_ITEM_COUNT: usize = 8_000_000;
+const MAX_ITEM_COUNT: usize = 8_000_000;
 /// A parser is replaced when its masks have added this much to the lexer's caches.
 pub const MAX_CACHE_BYTE_COUNT: usize = 32 << 20;
 

@@ -1,15 +1,10 @@
 //! Decides whether a reply may deliver its calls and end its turn, from what its client receives and without the grammar.
 
-mod input_grammar;
 mod schema;
-
-use std::collections::BTreeMap;
 
 use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel, ToolCall};
 use serde::{Deserialize, Serialize};
 
-use self::input_grammar::InputValidator;
-pub use self::input_grammar::{GrammarSyntax, InputGrammar};
 use self::schema::SchemaValidator;
 use crate::lark::GrammarInput;
 use crate::schema::SchemaResult;
@@ -27,9 +22,6 @@ pub struct ReplySchemas {
     content: Option<SchemaValidator>,
     /// (function name, parameters). Only a strict tool has the latter.
     functions: Vec<(String, Option<SchemaValidator>)>,
-    /// By function name. Definitions up to release 0.7.0 have none.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    inputs: BTreeMap<String, InputValidator>,
     requires_call: bool,
 }
 
@@ -39,16 +31,7 @@ impl ReplySchemas {
             let parameters = is_strict(tool).then(|| SchemaValidator::compile(&get_parameter_schema(tool)));
             Ok((get_function_name(tool).to_owned(), parameters.transpose()?))
         };
-        let compile_input = |name: &str| {
-            let grammar = input.rules.input_grammars.get(name)?;
-            Some(InputValidator::compile(grammar).map(|validator| (name.to_owned(), validator)))
-        };
         Ok(Self {
-            inputs: input
-                .list_allowed_tools()
-                .map(get_function_name)
-                .filter_map(compile_input)
-                .collect::<SchemaResult<_>>()?,
             content: input.rules.json_schema.as_ref().map(SchemaValidator::compile).transpose()?,
             functions: input.list_allowed_tools().map(compile_function).collect::<SchemaResult<_>>()?,
             requires_call: input.rules.tool_choice.requires_call(),
@@ -57,16 +40,12 @@ impl ReplySchemas {
 
     pub fn count_schema_bytes(&self) -> usize {
         let validators = self.functions.iter().flat_map(|(_, parameters)| parameters).chain(&self.content);
-        validators
-            .map(SchemaValidator::get_schema_byte_count)
-            .chain(self.inputs.values().map(InputValidator::get_definition_byte_count))
-            .sum()
+        validators.map(SchemaValidator::get_schema_byte_count).sum()
     }
 
     fn accepts_call(&self, name: &str, arguments: &str) -> bool {
         let mut functions = self.functions.iter().filter(|(other_name, _)| other_name == name);
         functions.any(|(_, parameters)| parameters.as_ref().is_none_or(|schema| schema.accepts_json(arguments)))
-            && self.inputs.get(name).is_none_or(|validator| validator.accepts_arguments(arguments))
     }
 }
 

@@ -1,6 +1,5 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
-mod input_grammars;
 mod patterns;
 mod prefixes;
 mod properties;
@@ -406,7 +405,6 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
                 tool_choice: tool_choice.clone(),
                 forbids_parallel_calls,
                 reasoning_budget: None,
-                ..OutputRules::default()
             };
             let chat = create_chat_options(Some(format), seed);
             let (definition, chat) = fixture.define_chat(&rules, &tools, &chat).unwrap();

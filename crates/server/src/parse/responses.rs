@@ -77,7 +77,6 @@ pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) ->
         tool_aliases: tools.aliases,
     });
     request.omitted_tools = tools.omitted;
-    request.rules.input_grammars = tools.input_grammars;
     Ok(())
 }
 
@@ -113,7 +112,6 @@ pub fn parse_compaction_request(body: &Fields, request: &mut CompletionRequest) 
     }
     let rules = &mut request.rules;
     (rules.tool_choice, rules.json_schema, rules.forbids_parallel_calls) = (ToolChoice::Auto, None, false);
-    rules.input_grammars.clear();
     Ok(())
 }
 

@@ -1,11 +1,10 @@
 //! Converts the tools of the Responses API to plain functions, which are all that chat templates know.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
-use caldera_grammar::{GrammarSyntax, InputGrammar};
 use serde_json::{Value, json};
 
-use super::fields::{normalize_name, normalize_object};
+use super::fields::normalize_object;
 use super::messages::{append_to_description, check_allowed_callers, create_tool};
 use super::omitted_tools::OmittedTools;
 use crate::delivery::presentation::{CUSTOM_INPUT_PARAMETER, ToolAlias, ToolAliases};
@@ -21,8 +20,6 @@ pub struct ToolSet {
     /// In the form of chat completions.
     pub functions: Vec<Value>,
     pub aliases: ToolAliases,
-    /// Those of the custom tools, by function name.
-    pub input_grammars: BTreeMap<String, InputGrammar>,
     pub omitted: OmittedTools,
     /// The supported members of `tools`, as the response repeats them.
     pub repeated_tools: Vec<Value>,
@@ -106,9 +103,7 @@ impl ToolSet {
         }
         append_to_description(&mut tool, "output_schema", "Schema of the output");
         if is_custom {
-            let grammar = parse_input_grammar(&mut tool["format"], &format!("{path}.format"))?;
-            tool["parameters"] = create_input_schema(grammar.as_ref());
-            self.input_grammars.extend(tool["name"].as_str().map(String::from).zip(grammar));
+            tool["parameters"] = create_input_schema(&mut tool["format"], &format!("{path}.format"))?;
         }
         self.functions
             .push(create_tool(["name", "description", "parameters", "strict"].map(|name| (name, tool[name].take()))));
@@ -128,29 +123,18 @@ fn take_tools(object: &mut Value, path: &str) -> Result<Vec<(Value, String)>, Ap
     tools.into_iter().enumerate().map(normalize_tool).collect()
 }
 
-/// Returns `None` for the format of free text.
-fn parse_input_grammar(format: &mut Value, path: &str) -> Result<Option<InputGrammar>, ApiError> {
+/// Returns the parameters of the function for a custom tool. They describe its grammar, which is not enforced.
+fn create_input_schema(format: &mut Value, path: &str) -> Result<Value, ApiError> {
     normalize_object(format, path)?;
-    let definition = match &format["definition"] {
-        Value::String(definition) => definition.clone(),
-        Value::Null if format["type"] != "grammar" => return Ok(None),
-        _ => return Err(ApiError::invalid_parameter(&format!("{path}.definition"), "a string")),
-    };
-    let syntax = match format["syntax"].as_str().map(normalize_name).as_deref() {
-        Some("lark") => GrammarSyntax::Lark,
-        Some("regex") => GrammarSyntax::Regex,
-        _ => return Err(ApiError::invalid_parameter(&format!("{path}.syntax"), "`lark` or `regex`")),
-    };
-    Ok(Some(InputGrammar { argument_name: CUSTOM_INPUT_PARAMETER.into(), syntax, definition }))
-}
-
-/// Returns the parameters of the function for a custom tool. They describe its grammar to the model.
-fn create_input_schema(grammar: Option<&InputGrammar>) -> Value {
     let mut description = "The raw input text.".to_owned();
-    if let Some(InputGrammar { syntax, definition, .. }) = grammar {
-        let syntax = if *syntax == GrammarSyntax::Lark { "lark" } else { "regex" };
+    if let Some(definition) = format["definition"].as_str() {
+        let syntax = format["syntax"]
+            .as_str()
+            .ok_or_else(|| ApiError::invalid_parameter(&format!("{path}.syntax"), "a string"))?;
         description += &format!(" It must match this {syntax} grammar:\n{definition}");
     }
     let properties = json!({CUSTOM_INPUT_PARAMETER: {"type": "string", "description": description}});
-    json!({"type": "object", "properties": properties, "required": [CUSTOM_INPUT_PARAMETER], "additionalProperties": false})
+    Ok(
+        json!({"type": "object", "properties": properties, "required": [CUSTOM_INPUT_PARAMETER], "additionalProperties": false}),
+    )
 }

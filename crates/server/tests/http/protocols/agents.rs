@@ -232,23 +232,26 @@ async fn refusal_of_a_thread_makes_the_tool_runner_send_the_conversation() {
     assert_eq!(refusal["error"]["details"]["error_code"], "thread_unsupported_request");
 }
 
-/// The scripted engine applies no constraint, so the tests of `caldera-grammar` check its effect.
+/// Masks would remove raw newlines and tabs from the arguments of every tool.
 #[tokio::test]
-async fn grammar_of_a_custom_tool_becomes_a_constraint_or_gets_400() {
+async fn grammar_of_a_custom_tool_puts_no_constraint_on_the_reply() {
     let server = start_calling_server().await;
-    let create_request = |syntax: &str, definition: Value| {
-        let format = json!({"type": "grammar", "syntax": syntax, "definition": definition});
-        let tools =
-            json!([{"type": "namespace", "name": "n", "tools": [{"type": "custom", "name": "f", "format": format}]}]);
-        server.post_exactly(RESPONSES, json!({"input": "Hi", "tools": tools}))
+    fetch_json(server.post_exactly(RESPONSES, json!({"input": "Hi", "tools": create_codex_tools()})), 200).await;
+    assert!(server.get_last_generation().constraint.is_none());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the input violates the grammar")]
+async fn known_issue_input_of_a_custom_tool_matches_its_grammar() {
+    let server = start_calling_server().await;
+    let has_call = async |definition: &str| {
+        let mut tools = create_codex_tools();
+        tools[0]["tools"][0]["format"]["definition"] = definition.into();
+        let response = server.post_exactly(RESPONSES, json!({"input": "Hi", "tools": tools})).send().await.unwrap();
+        response.json::<Value>().await.unwrap()["output"][0]["input"] == "a(\"b\")"
     };
-    for (syntax, definition) in [("lark", "start: /[0-9]+/"), ("regex", "[0-9]+")] {
-        fetch_json(create_request(syntax, definition.into()), 200).await;
-        assert!(server.get_last_generation().constraint.is_some(), "{syntax}");
-    }
-    fetch_error(create_request("lark", "start: missing".into()), 400, "unsupported_schema").await;
-    fetch_error(create_request("ebnf", "start = 'a'".into()), 400, "invalid_parameter").await;
-    fetch_error(create_request("lark", Value::Null), 400, "invalid_parameter").await;
+    assert!(has_call("start: /.+/").await);
+    assert!(!has_call("start: /[0-9]+/").await, "the input violates the grammar");
 }
 
 #[tokio::test]
