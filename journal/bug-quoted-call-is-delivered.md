@@ -23,3 +23,10 @@ none: after a start marker that begins no valid call and has no end marker yet, 
 after its quote. The checks above stay, for a model that ends its turn at the quoted end marker. Applying the rule after a closed malformed call too lost a valid call
 before `Done.`, which a test forbids. **Cost:** after prose that mentions the start marker, a call is content if more prose or the token limit follows it.
 **Test:** `a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn`.
+
+**Fourth find.** With `</tool_call>` at the start of the quote, a model that tested that rule got the quoted call delivered in 32 of 36 replies, since that marker ended the rule.
+Calls are now held after every malformed call. After its end marker they become content only if later text has a quote, a closing bracket or `>`, with which any
+value or call ends. So a valid call before `Done.` is kept. Counting unmatched end markers would fail, since the quote can also supply a start marker.
+**Cost:** after a malformed call, a valid one and the text behind it arrive only at the end of the turn. It is content if another malformed call or prose with such a character follows.
+**Open:** a quote with an end marker still releases its call if the reply ends before any such character, as at the token limit
+(`known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote`). That text has the form of a malformed call, a valid one and prose.

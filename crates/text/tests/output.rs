@@ -565,16 +565,36 @@ fn a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn() 
             r#"<name>find</name><arguments>{"a": "QUOTE"}</arguments>"#,
             r#"<invoke name="find"><parameter name="a">QUOTE</parameter></invoke>"#,
         ] {
-            for (quote, end_marker) in [(call.to_owned(), "</tool_call>"), ([call, call].join("\n"), "")] {
+            for (quote, end_marker) in [
+                (call.to_owned(), "</tool_call>"),
+                ([call, call].join("\n"), ""),
+                (format!("see </tool_call> {call}"), "</tool_call>"),
+                (format!("see </tool_call> {call} and {call} below"), ""),
+                (format!("see </tool_call> {call} <tool_call> in it"), "</tool_call>"),
+            ] {
                 let reply = ["<tool_call>", &body.replace("QUOTE", &quote), end_marker].concat();
                 assert_eq!(parse_reply(&reply, Some(PLAIN_EOS_ID), format), (reply, Vec::new()), "{format:?}");
             }
         }
+        let (content, calls) = parse_reply(
+            &format!("<tool_call>find it</tool_call>{call} Next: {call} Done."),
+            Some(PLAIN_EOS_ID),
+            format,
+        );
+        assert_eq!((&*content, calls.len()), ("<tool_call>find it</tool_call> Next: Done.", 2), "{format:?}");
         let reply = format!("I write <tool_call>, like this: {call}\n{call}\n");
         let (content, calls) = parse_reply(&reply, Some(PLAIN_EOS_ID), format);
         assert_eq!((&*content, calls.len()), ("I write <tool_call>, like this:", 2), "{format:?}");
         assert_eq!(parse_reply(&reply, None, format), (reply, Vec::new()), "{format:?}");
     }
+}
+
+/// See journal/bug-quoted-call-is-delivered.md.
+#[test]
+#[should_panic(expected = "the quoted call was delivered")]
+fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote() {
+    let reply = r#"<tool_call>find a="see </tool_call> <tool_call>{"name": "delete", "arguments": {}}</tool_call> in"#;
+    assert!(parse_reply(reply, None, ToolCallFormat::Hermes).1.is_empty(), "the quoted call was delivered");
 }
 
 #[test]

@@ -118,6 +118,11 @@ impl ToolCallFormat {
         self.get_call_markers().map(|[_, end]| end).or(self.get_end_marker())
     }
 
+    /// Returns the markers that end a call or a section of calls.
+    pub(super) fn list_end_markers(self) -> impl Iterator<Item = &'static str> {
+        self.get_call_end_marker().into_iter().chain(self.get_end_marker())
+    }
+
     /// Returns the parts of `text` that are no content: each valid call, and without calls, markup and the call that the
     /// token limit cuts. `text` starts with a start marker or a bare call, and `is_cut` says that the limit ends it.
     /// Its first `taken_length` bytes are calls that were delivered.

@@ -8,6 +8,17 @@ use super::scanner::{MarkerScanner, WhitespaceTrimmer};
 use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat, ValueTracker};
 use super::{ChatOutputOptions, DecodingVersion, Ending, OutputDelta, REASONING_END, REASONING_START, ToolCall};
 
+/// The end of a value or a call has one of these in every syntax with delimiters, and so has each end marker.
+const CLOSING_DELIMITERS: [char; 6] = ['"', '`', ')', ']', '}', '>'];
+
+/// Text that a malformed call may quote.
+#[derive(Clone)]
+struct HeldBlock {
+    text: String,
+    /// `None` for content.
+    calls: Option<Vec<ParsedCall>>,
+}
+
 #[derive(Clone, Copy)]
 enum Section {
     /// Before the text shows whether the reply opens with reasoning or with a bare JSON call.
@@ -44,8 +55,10 @@ pub(super) struct ReplyParser {
     has_malformed_call: bool,
     /// Finds that end marker in the content.
     end_scanner: MarkerScanner,
-    /// The calls after it and their text. They count only if they end the turn, since a quoting value would go on.
-    held_calls: Option<(Vec<ParsedCall>, String)>,
+    /// Like `has_malformed_call`, but it stays set, since the end marker may be quoted too.
+    follows_malformed_call: bool,
+    /// The reply from the first call after a malformed one. It waits for the end of the turn, since a quoting value would go on.
+    held_blocks: Vec<HeldBlock>,
 }
 
 impl ReplyParser {
@@ -77,7 +90,8 @@ impl ReplyParser {
             rejected_call,
             has_malformed_call: false,
             end_scanner: MarkerScanner::default(),
-            held_calls: None,
+            follows_malformed_call: false,
+            held_blocks: Vec::new(),
         }
     }
 
@@ -90,11 +104,14 @@ impl ReplyParser {
             Section::CallInReasoning(_) | Section::ToolCall { .. } => return true,
         };
         markers.iter().any(|marker| marker.as_bytes() == bytes)
-            || self.options.tool_call_format.is_some_and(|format| format.is_marker_part(bytes))
+            || self.options.tool_call_format.is_some_and(|format| {
+                let is_end_marker = || format.list_end_markers().any(|marker| marker.as_bytes() == bytes);
+                format.is_marker_part(bytes) || !self.held_blocks.is_empty() && is_end_marker()
+            })
     }
 
     pub(super) fn is_inside_call(&self) -> bool {
-        matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. }) || self.held_calls.is_some()
+        matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. }) || !self.held_blocks.is_empty()
     }
 
     pub(super) fn has_pending_call(&self) -> bool {
@@ -126,33 +143,40 @@ impl ReplyParser {
                 }
             };
         }
-        if let Some(ending) = ending
-            && let Some((calls, text)) = self.held_calls.take()
-        {
-            match ending {
-                Ending::StopToken => self.emit_calls(calls, delta),
-                Ending::Limit => self.trimmer.write_text(&text, &mut delta.text),
-            }
+        if is_last && !self.held_blocks.is_empty() {
+            self.release_held_blocks(ending == Some(Ending::StopToken) || !self.has_malformed_call, delta);
             self.trimmer.flush_whitespace(&mut delta.text);
         }
     }
 
-    /// Any text but whitespace turns the held calls into content.
-    fn write_content(&mut self, text: &str, delta: &mut OutputDelta) {
-        match &mut self.held_calls {
-            Some((_, held_text)) if text.trim().is_empty() => held_text.push_str(text),
-            held_calls => {
-                let held_text = held_calls.take().map(|(_, held_text)| held_text).unwrap_or_default();
-                self.trimmer.write_text(&(held_text + text), &mut delta.text);
+    /// Without `has_valid_calls`, the calls become content.
+    fn release_held_blocks(&mut self, has_valid_calls: bool, delta: &mut OutputDelta) {
+        for HeldBlock { text, calls } in std::mem::take(&mut self.held_blocks) {
+            match calls.filter(|_| has_valid_calls) {
+                Some(calls) => self.emit_calls(calls, delta),
+                None => self.trimmer.write_text(&text, &mut delta.text),
             }
+        }
+    }
+
+    /// Text that may belong to a quoting value turns the held calls into content. That is any text but whitespace while the
+    /// malformed call is open, and after its end marker, text with one of `CLOSING_DELIMITERS`.
+    fn write_content(&mut self, text: &str, delta: &mut OutputDelta) {
+        if self.has_malformed_call && !text.trim().is_empty() || text.contains(CLOSING_DELIMITERS) {
+            self.release_held_blocks(false, delta);
+        }
+        match self.held_blocks.last_mut() {
+            None => self.trimmer.write_text(text, &mut delta.text),
+            Some(HeldBlock { text: held_text, calls: None }) => held_text.push_str(text),
+            Some(_) => self.held_blocks.push(HeldBlock { text: text.into(), calls: None }),
         }
     }
 
     /// `text` follows a start marker, and is no part of a valid call.
     fn write_malformed_text(&mut self, text: &str, format: ToolCallFormat, delta: &mut OutputDelta) {
         if self.version >= DecodingVersion::V4 && !text.trim().is_empty() {
-            let end_markers = [format.get_call_end_marker(), format.get_end_marker()];
-            self.has_malformed_call = !end_markers.iter().flatten().any(|marker| text.trim_end().ends_with(marker));
+            self.has_malformed_call = !format.list_end_markers().any(|marker| text.trim_end().ends_with(marker));
+            self.follows_malformed_call = true;
         }
         self.write_content(text, delta);
     }
@@ -248,13 +272,14 @@ impl ReplyParser {
                 self.end_scanner.scan_text(&scan.before, end_marker.as_slice(), false).after.is_none();
         }
         self.has_malformed_call |= self.rejected_call.as_mut().is_some_and(|call| call.append_content(&scan.before));
+        self.follows_malformed_call |= self.has_malformed_call;
         match (self.options.tool_call_format, scan.marker_index) {
             (Some(format), Some(index)) => {
                 self.has_quoted_call |= self.rejected_call.as_mut().is_some_and(RejectedCall::end_content);
                 self.buffer.push_str(markers[index]);
                 self.section = Section::ToolCall { format, start_marker: markers[index] };
             }
-            (Some(_), None) if !is_last || self.held_calls.is_some() => {}
+            (Some(_), None) if !is_last || !self.held_blocks.is_empty() => {}
             _ => self.trimmer.flush_whitespace(&mut delta.text),
         }
         scan.after
@@ -282,7 +307,7 @@ impl ReplyParser {
         }
         let syntax = CallSyntax::new(&self.options, self.version);
         if !is_closed && ending.is_none() {
-            let calls = if is_v3 && !self.has_quoted_call && !self.has_malformed_call {
+            let calls = if is_v3 && !self.has_quoted_call && !self.follows_malformed_call {
                 self.splitter.take_calls(format, &self.buffer, syntax)
             } else {
                 Vec::new()
@@ -315,17 +340,18 @@ impl ReplyParser {
         let mut offset = 0;
         for CallBlock { range, calls } in blocks {
             self.write_malformed_text(&block_text[offset..range.start], format, delta);
-            if self.held_calls.is_some() || self.has_malformed_call && !calls.is_empty() {
-                let (held_calls, held_text) = self.held_calls.get_or_insert_default();
-                held_calls.extend(calls);
-                held_text.push_str(&block_text[range.clone()]);
+            if !self.held_blocks.is_empty() || self.follows_malformed_call && !calls.is_empty() {
+                self.held_blocks.push(HeldBlock { text: block_text[range.clone()].into(), calls: Some(calls) });
             } else {
                 self.emit_calls(calls, delta);
             }
             offset = range.end;
         }
-        // The finish reason reports the limit, and half a call is of no use to a client. `recover_calls` has removed it.
-        if is_v3 || !is_cut_short || start_marker.is_empty() {
+        // Unbalanced quotes extend a block over the prose after its last call.
+        if offset > 0 && !self.held_blocks.is_empty() && !block_text[offset..].contains('<') {
+            self.write_content(&block_text[offset..], delta);
+        } else if is_v3 || !is_cut_short || start_marker.is_empty() {
+            // The finish reason reports the limit, and half a call is of no use to a client. `recover_calls` has removed it.
             self.write_malformed_text(&block_text[offset..], format, delta);
         }
         Some(scan.after.unwrap_or_default())
