@@ -30,3 +30,5 @@ group separator. The first version also missed the space that XML formats mask, 
 **Ranges and other symbols.** A model that tested the limits showed that SmolLM2-360M's `3–5` still gave `3`, and a scripted `10⁶` gave `10`. Every
 Unicode number, the dashes and a few multipliers now continue a number, also after a space, and so do the first two bytes of such a character.
 A single leading byte still does not, since it also starts units and punctuation. The test is `a_range_or_a_numeric_symbol_after_a_number_fails_the_reply`.
+
+**A comma and a point in one token.** `[7,.5]` still gave `[7]`, since every token that starts with a comma was exempt in an array. `,.` and `,+` now fail the request.

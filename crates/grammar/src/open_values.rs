@@ -38,9 +38,18 @@ pub fn continues_foreign_number(token: &[u8]) -> bool {
         word.strip_prefix(operator.as_bytes()).is_some_and(|operand| operand.first().is_none_or(u8::is_ascii_digit))
     };
     matches!(token, [separator, b'0'..=b'9', ..] if GROUP_SEPARATORS.contains(separator))
+        || starts_foreign_item(token)
         || OPERATORS.iter().any(starts_operand)
         || !token.first().is_some_and(u8::is_ascii_digit) && continues_separated_number(word)
         || word != b"m" && MULTIPLIERS.iter().any(|multiplier| word.eq_ignore_ascii_case(multiplier.as_bytes()))
+}
+
+/// Returns whether `token` is a comma and the start of a number that JSON lacks, as in `[7,.5]` and `[7,+5]`.
+pub fn starts_foreign_item(token: &[u8]) -> bool {
+    matches!(
+        token.strip_prefix(b",").map(<[u8]>::trim_ascii_start),
+        Some([b'.' | b'+'] | [b'.' | b'+', b'0'..=b'9', ..])
+    )
 }
 
 /// Returns whether `token` continues a number also after a space, as in `1 500`, `1 ⅓`, `2 / 3` and `3 – 5`.

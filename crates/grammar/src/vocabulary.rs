@@ -9,7 +9,9 @@ use llguidance::toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTr
 
 use crate::numbers::is_number_byte;
 use crate::open_strings::may_delimit_string;
-use crate::open_values::{continues_foreign_number, continues_separated_number, find_negation_prefix};
+use crate::open_values::{
+    continues_foreign_number, continues_separated_number, find_negation_prefix, starts_foreign_item,
+};
 use crate::recognizer::needs_value_check;
 use crate::terminators::{may_overlap_tag, spans_end_tag};
 
@@ -26,7 +28,7 @@ pub struct MaskFactory {
     pub point_tokens: SimpleVob,
     /// The tokens that start with any byte of a number.
     pub number_continuation_tokens: SimpleVob,
-    /// The tokens that start with a comma.
+    /// The tokens that start with a comma, unless `starts_foreign_item` holds.
     pub comma_tokens: SimpleVob,
     /// The tokens for which `continues_separated_number` holds.
     pub separated_number_tokens: SimpleVob,
@@ -78,7 +80,7 @@ impl MaskFactory {
         let closing_brace_token_ids = select_tokens(|word| word.contains(&b'}')).to_list();
         let point_tokens = select_tokens(|word| word.starts_with(b"."));
         let number_continuation_tokens = select_tokens(|word| word.first().copied().is_some_and(is_number_byte));
-        let comma_tokens = select_tokens(|word| word.starts_with(b","));
+        let comma_tokens = select_tokens(|word| word.starts_with(b",") && !starts_foreign_item(word));
         let separated_number_tokens = select_tokens(continues_separated_number);
         let foreign_number_tokens = select_tokens(continues_foreign_number);
         let string_delimiter_token_ids = select_tokens(may_delimit_string).to_list();

@@ -293,7 +293,7 @@ fn a_sign_before_the_quote_of_a_duration_fails_the_reply() {
 #[test]
 fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
     let fixture = Fixture::with_pieces(
-        &[" \"-", " -", ",500", " million", " kg", "//", "−", "½", "\u{202f}", " Million", "m"],
+        &[" \"-", " -", ",500", " million", " kg", "//", "−", "½", "\u{202f}", " Million", "m", ",.", ",+", ",..."],
         &[],
     );
     let duration = json!({"type": "string", "format": "duration"});
@@ -312,6 +312,9 @@ fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
         (json!({"type": "number"}), r#"{"a":1"#, 9, true),
         (json!({"type": "number"}), r#"{"a":1"#, 10, false),
         (json!({"type": "array", "items": {"type": "integer"}, "maxItems": 1}), r#"{"a":[1"#, 2, false),
+        (json!({"type": "array", "items": {"type": "number"}}), r#"{"a":[7"#, 11, true),
+        (json!({"type": "array", "items": {"type": "number"}}), r#"{"a":[7"#, 12, true),
+        (json!({"type": "array", "items": {"type": "number"}}), r#"{"a":[7"#, 13, false),
     ] {
         let definition = fixture.define_content(&json!({"type": "object", "properties": {"a": schema}})).unwrap();
         let intended = [encode_bytes(text), vec![PLAIN_FIRST_PIECE_ID + piece_index]].concat();
