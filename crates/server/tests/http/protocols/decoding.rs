@@ -1,10 +1,14 @@
 //! A reply keeps all its text and calls, in the order in which the model wrote them.
 
+use caldera_requests::{ANONYMOUS_OWNER, Admission, Idempotency, NewRequest, Owner, RequestBackend};
+use caldera_server::Endpoint;
 use caldera_text::PLAIN_END_OF_TURN_ID;
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::{MESSAGES, RESPONSES};
 use crate::harness::*;
+use crate::listing::create_saved_request;
 
 const CALL: &str = r#"<tool_call>{"name":"f","arguments":{}}</tool_call>"#;
 const CALL_NAME_TEMPLATE: &str = "{{ tools[0].function.name if tools }}{% for m in messages %}{{ m.content }}\
@@ -142,6 +146,50 @@ async fn each_choice_with_log_probabilities_has_an_opening_chunk_without_the_sdk
             json!([choice["delta"]["role"], choice["logprobs"]["content"][0]["token"], choice["token_index"]]),
             json!([null, "a", 0])
         );
+    }
+}
+
+#[tokio::test]
+async fn chat_of_version_0_7_0_replays_an_opening_chunk_only_for_the_stream_helper_that_needs_it() {
+    let server = TestServer::start(Setup::new(&["a"])).await;
+    let (owner, service) = (Owner::from_identity(ANONYMOUS_OWNER.as_bytes()), &server.group.service);
+    let completion = fetch_json(server.post(CHAT, json!({"logprobs": true})), 200).await;
+    let info = service.get_request(owner, completion["id"].as_str().unwrap().parse().unwrap()).await.unwrap().info;
+    let mut presentation: Value = serde_json::from_slice(&info.presentation).unwrap();
+    presentation.as_object_mut().unwrap().remove("has_opening_chunk").unwrap();
+    let body = r#"{"messages": [{"role": "user", "content": "x"}], "logprobs": true, "stream": true}"#;
+    let body_hash = blake3::hash(&[&[Endpoint::ChatCompletions as u8], body.as_bytes()].concat());
+    for choice_index in [0, 1] {
+        let key = choice_index.to_string();
+        presentation["choice"] = json!({"index": choice_index, "first_id": null, "repeats_prompt": false});
+        let mut request = NewRequest {
+            idempotency: Some(Idempotency::new(owner, key.as_bytes(), body_hash.as_bytes())),
+            output_options_json: info.output_options_json.clone(),
+            presentation: serde_json::to_vec(&presentation).unwrap(),
+            ..create_saved_request(ANONYMOUS_OWNER)
+        };
+        request.sampling.top_logprob_count = Some(0);
+        let id = service.submit(request, Admission::Open).await.unwrap().info.id.to_string();
+        for (language, is_helper, has_opening) in
+            [("js", false, false), ("js", true, true), ("python", false, false), ("python", true, choice_index > 0)]
+        {
+            let mut retry = server.build_request(Method::POST, CHAT).header("Idempotency-Key", &key).body(body);
+            if is_helper {
+                retry = retry.header("x-stainless-helper-method", "stream");
+            }
+            let mut events = EventStream::open(retry.header("x-stainless-lang", language)).await.read_to_end().await;
+            if has_opening {
+                let delta = json!({"content": ""});
+                let expected = json!([{"index": choice_index, "request_id": id, "delta": delta, "logprobs": null, "finish_reason": null}]);
+                assert_eq!(events.remove(0)["choices"], expected, "{language}");
+            }
+            let choice = &events[0]["choices"][0];
+            assert_eq!(
+                json!([choice["delta"]["role"], choice["logprobs"]["content"][0]["token"], choice["token_index"]]),
+                json!(["assistant", "a", 0]),
+                "{language}, is_helper={is_helper}, choice_index={choice_index}"
+            );
+        }
     }
 }
 
