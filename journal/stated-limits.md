@@ -53,7 +53,7 @@ Those entries have since been corrected.
 | A stop string cuts JSON content, which is not validated | No defect | The client asked for that end, and a cut object, array or string does not parse |
 | `repeat_last_n`, `nvext`, and reasoning switches of a completion are ignored | Fixed | `known_parameter_without_an_effect_on_its_endpoint_is_refused` |
 | Unknown top-level parameters, `phase`, some `name` members and a schema's description are ignored | No defect | The API reference says so, and [SDKs and agents send them unasked](bug-known-parameters-are-ignored.md) |
-| A `custom` tool's input can violate its grammar | Fixed | `input_of_a_custom_tool_matches_its_grammar` |
+| A `custom` tool's input can violate its grammar | Attempted | [Validation under masks changed other calls](bug-custom-input-violates-grammar.md), and any validation fails turns that Codex completes |
 | A built-in tool is omitted | No defect | The client and the model are told: `built_in_tools_are_omitted_and_named_to_the_client_and_the_model`. No real model was measured on a deferred tool's definition |
 | The balancing of `all8` misses outliers that come from the residual's mean | Attempted | [A calibration text](attention-8bit.md) was no better in a simulation of one model, which may lack such outliers. `caldera init` still selects `all8` for models that were not measured |
 | Parts of two quantizations load as one model | Impossible | [They have the bytes of a valid mixed one](bug-split-with-mixed-quantizations.md) |

@@ -55,7 +55,7 @@ Another model that had not written these changes compared each test with its ear
 | dd00fd65 | It only adds tests |
 | f6705160: `[1,500]` no longer fails under `maxItems` | That is [the fix](bug-foreign-number-is-cut.md), and the cancellation test asserts the same with an object. Two valid assertions were dropped too, and are restored |
 | 68ea9d39: the histories and one SDK test have an `enum` instead of `maxLength`, and prompts or a bias keep other strings valid | Narrower, since a violated restriction now fails its request. No assertion changed, but no history has a string that the model writes freely under a schema. `test_structured_output.py` still continues a date and a duration across a crash |
-| 68ea9d39: the server's test of a custom tool checks only that a constraint exists | As strict together with `input_of_a_custom_tool_matches_its_grammar`. `"P1D."` and `1e999` moved to the tests of their new results |
+| 68ea9d39: the server's test of a custom tool checks only that a constraint exists | That fix was undone, and its expected failure restored. `"P1D."` and `1e999` moved to the tests of their new results |
 | 84c59bb0: the checker accepts an opening chunk | As strict. It accepts one, only first, with log-probabilities and with exactly the role, and reports its absence |
 | c28874dc: `/health` of an isolated node must name no cause | The earlier expectation was the bug. `status` must still name it |
 | b63851c3, d2b987d7, 21352d7e, 689e87f9, 1e0bc586: expected failures became tests | Stricter. Each keeps its case and adds others, and the model of retention lost an exemption. The salvaged row has 200 runs, since they no longer have a maximum |
