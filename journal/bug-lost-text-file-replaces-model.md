@@ -7,9 +7,12 @@
 | After a source lost `generation_config.json`, the whole group replaced its manifest and sampled differently | A shorter list of modification times counted as a write, and a dangling link as an omitted file | A dangling link is an error, so the node uses its slices. So is a lost text file, unless the weights are rewritten and different |
 | Three of four nodes lost that file, served the damaged model as a reduced group, and the fourth followed | The first fix only withheld the link to the previous revision, and a serving revision wins | Such a source uses its slices |
 | After one start without the file, the source's complete new version was refused | The new revision succeeded only the damaged one | The damaged one is never saved. A node with unusable files keeps its modification times, and so remains a source |
+| Such a source followed another's new version. Restoring its file then reverted the group, and erased the new slices | It had kept the old files' modification times with the new revision, so the write counted as a replacement | It keeps them only with the revision of those files |
+| A new `model_sha256` or `quantize` let the damaged files serve | The check applied only to equal settings | It compares the name |
 | After `apply` had added a slash to `model`, no node found its slices | The command compared paths, and the manifests strings | Both compare paths |
 
-**Tests.** `source_that_has_lost_a_text_file_replaces_no_slices`, `sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_file`,
+**Tests.** `repaired_files_of_a_source_do_not_succeed_the_version_that_it_has_followed_since`, `source_that_has_lost_a_text_file_is_refused_with_a_new_pinned_hash`,
+`source_that_has_lost_a_text_file_replaces_no_slices`, `sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_file`,
 `new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file` and `trailing_slash_of_the_model_selects_the_same_slices`.
 
 **Cost.** Removing a text file on purpose needs a new name for the model. If every node has the files, none saves a manifest, so a loss on all of

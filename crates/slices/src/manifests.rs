@@ -216,14 +216,17 @@ impl ModelOptions {
     /// Fails if `checkpoint`, which reads the model's own files, lacks a text file of the revision that this node opened
     /// last, unless the operator has written other weights since.
     pub fn verify_text_files(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let Some(last) = self.list_saved_revisions().pop().filter(|last| last.is_configured(&self.settings)) else {
+        let Some(last) = self.list_saved_revisions().pop().filter(|last| last.has_name(&self.settings)) else {
             return Ok(());
         };
         let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
         let Some(name) = checkpoint.find_lost_text_file(&previous) else { return Ok(()) };
         let [weight_stamp, _] = checkpoint.hash_modification_times();
-        let has_new_weights = last.source_stamp.is_none_or(|[last_weight_stamp, _]| last_weight_stamp != weight_stamp)
-            && !checkpoint.create_manifest(Some(&self.cache_directory))?.has_same_weights(&previous);
+        // Without a stamp, the files may be older than that revision, and only other settings show that they are new.
+        let may_be_new =
+            last.source_stamp.map_or(!last.is_configured(&self.settings), |[stamp, _]| stamp != weight_stamp);
+        let has_new_weights =
+            may_be_new && !checkpoint.create_manifest(Some(&self.cache_directory))?.has_same_weights(&previous);
         ensure!(
             has_new_weights,
             "the files of {} lack {name} (restore that file, or give the model a new name)",

@@ -225,7 +225,9 @@ impl ModelProvider {
         revision.is_accepted |= holder.is_some();
         let checkpoint = Checkpoint::open_manifest(&manifest, options.open_options)?;
         let has_unusable_files = lock_mutex(&self.state).has_unusable_files;
-        let stamp = saved.last().and_then(|last| last.source_stamp).filter(|_| has_unusable_files);
+        // The files are not those of another revision, so a later write to them must not count as its replacement.
+        let last = saved.last().filter(|last| has_unusable_files && last.revision.digest == revision.digest);
+        let stamp = last.and_then(|last| last.source_stamp);
         options.save_manifest(&revision, stamp, &manifest, &saved)?;
         Ok(Some((revision, checkpoint)))
     }

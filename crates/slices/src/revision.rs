@@ -44,7 +44,7 @@ pub struct SavedRevision {
     pub revision: Revision,
     /// `ModelSettings::name` in this node's cluster file at that time. Release 0.7.0 did not save it.
     pub local_name: Option<PathBuf>,
-    /// Present if this node read the model's own files, or has only had unusable ones since.
+    /// Present if this node read this revision from its own files, and still does or has only had unusable ones since.
     pub source_stamp: Option<SourceStamp>,
     /// The revision that this node opened last has the greatest.
     pub sequence_number: u64,
@@ -90,9 +90,12 @@ impl Revision {
 }
 
 impl SavedRevision {
+    pub fn has_name(&self, settings: &ModelSettings) -> bool {
+        self.revision.settings.name == settings.name || self.local_name.as_ref() == Some(&settings.name)
+    }
+
     pub fn is_configured(&self, settings: &ModelSettings) -> bool {
-        let has_name = self.revision.settings.name == settings.name || self.local_name.as_ref() == Some(&settings.name);
-        has_name && self.revision.find_conflict(settings).is_none()
+        self.has_name(settings) && self.revision.find_conflict(settings).is_none()
     }
 }
 

@@ -45,6 +45,28 @@ fn assert_opens_model(group: &Group, rank: usize, expected: &Checkpoint) {
 }
 
 #[test]
+fn repaired_files_of_a_source_do_not_succeed_the_version_that_it_has_followed_since() {
+    let group = start_group(2);
+    start_source(&group, 1, &group.model);
+    group.stop_node(1);
+    let new_model = create_model(&group, 2);
+    start_source(&group, 0, &new_model);
+    let provider = Arc::clone(&group.start_node(1).get_providers()[0]);
+    provider.set_unusable_files(true);
+    let Discovery::Found(checkpoint) = provider.discover_model() else { panic!("node 0 offers the new model") };
+    assert_eq!(checkpoint.get_content_hash(None).unwrap(), new_model.get_content_hash(None).unwrap());
+    // These are the first model's bytes, with other modification times.
+    start_source(&group, 1, &create_model(&group, 1));
+    let [new_revision, repaired_revision] = [0, 1].map(|rank| {
+        let Offer::Ready { revision, .. } = group.get_service(rank).get_providers()[0].get_offer(false) else {
+            panic!("node {rank} is a source")
+        };
+        revision
+    });
+    assert!(new_revision.is_successor_of(&repaired_revision), "{repaired_revision:?}");
+}
+
+#[test]
 fn replaced_slices_stay_until_the_group_is_complete_with_their_successor() {
     let group = start_group(3);
     let (old_files, new_model) = (group.list_files(1), create_model(&group, 2));

@@ -227,6 +227,18 @@ fn sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_fil
 }
 
 #[test]
+fn source_that_has_lost_a_text_file_is_refused_with_a_new_pinned_hash() {
+    let mut site = start_site(2, 1, "");
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    fs::remove_file(get_model_path(&site, 0).join("generation_config.json")).unwrap();
+    let output = Command::new("sha256sum").arg(get_model_path(&site, 0).join("model.safetensors")).output().unwrap();
+    let hashes = [("model.safetensors".to_owned(), get_text(output, true)[..64].to_owned())];
+    site.edit_config(0, |config| config.settings.model_sha256 = Some(hashes.into()));
+    site.start_node(0);
+    wait_until(TIMEOUT, "the source names the file", || read_log(&site, 0).contains("lack generation_config.json"));
+}
+
+#[test]
 fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
     let mut site = start_site(2, 1, "");
     restart_without_text_file(&mut site, 1);
