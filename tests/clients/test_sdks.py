@@ -89,8 +89,7 @@ def test_python_sdk_streams_across_a_crash(group: Group, expected_text: str, kil
 
 
 def test_structured_output_is_the_same_across_a_crash(group: Group) -> None:
-    parts = ["the front wheel", "a chain and pedals", "the handlebar grip", "one leather saddle"]
-    schema = {"type": "array", "items": {"enum": parts}, "minItems": 8, "maxItems": 8}
+    schema = {"type": "array", "items": {"type": "string", "maxLength": 20}, "minItems": 8, "maxItems": 8}
     response_format = {"type": "json_schema", "json_schema": {"name": "parts", "schema": schema}}
     request: Any = REQUEST | {"temperature": 1, "seed": 1, "max_tokens": 400, "response_format": response_format}
     completions = group.create_client(rank=1).chat.completions
