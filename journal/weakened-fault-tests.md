@@ -54,8 +54,9 @@ Another model that had not written these changes compared each test with its ear
 | 6f6152c0: the backup of an evicted page | Stricter. It also checks the source and the target. The simulated disks confirm such a backup without a copy, so only the tests of real ranks check its bytes |
 | dd00fd65 | It only adds tests |
 | f6705160: `[1,500]` no longer fails under `maxItems` | That is [the fix](bug-foreign-number-is-cut.md), and the cancellation test asserts the same with an object. Two valid assertions were dropped too, and are restored |
-| 68ea9d39: the histories and one SDK test have an `enum` instead of `maxLength`, and prompts or a bias keep other strings valid | Narrower, since a violated restriction now fails its request. No assertion changed, but no history has a string that the model writes freely under a schema. `test_structured_output.py` still continues a date and a duration across a crash |
-| 68ea9d39: the server's test of a custom tool checks only that a constraint exists | That fix was undone, and its expected failure restored. `"P1D."` and `1e999` moved to the tests of their new results |
+| 68ea9d39: the histories and one SDK test had an `enum` instead of `maxLength` | Weaker, since the model wrote no free string. Both are restored, now that `maxLength` ends a string again. Prompts or a bias still keep other restricted strings valid, with the same assertions |
+| 68ea9d39: `"P1D."` and `1e999` moved to the tests of their new results | As strict |
+| 59382f0d: the tests of a custom tool's grammar are deleted | They left with the fix that it undoes, and the earlier expected failure is back unchanged |
 | 84c59bb0: the checker accepts an opening chunk | As strict. It accepts one, only first, with log-probabilities and with exactly the role, and reports its absence |
 | c28874dc: `/health` of an isolated node must name no cause | The earlier expectation was the bug. `status` must still name it |
 | b63851c3, d2b987d7, 21352d7e, 689e87f9, 1e0bc586: expected failures became tests | Stricter. Each keeps its case and adds others, and the model of retention lost an exemption. The salvaged row has 200 runs, since they no longer have a maximum |
@@ -65,6 +66,8 @@ Another model that had not written these changes compared each test with its ear
 | e80baf8f: the idle scrub's generation has six tokens, a listing is no acknowledgement, and a bundle changes only while its node is stopped | As strict. Each change establishes a precondition that the test had assumed |
 | e80baf8f: the model of the memory plan's test has 104 layers | **Weaker, and not restored.** The bound of 95% of the model was 165.6 MiB, and the plan's 10% now binds at 174.1 MiB, for under 2 MiB more weights. One run peaked at 164 to 166 MiB. With 96 layers the test [fails now and then](bug-intermittent-library-tests.md) until a node needs less for its tokenizer |
 | 92cd377b: the expected failure of an oversized result makes a smaller call | Stricter. The call must now succeed, and the limit is the same |
+| 3c3e622d, d3bbb7ed, f48753f5, 5438d502 | As strict or stricter. They add cases, and `maxLength` alone has a test of its new result |
+| b1dff82a: up to 14 large reads of 30 may precede another owner's, instead of 9 | **Weaker, and not restored.** The setup changed too, and small reads are new cases. With 6 copies at once on 3 cores, the earlier limit failed in 6 of 60 runs, and the highest count was 13 |
 
 Four ordinary tests asserted a known issue: the second request of a retry, the request that a rollback loses, the undone cancellation, and call
 markup as text. Each such assertion is now an expected failure that uses the same helper, and the ordinary tests keep the others.
