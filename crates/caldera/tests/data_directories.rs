@@ -571,6 +571,12 @@ fn legacy_directories_with_a_common_epoch_join_if_only_one_has_keys() {
     assert!(can_form_group(["0.5.0/replies"; 2], true));
 }
 
+/// The first key was created while the nodes were stopped.
+#[test]
+fn directories_of_version_0_4_0_with_a_common_request_join_if_only_one_has_keys() {
+    assert!(can_form_group(["0.4.0/replies"; 2], true));
+}
+
 /// See journal/bug-foreign-legacy-directory.md.
 #[test]
 #[should_panic(expected = "the foreign directory has joined")]

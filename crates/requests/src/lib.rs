@@ -39,7 +39,7 @@ pub use options::RequestOptions;
 pub use service::{RelayEnd, RelayLink, RequestService};
 pub use store::StoreError;
 pub use store::finalization::{
-    MERGED_EPOCH_FILE_NAME, flag_legacy_directory, is_unmerged_legacy_store, scan_root_epochs,
+    MERGED_EPOCH_FILE_NAME, OriginIds, flag_legacy_directory, is_unmerged_legacy_store, scan_origin_ids,
 };
 pub use store::import::{OfflineStore, has_request_store, import_store};
 pub use store::sqlite::check_store_format;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use caldera_requests::{is_unmerged_legacy_store, scan_root_epochs};
+use caldera_requests::{OriginIds, is_unmerged_legacy_store, scan_origin_ids};
 use caldera_system::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,7 @@ pub enum UpgradeState {
     Legacy {
         refusal: String,
         root_epoch_ids: Vec<u64>,
+        record_hashes: Vec<u64>,
     },
     /// See `RequestService::list_root_epochs`.
     Incomplete {
@@ -60,16 +61,32 @@ impl UpgradeState {
         let (name, directory) = (&config.nodes[rank].name, config.get_data_directory(rank));
         let config_path = config.get_path();
         match is_unmerged_legacy_store(&directory) {
-            true => Self::Legacy {
-                refusal: describe_legacy_directory(name, &directory, &config_path),
-                root_epoch_ids: scan_root_epochs(&directory),
-            },
+            true => {
+                let OriginIds { root_epoch_ids, record_hashes } = scan_origin_ids(&directory);
+                Self::Legacy {
+                    refusal: describe_legacy_directory(name, &directory, &config_path),
+                    root_epoch_ids,
+                    record_hashes,
+                }
+            }
             false => Self::Unknown,
         }
     }
 
     fn is_legacy(&self) -> bool {
         matches!(self, Self::Legacy { .. })
+    }
+
+    /// Returns whether both stores are legacy, have no epochs to compare, and one has a record but none that the other has.
+    fn has_unrelated_records(&self, other: &Self) -> bool {
+        let (Self::Legacy { record_hashes: own_hashes, .. }, Self::Legacy { record_hashes: other_hashes, .. }) =
+            (self, other)
+        else {
+            return false;
+        };
+        have_common_id(self.get_root_epoch_ids(), other.get_root_epoch_ids()).is_none()
+            && own_hashes != other_hashes
+            && have_common_id(own_hashes, other_hashes) != Some(true)
     }
 
     fn get_root_epoch_ids(&self) -> &[u64] {
@@ -118,19 +135,14 @@ impl Membership {
     }
 
     /// Returns the reason to refuse the sender of `hello`, if it or this node has a legacy directory, and their API keys differ.
-    /// Such a directory has no ID, so before the upgrade is complete, only its keys and epochs show its installation.
+    /// Such a directory has no ID, so before the upgrade is complete, only its keys, epochs and records show its installation.
     pub(super) fn check_key_origin(&self, hello: &Hello) -> Result<(), String> {
         let own_state = self.get_own_report(&mut self.lock_state()).upgrade_state.clone();
         let (own_ids, peer_ids, peer_state) = (&self.oldest_key_ids, &hello.oldest_key_ids, &hello.upgrade_state);
         let are_unrelated = match have_common_id(own_ids, peer_ids) {
             Some(has_common_key) => !has_common_key && (own_state.is_legacy() || peer_state.is_legacy()),
             // A store from before version 0.5.0 has no epochs to compare. A new node is not legacy, and lacks keys too.
-            None => {
-                own_ids.is_empty() != peer_ids.is_empty()
-                    && own_state.is_legacy()
-                    && peer_state.is_legacy()
-                    && have_common_id(own_state.get_root_epoch_ids(), peer_state.get_root_epoch_ids()).is_none()
-            }
+            None => own_ids.is_empty() != peer_ids.is_empty() && own_state.has_unrelated_records(peer_state),
         };
         if are_unrelated { Err(self.describe_unrelated_peer(&hello.name, "API key")) } else { Ok(()) }
     }

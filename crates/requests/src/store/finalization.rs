@@ -4,7 +4,7 @@
 //! has selected. It may also be another installation's. The first full epoch saves `Marker::UpgradeComplete`, and a node
 //! with that marker refuses a peer whose legacy store has completed no merge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -31,17 +31,30 @@ pub const MERGED_EPOCH_FILE_NAME: &str = "merged-epoch";
 /// Each row may be in another page, so this bounds the write-ahead log.
 const REMOVAL_BATCH_SIZE: usize = 256;
 
+/// Bounds `OriginIds::record_hashes`, which a node sends to its peers.
+const COMPARED_RECORD_COUNT: usize = 16;
+
 /// Returns whether the store in `directory` is from before version 0.6.0, and has completed no merge since.
 pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
     // An upgrade saves the flag before it changes the header.
     StoreFiles::new(directory).has_legacy_content() || directory.join(LEGACY_FLAG_NAME).exists()
 }
 
-/// Returns what `RequestService::list_root_epochs` would, from a scan of the store in `directory`. That is nothing for format 2
-/// or earlier, or after an I/O error.
-pub fn scan_root_epochs(directory: &Path) -> Vec<u64> {
+/// The IDs that a store shares only with those of its installation.
+pub struct OriginIds {
+    /// See `RequestService::list_root_epochs`. Format 2 and earlier have none.
+    pub root_epoch_ids: Vec<u64>,
+    /// The lowest results of `hash_id` over its requests and their tombstones, up to `COMPARED_RECORD_COUNT`.
+    pub record_hashes: Vec<u64>,
+}
+
+/// Scans the store in `directory`. Both lists are empty after an I/O error.
+pub fn scan_origin_ids(directory: &Path) -> OriginIds {
     let origin = StoreOrigin::scan_files(&StoreFiles::new(directory).get_database_path()).unwrap_or_default();
-    list_root_epochs(&origin.parent_ids)
+    OriginIds {
+        root_epoch_ids: list_root_epochs(&origin.parent_ids),
+        record_hashes: Vec::from_iter(origin.record_hashes),
+    }
 }
 
 /// Takes a `directory` that has another file from before version 0.6.0. Makes `is_unmerged_legacy_store` true, unless the
@@ -64,6 +77,8 @@ struct StoreOrigin {
     epoch_counter: u64,
     /// By epoch, from each `Marker::Epoch`.
     parent_ids: BTreeMap<EpochId, Vec<EpochId>>,
+    /// See `OriginIds::record_hashes`.
+    record_hashes: BTreeSet<u64>,
 }
 
 impl StoreOrigin {
@@ -90,8 +105,15 @@ impl StoreOrigin {
             let Ok(state) = decode_row(frame).map(|row| row.summary.state) else { return };
             self.has_later_merge |=
                 state.released_count.is_some() || state.phase == Phase::Marker(Marker::UpgradeComplete);
-            if let Phase::Marker(Marker::Epoch { id, parent_ids }) = state.phase {
-                self.parent_ids.insert(id, parent_ids);
+            match state.phase {
+                Phase::Marker(Marker::Epoch { id, parent_ids }) => _ = self.parent_ids.insert(id, parent_ids),
+                // Unrelated stores can have equal markers.
+                Phase::Marker(_) => {}
+                _ if frame.get_id() == UPGRADE_MARKER_ID => {}
+                _ => _ = self.record_hashes.insert(hash_id(frame.get_id())),
+            }
+            if self.record_hashes.len() > COMPARED_RECORD_COUNT {
+                self.record_hashes.pop_last();
             }
         }
     }
