@@ -100,10 +100,11 @@ fn check_store_address(whole_config: &ClusterConfig, directory: &Path) -> Result
     if let Some(owner) = owners.first().filter(|_| whole_config.has_several_groups()) {
         ensure!(
             owners.iter().any(|node| node.store.is_some()),
-            "{} has no store address, so no group would merge {}; make it the data directory of the stopped node {}, and import it there",
+            "{} has no store address, so no group would merge {}; move or add one for it in the cluster file, run \
+             `caldera init`, install the new bundles, and import before this node starts. Do not replace the data directory of a \
+             store node, which may have the only copy of the requests",
             owner.name,
-            directory.display(),
-            whole_config.select_store().nodes[0].name
+            directory.display()
         );
     }
     Ok(())

@@ -89,10 +89,34 @@ fn model_changes_in_every_group_and_finished_requests_still_replay() {
 }
 
 #[test]
-fn import_into_a_node_without_a_store_is_refused_and_names_a_store_node() {
-    let (site, _, _store_port) = install_groups();
-    let directory = site.get_path("data/ws2");
-    copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.5.0/replies"), &directory, &[]);
-    let message = get_text(site.run_on_machine(2, &format!("store import {} --yes", directory.display())), false);
-    assert!(message.contains("ws2 has no store address") && message.contains("ws0"), "{message}");
+fn import_into_a_node_without_a_store_is_refused_until_it_has_a_store_address() {
+    let (mut site, _, store_port) = install_groups();
+    start_nodes(&mut site, 0..4);
+    site.wait_until_serving();
+    let own_id = complete_request(&site, 2, "own", 5);
+    stop_nodes(&mut site);
+    let (directory, fixture) =
+        (site.get_path("data/ws2"), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.5.0/replies"));
+    fs::remove_dir_all(&directory).unwrap();
+    copy_directory(&fixture, &directory, &[]);
+    let command = format!("store import {} --yes", directory.display());
+    let message = get_text(site.run_on_machine(2, &command), false);
+    assert!(message.contains("ws2 has no store address") && message.contains("move or add one"), "{message}");
+
+    let mut config = ClusterConfig::load(&site.get_path("site")).unwrap();
+    config.nodes[2].store = Some((config.nodes[2].control.ip(), store_port.port).into());
+    config.nodes[3].store = None;
+    config.save(&config.directory).unwrap();
+    get_text(site.run_command("init --output site"), true);
+    get_text(site.run_on_machine(2, &command), true);
+    fs::remove_dir_all(site.get_path("data/ws3")).unwrap();
+    start_nodes(&mut site, 0..4);
+    site.wait_until_serving();
+    let first_call: Value =
+        fs::read_to_string(fixture.join("expected.jsonl")).unwrap().lines().next().unwrap().parse().unwrap();
+    let expected_ids = [own_id.as_str(), first_call["ids"][0].as_str().unwrap()];
+    wait_until(TIMEOUT, "the group lists its own and the imported request", || {
+        let listing = String::from_utf8(site.run_on_machine(0, "requests list").stdout).unwrap();
+        expected_ids.iter().all(|id| listing.contains(id))
+    });
 }
