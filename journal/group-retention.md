@@ -85,7 +85,8 @@ The last column is a new cost of an outage in which the nodes keep running: abou
 
 If restored disks run a request again and expire it by their outdated retention, that run would outrank a newer disk's copy. A run
 in a group that may lack writes therefore sets `is_run_unproven`. Before a join with its local expiry, a copy gets the same run count,
-and so restores the content. A group's expiry of that run still erases the copy, so without a raise no text returns. If the copy lacks
+and so restores the content. That needs a raise that a member has saved: a local expiry that is due by every saved retention
+[first erases such copies](bug-stale-copy-restores-local-expiry.md), and so does a group's expiry of that run. If the copy lacks
 a part of the expired output, step 4 does not erase it: the request becomes interrupted, and a resume generates the same tokens.
 
 | Rejected | Why |
@@ -94,8 +95,8 @@ a part of the expired output, step 4 does not erase it: the request becomes inte
 | The copy gets a higher run count | An absent node that catches up would revive each such request, without any raise or restore |
 | Every run has the rule | A stale copy would turn a completion that current disks confirmed into an interruption |
 
-**Cost.** A group also may lack writes after a restart without one node. If a request completes and expires there, and that node returns
-with a raised retention or into another such group, its stale copy can show as interrupted instead of expired.
+**Cost.** A group also may lack writes after a restart without one node. If a request completes and expires there, and a group
+that may lack writes then saves a raise before that node returns, its stale copy can show as interrupted instead of expired.
 A full group on restored disks confirms its expiries, since it equals one whose retention was lowered.
 An expiry that a group began before a raise is [withdrawn](bug-expiry-erases-retained-request.md).
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{Merge, MergeAction, Step};
 use crate::api::RequestId;
 use crate::message::ProtocolError;
+use crate::record::Update;
 use crate::store::{ExpiryStep, StoreCommand, StoreReply};
 use crate::tombstone::Erasure;
 
@@ -14,7 +15,7 @@ impl Merge {
         &mut self,
         replies: &BTreeMap<usize, StoreReply>,
     ) -> Result<ExpiryStep, ProtocolError> {
-        let (mut longest_ms, mut latest_counter) = (0, 0);
+        let (mut longest_ms, mut longest_saved_ms, mut latest_counter) = (0, 0, 0);
         self.has_unconfirmed_expiry = false;
         for reply in replies.values() {
             let &StoreReply::Digests {
@@ -29,10 +30,16 @@ impl Merge {
             };
             self.has_unconfirmed_expiry |= has_unconfirmed_expiry;
             longest_ms = longest_ms.max(retention_ms).max(saved_retention_ms);
+            longest_saved_ms = longest_saved_ms.max(saved_retention_ms);
             latest_counter = latest_counter.max(served_epoch_counter);
         }
-        let retention_ms = (self.expiry_kind == Erasure::Expiry).then_some(longest_ms);
-        Ok(ExpiryStep::Review { epoch_counter: self.counter, served_epoch_counter: latest_counter, retention_ms })
+        Ok(ExpiryStep::Review {
+            epoch_counter: self.counter,
+            served_epoch_counter: latest_counter,
+            retention_ms: longest_ms,
+            saved_retention_ms: longest_saved_ms,
+            may_lack_writes: self.expiry_kind != Erasure::Expiry,
+        })
     }
 
     /// Returns the first step after the repairs.
@@ -41,7 +48,8 @@ impl Merge {
     }
 
     pub(super) fn start_confirmation(&mut self, step: ExpiryStep) -> MergeAction {
-        self.request_confirmations(step, (0..self.rank_count).map(|rank| (rank, RequestId([0; 16]))).collect())
+        self.next_expiry_ids = (0..self.rank_count).map(|rank| (rank, RequestId([0; 16]))).collect();
+        self.start_next_confirmation(step)
     }
 
     pub(super) fn continue_confirmation(
@@ -49,22 +57,31 @@ impl Merge {
         step: ExpiryStep,
         replies: BTreeMap<usize, StoreReply>,
     ) -> Result<MergeAction, ProtocolError> {
-        let mut first_ids = BTreeMap::new();
+        let mut due_tombstones = BTreeMap::new();
         for (rank, reply) in replies {
-            let StoreReply::NextId(next_id) = reply else { return Err(ProtocolError) };
-            first_ids.extend(next_id.map(|id| (rank, id)));
+            let StoreReply::ExpiryBatch { next_id, tombstones } = reply else { return Err(ProtocolError) };
+            self.next_expiry_ids.extend(next_id.map(|id| (rank, id)));
+            let get_key = |Update { id, state, .. }: &Update| (*id, state.get_run_count(), state.version);
+            due_tombstones.extend(tombstones.into_iter().map(|tombstone| (get_key(&tombstone), tombstone)));
         }
-        Ok(match step {
-            _ if !first_ids.is_empty() => self.request_confirmations(step, first_ids),
+        if due_tombstones.is_empty() {
+            return Ok(self.start_next_confirmation(step));
+        }
+        let command = StoreCommand::ExpireStaleCopies(due_tombstones.into_values().collect());
+        Ok(self.start_step(Step::ExpireStaleCopies(step), (0..self.rank_count).map(|rank| (rank, command.clone()))))
+    }
+
+    /// Requests the next batch of `step`, or starts the following step.
+    pub(super) fn start_next_confirmation(&mut self, step: ExpiryStep) -> MergeAction {
+        let first_ids = std::mem::take(&mut self.next_expiry_ids);
+        let create_command = |(rank, first_id)| (rank, StoreCommand::ConfirmExpiries { step, first_id });
+        match step {
+            _ if !first_ids.is_empty() => {
+                self.start_step(Step::ConfirmExpiries(step), first_ids.into_iter().map(create_command))
+            }
             ExpiryStep::Review { .. } => self.request_digests(),
             ExpiryStep::Erase { epoch_counter: Some(_) } => self.start_confirmation(ExpiryStep::Confirm),
             ExpiryStep::Erase { epoch_counter: None } | ExpiryStep::Confirm => self.start_next_step(),
-        })
-    }
-
-    /// `first_ids` has the start of the next batch by rank.
-    fn request_confirmations(&mut self, step: ExpiryStep, first_ids: BTreeMap<usize, RequestId>) -> MergeAction {
-        let create_command = |(rank, first_id)| (rank, StoreCommand::ConfirmExpiries { step, first_id });
-        self.start_step(Step::ConfirmExpiries(step), first_ids.into_iter().map(create_command))
+        }
     }
 }

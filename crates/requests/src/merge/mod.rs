@@ -46,6 +46,8 @@ impl Repair {
 enum Step {
     Digests,
     ConfirmExpiries(ExpiryStep),
+    /// Follows a batch of `ConfirmExpiries` that has returned tombstones.
+    ExpireStaleCopies(ExpiryStep),
     /// The first `List` after `Digests`, which may lead to an image copy.
     Sample {
         differing_bucket_count: usize,
@@ -75,6 +77,8 @@ pub(crate) struct Merge {
     may_review_expiries: bool,
     /// A store has reported one in its latest `Digests`, and no confirmation has followed.
     has_unconfirmed_expiry: bool,
+    /// By rank, the `first_id` of the next `StoreCommand::ConfirmExpiries`.
+    next_expiry_ids: BTreeMap<usize, RequestId>,
     /// While it is `Some`, it gets every reply.
     image_round: Option<ImageRound>,
     image_round_count: usize,
@@ -103,6 +107,7 @@ impl Merge {
             expiry_kind,
             may_review_expiries: true,
             has_unconfirmed_expiry: false,
+            next_expiry_ids: BTreeMap::new(),
             image_round: None,
             image_round_count: 0,
             file_byte_counts: Vec::new(),
@@ -147,6 +152,7 @@ impl Merge {
                 self.compare_digests(replies)?;
             }
             Step::ConfirmExpiries(step) => return self.continue_confirmation(step, replies),
+            Step::ExpireStaleCopies(step) => return Ok(self.start_next_confirmation(step)),
             Step::Sample { .. } | Step::List => self.compare_summaries(replies)?,
             Step::InstallImages => return Ok(self.request_digests()),
             Step::Read => return self.write_repairs(replies),

@@ -75,11 +75,14 @@ pub(crate) enum StoreCommand {
     ExpireLocally {
         retention_ms: u64,
     },
-    /// Applies `step` to one batch of the rows with `Row::has_unconfirmed_expiry`. Returns `NextId`.
+    /// Applies `step` to one batch of the rows with `Row::has_unconfirmed_expiry`. Returns `ExpiryBatch`.
     ConfirmExpiries {
         step: ExpiryStep,
         first_id: RequestId,
     },
+    /// Applies each local expiry to a copy that has an earlier run or lacks a part of the output. The repairs would otherwise
+    /// restore the request from it.
+    ExpireStaleCopies(Vec<Update>),
     /// Returns `Tombstones` for the expired requests that `filter` selects in some buckets from `first_bucket` on.
     PrepareTombstoneDeletion {
         filter: Arc<RequestFilter>,
@@ -101,11 +104,14 @@ pub(crate) enum StoreCommand {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum ExpiryStep {
     /// Before the repairs. Proposes the expiries that are pending since `served_epoch_counter` or later, and those that are
-    /// due by `retention_ms`. Withdraws the other pending ones.
+    /// due by `retention_ms`. Withdraws the other pending ones. With `may_lack_writes`, a due one stays a local expiry.
     Review {
         epoch_counter: u64,
         served_epoch_counter: u64,
-        retention_ms: Option<u64>,
+        retention_ms: u64,
+        /// The longest in any member's markers, without the settings that no epoch has saved yet.
+        saved_retention_ms: u64,
+        may_lack_writes: bool,
     },
     /// After the repairs. Erases the copies that lack a part of their output. With `epoch_counter`, it proposes every expiry.
     Erase {
@@ -182,8 +188,13 @@ pub(crate) enum StoreReply {
         marker_ids: Vec<RequestId>,
     },
     Ids(Vec<RequestId>),
-    /// The start of the next batch, or `None` after the last one.
-    NextId(Option<RequestId>),
+    ExpiryBatch {
+        /// The start of the next batch, or `None` after the last one.
+        next_id: Option<RequestId>,
+        /// The local expiries with `State::is_run_unproven` that are due by `saved_retention_ms`, so that their group has
+        /// missed no raise that a member knows. They are for `StoreCommand::ExpireStaleCopies`.
+        tombstones: Vec<Update>,
+    },
     Usage(Vec<Usage>),
     Markers {
         /// The running requests that were never acknowledged, and that a later epoch lacked.

@@ -5,7 +5,7 @@ use super::row::ExpiryTimes;
 use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, ExpiryStep, Row, Store, StoreReply, StoreResult};
 use crate::api::RequestId;
 use crate::listing::RequestFilter;
-use crate::record::{Phase, State, Summary, Update};
+use crate::record::{Phase, Provenance, State, Summary, Update};
 use crate::tombstone::Erasure;
 
 /// A scan for tombstones stops after the bucket in which it reaches this many rows, so that no write waits long.
@@ -59,23 +59,39 @@ impl<D: Database> Store<D> {
         Ok(Update::from_erasure(id, state))
     }
 
-    /// Executes `StoreCommand::ConfirmExpiries`, and returns the `first_id` of the next batch.
-    pub(super) fn confirm_expiries(&mut self, step: ExpiryStep, first_id: RequestId) -> StoreResult<Option<RequestId>> {
+    /// Executes `StoreCommand::ConfirmExpiries`.
+    pub(super) fn confirm_expiries(&mut self, step: ExpiryStep, first_id: RequestId) -> StoreResult<StoreReply> {
         let mut ids = self.index.unconfirmed_expiry_ids.range(first_id..).copied();
         let (batch_ids, next_id) = (Vec::from_iter(ids.by_ref().take(CONFIRMATION_BATCH_SIZE)), ids.next());
+        let mut tombstones = Vec::new();
         for id in batch_ids {
             let row = self.read_row(id)?.expect("a bucket that matches its digest has each indexed expiry");
             match step {
-                ExpiryStep::Review { epoch_counter, served_epoch_counter, retention_ms } => {
+                ExpiryStep::Review {
+                    epoch_counter,
+                    served_epoch_counter,
+                    retention_ms,
+                    saved_retention_ms,
+                    may_lack_writes,
+                } => {
                     let pending_counter = row.summary.state.pending_expiry.map(|pending| pending.epoch_counter);
-                    let is_due =
-                        retention_ms.is_some_and(|retention_ms| !row.is_retained(self.metadata.clock_ms, retention_ms));
-                    if is_due || pending_counter >= Some(served_epoch_counter) {
+                    let is_due = !row.is_retained(self.metadata.clock_ms, retention_ms);
+                    if is_due && !may_lack_writes || pending_counter >= Some(served_epoch_counter) {
                         self.erase_locally(row.summary, Some(epoch_counter))?;
-                    } else if pending_counter.is_some() {
-                        let mut new_row = row.clone();
+                        continue;
+                    }
+                    let mut new_row = row.clone();
+                    if pending_counter.is_some() {
                         new_row.summary.state.withdraw_expiry();
                         self.save_row(Some(&row), &new_row)?;
+                    }
+                    let state = &row.summary.state;
+                    if state.is_run_unproven
+                        && state.provenance != Provenance::Imported
+                        && !row.is_retained(self.metadata.clock_ms, saved_retention_ms)
+                    {
+                        let age_ms = row.get_age_ms(self.metadata.clock_ms);
+                        tombstones.push(Update { age_ms, ..self.create_local_expiry(new_row.summary)? });
                     }
                 }
                 ExpiryStep::Erase { .. } if row.summary.state.is_run_unproven && !row.summary.state.is_erased() => {
@@ -89,7 +105,22 @@ impl<D: Database> Store<D> {
                 }
             }
         }
-        Ok(next_id)
+        Ok(StoreReply::ExpiryBatch { next_id, tombstones })
+    }
+
+    /// Executes `StoreCommand::ExpireStaleCopies`.
+    pub(super) fn expire_stale_copies(&mut self, tombstones: &[Update]) -> StoreResult<()> {
+        for tombstone in tombstones {
+            let is_stale = |Row { summary: Summary { state, token_count, .. }, .. }| {
+                !state.is_erased()
+                    && (state.run_count < tombstone.state.run_count || token_count < tombstone.state.erased_token_count)
+            };
+            // Many IDs may have no row, and `Self::read_row` would read a whole bucket for each.
+            if self.database.read_row(tombstone.id)?.is_some_and(is_stale) {
+                self.apply_update(tombstone)?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes a record that lacks a part of its expired output. Its content may be all that a newer disk has acknowledged,
@@ -100,12 +131,16 @@ impl<D: Database> Store<D> {
         self.apply_update(&Update { keeps_age: true, ..Update::from_state(id, state) })
     }
 
+    fn create_local_expiry(&mut self, summary: Summary) -> StoreResult<Update> {
+        match summary.state.is_erased() {
+            true => Ok(Update::from_erasure(summary.id, summary.state)),
+            false => self.create_tombstone(summary, Erasure::LocalExpiry),
+        }
+    }
+
     /// Makes the record a local expiry, and proposes that if there is an `epoch_counter`.
     fn erase_locally(&mut self, summary: Summary, epoch_counter: Option<u64>) -> StoreResult<()> {
-        let mut update = match summary.state.is_erased() {
-            true => Update::from_state(summary.id, summary.state),
-            false => self.create_tombstone(summary, Erasure::LocalExpiry)?,
-        };
+        let mut update = self.create_local_expiry(summary)?;
         epoch_counter.into_iter().for_each(|counter| update.state.propose_expiry(counter));
         self.apply_update(&update)
     }

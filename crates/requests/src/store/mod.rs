@@ -317,8 +317,9 @@ impl<D: Database> Store<D> {
                 return self.expire_requests_locally(*retention_ms).map(StoreReply::Records);
             }
             &StoreCommand::ConfirmExpiries { step, first_id } => {
-                return self.confirm_expiries(step, first_id).map(StoreReply::NextId);
+                return self.confirm_expiries(step, first_id);
             }
+            StoreCommand::ExpireStaleCopies(tombstones) => self.expire_stale_copies(tombstones)?,
             StoreCommand::PrepareTombstoneDeletion { filter, first_bucket } => {
                 return self.prepare_tombstone_deletion(filter, *first_bucket);
             }

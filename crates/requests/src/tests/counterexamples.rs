@@ -317,6 +317,46 @@ fn expiry_after_a_run_on_restored_disks_holds_without_a_raised_retention() {
     }
 }
 
+/// Rule 15. Every group may lack writes, as after a restart without one node.
+#[test]
+fn copy_of_an_earlier_run_restores_no_local_expiry_that_is_due_by_every_known_retention() {
+    let backup = create_interrupted_request();
+    for action in [INTERRUPT, Action::Cancel, COMPLETE] {
+        let system = backup.clone().restore_disks(&backup, A).run_epoch(&[B, C], Action::Stream(2));
+        let mut system = system.run_epoch(&[B, C], action).run_epoch(&[B, C], Action::Expire);
+        system.are_restored[A] = true;
+        for system in [system.clone().copy_records(B, A, true), system] {
+            for members in [[A, B], [B, A]] {
+                let mut system = system.clone();
+                assert_eq!(system.read_request(&members), Err(RequestError::Unavailable), "{action:?} on {members:?}");
+                assert!(system.disks.iter().all(|disk| disk.bodies.is_empty()));
+            }
+        }
+    }
+}
+
+/// Rule 15. No disk has saved the raise before the expiry.
+#[test]
+fn later_raise_restores_no_local_expiry_from_a_copy_of_an_earlier_run() {
+    let backup = create_interrupted_request();
+    let system = backup.clone().restore_disks(&backup, A).run_epoch(&[B, C], COMPLETE);
+    let system = system.run_epoch(&[B, C], Action::Expire);
+    for system in [system.clone().copy_records(B, A, true), system] {
+        system.run_epoch(&[A, B, C], Action::RaiseRetention).assert_answer(&[A, B, C], Err(RequestError::NotFound));
+    }
+}
+
+/// Rule 15. The restored disks form a second group, and the group that the newer disk joins may lack writes too.
+#[test]
+fn copy_with_a_raised_retention_restores_a_local_expiry_in_a_group_that_may_lack_writes() {
+    let backup = create_interrupted_request();
+    let system = backup.run_epoch(&[A, B], Action::RaiseRetention).restore_disks(&backup, A);
+    let mut system =
+        system.run_epoch(&[B, C], COMPLETE).run_epoch(&[B, C], Action::Expire).run_epoch(&[B, C], Action::Read);
+    system.are_restored[A] = true;
+    assert!(matches!(system.read_request(&[B, A]), Ok((RequestStatus::Interrupted { .. }, 0))));
+}
+
 /// Rule 14.
 #[test]
 fn expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore() {
