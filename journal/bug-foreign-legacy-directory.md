@@ -19,7 +19,7 @@ upgraded. Only a common request is evidence: the 16 hashes of a long-absent node
 `known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys`.
 
 **Cost.** A legacy node scans its store once more at its start. A site's own directory of 0.4.0 needs the import if its node has been absent since before the first key,
-or if its key list is unreadable.
+or if its key list is unreadable, and it shares none of those hashes.
 
 **Tests.** `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete`, `legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys`
 and `legacy_directories_with_a_common_epoch_join_if_only_one_has_keys`. The test of an absent node gave each directory unrelated keys, and now gives them a common one.

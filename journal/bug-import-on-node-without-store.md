@@ -7,6 +7,9 @@
 **Cause.** It examined only the nodes with a store, of which one had the same data directory path on another machine.
 
 **Fix.** It identifies this machine's nodes by their keys, and refuses the directory of one without a store before it changes anything.
-The error names a store node.
+The error says to give the node a store address.
 
-**Test.** `import_into_a_node_without_a_store_is_refused_and_names_a_store_node`.
+**Wrong guess.** The error first said to make the directory that of a store node. A model that tested it followed that advice with a single
+store node, and so replaced the only copy of the cluster's requests.
+
+**Test.** `import_into_a_node_without_a_store_is_refused_until_it_has_a_store_address`, which follows the error's steps.
