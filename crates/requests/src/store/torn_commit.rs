@@ -78,6 +78,8 @@ pub(super) fn quarantine_torn_commits(files: &StoreFiles) -> StoreResult<Option<
     // The last valid commit has the checksum of the IDs, which shows the salvage whether it has found every record.
     let copy_frames = |target_path: &Path| {
         let (mut file, mut target) = (open_private_file(target_path)?, open_private_file(&get_wal_path(target_path))?);
+        #[cfg(test)]
+        super::tests::write_faults::check_quota(prefix.len() as u64)?;
         file.write_all(&prefix).and_then(|()| file.sync_all())?;
         target.write_all(&header)?;
         visit_frames(&wal_file, damage.last_valid_commit_index, |_, frame| target.write_all(frame))?;

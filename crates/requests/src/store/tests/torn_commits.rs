@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use tempfile::TempDir;
 
+use super::write_faults::IS_QUOTA_EXHAUSTED;
 use super::*;
 use crate::store::files::get_wal_path;
 use crate::store::wal::{FRAME_BYTE_COUNT, HEADER_BYTE_COUNT};
@@ -137,4 +138,34 @@ fn commits_after_a_damaged_frame_advance_the_clock_once() {
         let age_ms = read_one_record(&mut worker, 1).unwrap().unwrap().age_ms;
         assert!(worker.has_unmerged_loss() && (AGE_MS..2 * AGE_MS).contains(&age_ms), "age_ms is {age_ms}");
     }
+}
+
+/// Opens a store with a damaged commit while every allocation fails, as when another program takes each released block.
+fn open_without_free_blocks() -> (TempDir, StoreResult<StoreWorker>) {
+    let ([database_bytes, mut wal_bytes], commit_offset) = create_crashed_files(false);
+    // The checksum of the commit's first frame.
+    wal_bytes[commit_offset + 16] ^= 0x55;
+    let directory = tempdir().unwrap();
+    let files = get_files(directory.path());
+    let path = files.get_database_path();
+    fs::write(&path, database_bytes).and_then(|()| fs::write(get_wal_path(&path), wal_bytes)).unwrap();
+    IS_QUOTA_EXHAUSTED.set(true);
+    let result = StoreWorker::open(files, Arc::default());
+    IS_QUOTA_EXHAUSTED.set(false);
+    (directory, result)
+}
+
+#[test]
+fn start_without_free_blocks_leaves_a_damaged_commit_for_the_next_start() {
+    let (directory, _) = open_without_free_blocks();
+    let mut worker = open_worker(directory.path());
+    assert_last_commit(&mut worker, "after a start without free blocks");
+    assert!((1..RECORD_COUNT).all(|index| read_one_record(&mut worker, index).unwrap().is_some()));
+}
+
+/// See journal/bug-one-disk-stops-group.md.
+#[test]
+#[should_panic(expected = "the repair needs a new block")]
+fn known_issue_store_with_a_damaged_commit_opens_without_free_blocks() {
+    assert!(!matches!(open_without_free_blocks().1, Err(StoreError::DiskFull)), "the repair needs a new block");
 }
