@@ -43,7 +43,15 @@ group, which `max_missing_nodes = 1` and `caldera failover` already permit.
 
 **For reads, a fix needs a group that serves without any write.** A formation saves its epoch counter and the merge on every member. The first read
 of a request in an epoch writes its state again, so that an unconfirmed state on an absent disk cannot replace what a client has seen.
-That is not implemented. The expected failure is `known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write`.
+No argument excludes such a group, and none was built. It could answer for a request whose state is equal on every member. But it would need a
+kind of epoch without `BeginEpoch`, repairs and formation's two writes, in which nothing expires and every change gets 503. The expected failure is `known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write`.
+
+**A torn commit, a full disk and a program that keeps writing.** The repair needs two new files, so the start releases its own blocks, and that program can
+take them first. A single node on ext4 was killed 12 times beside a process that allocated every free block, 8 times with a damaged frame
+header. In those 8, it exited with "the disk of the request store is full" 4 times, and answered 503 once. It served in the other 7 cases, and in all 12 without that process.
+No data is at risk, since the log changes only after its copy is synced: with free space, the node started each time, with all 60 requests and 12 deletions.
+A fix would write both files into blocks that the store never releases, and was not attempted. The tests are
+`start_without_free_blocks_leaves_a_damaged_commit_for_the_next_start` and `known_issue_store_with_a_damaged_commit_opens_without_free_blocks`.
 
 ## Detailed rules
 

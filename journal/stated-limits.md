@@ -71,7 +71,7 @@ Those entries have since been corrected.
 | The same, if one side has no keys | Fixed | `legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys` |
 | The same, for a directory from before 0.5.0 | Open | [It has no epochs to compare](bug-foreign-legacy-directory.md), and is refused only beside another legacy directory if exactly one has keys |
 | An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Fixed | `legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file`. With its header, one that 0.6.0 opened [has the bytes of a merged one](upgrade-completion.md#stores-whose-header-hides-their-origin) |
-| A deletion by label misses an expired request that restored disks have run | Proof fails | [It](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, its own fourth option works if the submission saves a private key. That was rejected for its size, and not tried |
+| A deletion by label misses an expired request that restored disks have run | Attempted | [The proof](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, a fix with a key in each body passed the test, and was rejected: each deletion permanently added 193 bytes for every expired request |
 | A damaged `.partial` lets a node import a file of 0.6.0 that deletions have bypassed | Fixed | `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it` |
 | The same, if the `.partial` is removed or empty | Fixed | `bypassed_file_of_version_0_6_0_is_not_imported_after_the_loss_of_its_state` |
 | A restart beside an unreadable `.partial` forgets a due erasure | Fixed | `due_erasure_survives_a_restart_with_an_unreadable_state` |
