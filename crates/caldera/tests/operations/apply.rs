@@ -435,6 +435,13 @@ fn change_whose_cables_or_api_address_do_not_work_is_refused() {
     edit_site_config(&site, |config| config.nodes[1].api.set_ip([0, 0, 0, 0].into()));
     run_init(&site, "");
     assert_apply(&site, false, "because another program listens on");
+    original.save(&original.directory).unwrap();
+    edit_site_config(&site, |config| {
+        let node = &mut config.nodes[1];
+        std::mem::swap(&mut node.api, &mut node.control);
+    });
+    run_init(&site, "");
+    assert_apply(&site, false, "which the API uses; move the API in an earlier change");
     site.wait_until_serving();
 }
 

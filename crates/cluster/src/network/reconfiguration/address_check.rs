@@ -31,6 +31,10 @@ pub(super) fn check_new_addresses(
         };
         match std::net::TcpListener::bind(address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse && old_addresses.iter().any(overlaps) => {
+                // The API listener moves only after the successor membership has bound its addresses.
+                if address != node.api && overlaps(&old.nodes[old_rank].api) {
+                    bail!("cannot listen on {address}, which the API uses; move the API in an earlier change");
+                }
                 // The node's own listener hides any other one that the new address overlaps too.
                 let mut other_addresses =
                     list_tcp_listeners().into_iter().filter(|other| !old_addresses.contains(other));
