@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use crate::config::ClusterConfig;
 use crate::durable_file::{remove_optional_file, replace_file};
-use crate::formation::hash_bytes;
+use crate::formation::{MachineId, hash_bytes};
 
 /// A file beside the certificates of a node that has been in a group.
 pub struct MachineMarker {
@@ -37,18 +37,43 @@ impl MachineMarker {
         }
     }
 
-    /// Returns `Announcement::machine_id`.
-    pub(crate) fn compute_id(&self) -> u64 {
-        hash_bytes(self.text.as_bytes())
+    /// Returns `Announcement::machine_id`. The first call saves a random `MachineId::bundle_id` beside the marker.
+    pub(crate) fn load_or_create_id(&self) -> MachineId {
+        let path = self.path.with_extension("bundle-id");
+        let saved_id = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
+        let bundle_id = saved_id.or_else(|| {
+            let id: u64 = rand::random();
+            let result = replace_file(&path, &id.to_string(), 0o644);
+            result.inspect_err(|error| tracing::info!("{error:#}")).ok().map(|()| id)
+        });
+        MachineId { location_hash: hash_bytes(self.text.as_bytes()), bundle_id }
     }
 
     pub fn is_saved(&self) -> bool {
-        std::fs::read_to_string(&self.path).is_ok_and(|text| text == self.text)
+        self.read_suffix().is_some()
+    }
+
+    /// Returns the argument of `save_epoch_counter`, or 0 if the marker is not saved.
+    pub(crate) fn load_epoch_counter(&self) -> u64 {
+        self.read_suffix().and_then(|suffix| suffix.trim().parse().ok()).unwrap_or(0)
+    }
+
+    fn read_suffix(&self) -> Option<String> {
+        std::fs::read_to_string(&self.path).ok()?.strip_prefix(&self.text).map(str::to_owned)
+    }
+
+    pub fn save_file(&self) {
+        self.write_text(&self.text);
+    }
+
+    /// Saves the marker with `Announcement::machine_epoch_counter`.
+    pub(crate) fn save_epoch_counter(&self, counter: u64) {
+        self.write_text(&format!("{} {counter}", self.text));
     }
 
     /// With a read-only bundle, an emptied machine counts as another one.
-    pub fn save_file(&self) {
-        replace_file(&self.path, &self.text, 0o644).unwrap_or_else(|error| tracing::info!("{error:#}"));
+    fn write_text(&self, text: &str) {
+        replace_file(&self.path, text, 0o644).unwrap_or_else(|error| tracing::info!("{error:#}"));
     }
 
     pub fn remove_file(&self) {

@@ -248,14 +248,16 @@ fn apply_fences_the_only_current_store_only_on_request() {
     assert_eq!(get_request_status(&site, 0, &id), 200);
 }
 
+fn wait_for_machine_marker(site: &Site, index: usize) {
+    let path = site.get_path(&format!("machines/ws{index}/certificates/ws{index}.machine"));
+    wait_until(TIMEOUT, "the bundle identifies its machine", || path.exists());
+}
+
 #[test]
 fn two_emptied_machines_of_three_serve_and_two_new_ones_wait_for_the_operator() {
     let mut site = start_site(3, 1);
     let id = site.open_stream(0, 5, 2).id;
-    for index in 1..3 {
-        let path = site.get_path(&format!("machines/ws{index}/certificates/ws{index}.machine"));
-        wait_until(TIMEOUT, "the bundle identifies its machine", || path.exists());
-    }
+    (1..3).for_each(|index| wait_for_machine_marker(&site, index));
     (1..3).for_each(|index| empty_data_directory(&mut site, index));
     restart_nodes(&mut site, 3);
     assert_eq!(get_request_status(&site, 1, &id), 200);
@@ -283,12 +285,11 @@ fn machines_that_were_replaced_in_two_steps_serve_again_only_with_the_operators_
         }
     };
     for index in 0..2 {
+        wait_for_machine_marker(&site, index);
         site.stop_node(index, Signal::KILL);
         move_machine(&site, index, "", ".old");
         copy_directory(&site, &format!("site/bundles/ws{index}"), &format!("machines/ws{index}"));
-        // The machines of a test differ only in the paths of their data directories.
-        let directory = site.get_path(&format!("new-data-{index}"));
-        site.edit_config(index, |config| config.nodes[index].settings.data_directory = Some(directory));
+        // The successor has the same `/etc/machine-id` and data directory path, as with a disk image.
         site.start_node(index);
         (0..2).for_each(|index| wait_until_full(&site, index, 2));
         assert_eq!(get_request_status(&site, index, &id), 200);
@@ -296,6 +297,7 @@ fn machines_that_were_replaced_in_two_steps_serve_again_only_with_the_operators_
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
     for index in 0..2 {
         fs::remove_dir_all(site.get_path(&format!("machines/ws{index}"))).unwrap();
+        fs::remove_dir_all(site.get_path(&format!("data/ws{index}"))).unwrap();
         move_machine(&site, index, ".old", "");
         site.start_node(index);
     }

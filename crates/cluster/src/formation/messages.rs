@@ -272,7 +272,11 @@ pub struct Announcement {
     /// Nothing outside its data directory shows that this machine has been in a group.
     pub is_new_machine: bool,
     /// Identifies the machine and its data directory. `None` in one of several groups, and early in a start.
-    pub machine_id: Option<u64>,
+    pub machine_id: Option<super::MachineId>,
+    /// Of the first epoch in which this machine has served, or 0. It outlasts the data directory.
+    pub machine_epoch_counter: u64,
+    /// The peers on a new machine, whose store may be a copy of that on the machine which this node knows.
+    pub new_peers: NodeSet,
     /// The peers on a machine whose successor has been in an epoch with this node.
     pub replaced_peers: NodeSet,
     /// `caldera init` has added the machine to an existing cluster file, or given it the name of another.

@@ -28,7 +28,7 @@ use caldera_system::{NodeId, NodeSet};
 pub use departure::Departure;
 pub use member_choice::{GroupRules, Obstacle};
 pub use messages::*;
-pub use replacement::{KnownMachine, KnownMachines};
+pub use replacement::{KnownMachine, KnownMachines, MachineId};
 pub use stall::{Activity, StallDetector};
 pub use store_quorum::{START_DELAY_NS, StoreQuorum};
 
@@ -366,6 +366,9 @@ impl Formation {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
             (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
             (self.own.has_unproven_merge, self.own.previous_store) = (self.may_lack_writes(), None);
+            if self.own.is_new_machine {
+                self.own.machine_epoch_counter = self.own.last_epoch_counter;
+            }
             (self.own.known_nodes, self.own.is_new_machine) = (self.rules.get_all_nodes(), false);
             if !self.has_pending_change() {
                 self.own.served_epoch_counter = self.own.last_epoch_counter;
@@ -594,7 +597,7 @@ impl Formation {
             self.link_failures.iter().map(|(&peer, failure)| (peer, failure.epoch_counter)).collect();
         self.own.superseded_peers =
             self.rules.get_all_nodes().iter().filter(|&peer| self.is_peer_superseded(peer)).collect();
-        self.own.replaced_peers = self.find_replaced_peers();
+        (self.own.replaced_peers, self.own.new_peers) = (self.find_replaced_peers(), self.find_new_peers());
         self.update_relay_contact();
         self.update_routes(now_ns);
         self.update_readmission(now_ns);

@@ -6,13 +6,22 @@
 use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Epoch, Formation};
+use super::{Announcement, Epoch, Formation};
+
+/// Either field alone can be equal on two machines, or change on one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MachineId {
+    /// Of `/etc/machine-id` and the data directory's path. Machines from one disk image can share it.
+    pub location_hash: u64,
+    /// Random for each installation of the bundle. `None` if the bundle is read-only.
+    pub bundle_id: Option<u64>,
+}
 
 /// The machine that had a peer's name in the latest common epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KnownMachine {
     /// See `Announcement::machine_id`.
-    id: u64,
+    id: MachineId,
     /// The first common epoch since another machine had that name.
     first_epoch_counter: u64,
 }
@@ -21,9 +30,11 @@ pub struct KnownMachine {
 pub type KnownMachines = std::collections::BTreeMap<NodeId, KnownMachine>;
 
 impl Formation {
-    /// Takes `Announcement::machine_id` and a saved `get_known_machines`. Must precede the first `handle_prepared`.
-    pub fn handle_machines(&mut self, machine_id: u64, known_machines: KnownMachines, now_ns: u64) {
-        (self.own.machine_id, self.known_machines) = (Some(machine_id), known_machines);
+    /// Takes `Announcement::machine_id`, `Announcement::machine_epoch_counter` and a saved `get_known_machines`. Must
+    /// precede the first `handle_prepared`.
+    pub fn handle_machines(&mut self, id: MachineId, epoch_counter: u64, known_machines: KnownMachines, now_ns: u64) {
+        (self.own.machine_id, self.own.machine_epoch_counter) = (Some(id), epoch_counter);
+        self.known_machines = known_machines;
         self.update_and_announce(now_ns, |_| false);
     }
 
@@ -42,16 +53,32 @@ impl Formation {
         }
     }
 
-    /// Returns `Announcement::replaced_peers`. A later machine than the known one is new, or has merged a later epoch.
+    /// Returns `Announcement::replaced_peers`. A later machine than the known one is new, or has served in a later epoch.
     pub(super) fn find_replaced_peers(&self) -> NodeSet {
-        let is_replaced = |&(&peer, known): &(&NodeId, &KnownMachine)| {
-            self.get_announcement(peer).is_some_and(|peer| {
-                let is_successor = peer.is_new_machine && peer.merged_epoch_counter == 0;
-                peer.machine_id.is_some_and(|id| id != known.id)
-                    && peer.merged_epoch_counter < known.first_epoch_counter
-                    && !is_successor
-            })
+        self.find_changed_peers(|peer, id, known| {
+            let is_successor =
+                peer.is_new_machine && (peer.merged_epoch_counter == 0 || id.location_hash == known.id.location_hash);
+            peer.merged_epoch_counter.max(peer.machine_epoch_counter) < known.first_epoch_counter && !is_successor
+        })
+    }
+
+    /// Returns `Announcement::new_peers`. A current store with one unchanged field of its ID is taken to be the original,
+    /// after a move of the data directory, a change of `/etc/machine-id` or an installation of a new bundle.
+    pub(super) fn find_new_peers(&self) -> NodeSet {
+        self.find_changed_peers(|peer, id, known| {
+            let differs_in_both = id.location_hash != known.id.location_hash && id.bundle_id != known.id.bundle_id;
+            // A power failure can complete one more merge on only some stores.
+            let is_outdated = peer.merged_epoch_counter + 1 < self.own.merged_epoch_counter;
+            peer.is_new_machine && (differs_in_both || is_outdated)
+        })
+    }
+
+    /// Returns the peers that announce another ID than the known one, and for which `predicate` holds with that ID.
+    fn find_changed_peers(&self, predicate: impl Fn(&Announcement, MachineId, &KnownMachine) -> bool) -> NodeSet {
+        let is_match = |&(&peer, known): &(&NodeId, &KnownMachine)| {
+            self.get_announcement(peer)
+                .is_some_and(|peer| peer.machine_id.is_some_and(|id| id != known.id && predicate(peer, id, known)))
         };
-        self.known_machines.iter().filter(is_replaced).map(|(&peer, _)| peer).collect()
+        self.known_machines.iter().filter(is_match).map(|(&peer, _)| peer).collect()
     }
 }

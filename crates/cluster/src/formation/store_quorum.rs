@@ -78,7 +78,8 @@ impl StoreQuorum {
         let known_nodes = stores.iter().fold(NodeSet::EMPTY, |nodes, store| nodes | store.known_nodes);
         let is_new =
             |&node: &usize| announcements[node].is_some_and(|node| node.is_new_machine && node.last_epoch_counter == 0);
-        let new_machines: NodeSet = (members & known_nodes).iter().filter(is_new).collect();
+        let empty_machines: NodeSet = (members & known_nodes).iter().filter(is_new).collect();
+        let new_machines = members & stores.iter().fold(empty_machines, |nodes, store| nodes | store.new_peers);
         if self.check_member_count(new_machines).is_ok() {
             return Err(Obstacle::NewMachines(new_machines));
         }

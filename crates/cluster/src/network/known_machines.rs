@@ -35,10 +35,11 @@ impl Membership {
             let saved: SavedMachines = text.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
             let peers = saved.iter().filter_map(|(node, machine)| Some((config.find_node(node)?, *machine)));
             let machines = KnownMachines::from_iter(peers.filter(|&(peer, _)| peer != rank));
-            let machine_id = MachineMarker::new(config, rank).compute_id();
+            let marker = MachineMarker::new(config, rank);
+            let (machine_id, epoch_counter) = (marker.load_or_create_id(), marker.load_epoch_counter());
             membership.saved_machines.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&machines);
             membership.apply_event(&mut membership.lock_state(), |formation, now_ns| {
-                formation.handle_machines(machine_id, machines, now_ns)
+                formation.handle_machines(machine_id, epoch_counter, machines, now_ns)
             });
         };
         Ok(spawn_blocking(load_file).await?)

@@ -376,7 +376,7 @@ impl Membership {
         self.local.update_report(self.get_own_report(&mut state));
         if state.formation.get_own_announcement().is_new_machine {
             let (config, rank) = (self.config.clone(), self.rank);
-            tokio::task::spawn_blocking(move || MachineMarker::new(&config, rank).save_file());
+            tokio::task::spawn_blocking(move || MachineMarker::new(&config, rank).save_epoch_counter(epoch_counter));
         }
         self.apply_event(&mut state, Formation::handle_joined);
         self.reconfiguration.epoch_joined.notify_one();

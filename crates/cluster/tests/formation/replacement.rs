@@ -1,5 +1,6 @@
 //! Groups whose members may lack confirmed writes, because a machine or a disk was replaced.
 
+use caldera_cluster::formation::MachineId;
 use caldera_system::NodeSet;
 
 use crate::histories::History;
@@ -71,27 +72,31 @@ struct Installation {
     predecessors: Vec<(usize, Shared<Process>)>,
 }
 
+fn create_machine_id(number: u64) -> MachineId {
+    MachineId { location_hash: number, bundle_id: Some(number) }
+}
+
 impl Installation {
     fn start(node_count: usize, max_missing_count: usize) -> Self {
         let history = History::start(node_count, max_missing_count, CaughtUpRule::AtSync);
         let mut installation = Self { history, predecessors: Vec::new() };
-        (0..node_count).for_each(|rank| installation.install_machine(rank, rank as u64));
+        (0..node_count).for_each(|rank| installation.install_machine(rank, create_machine_id(rank as u64)));
         installation.history.repair_cuts(false);
         installation
     }
 
-    fn install_machine(&mut self, rank: usize, machine_id: u64) {
+    fn install_machine(&mut self, rank: usize, machine_id: MachineId) {
         self.history.world.apply_event(Event::Restart { rank, has_empty_disk: true, identity: IDENTITY });
         self.history.world.run_handler(rank, |formation, now_ns| {
             formation.handle_machine_history(NodeSet::EMPTY, true, now_ns);
-            formation.handle_machines(machine_id, Default::default(), now_ns);
+            formation.handle_machines(machine_id, 0, Default::default(), now_ns);
         });
     }
 
     fn replace_machines(&mut self, ranks: &[usize]) -> &mut Self {
         for &rank in ranks {
             self.predecessors.push((rank, self.history.world.processes[rank].clone()));
-            self.install_machine(rank, 100 + self.predecessors.len() as u64);
+            self.install_machine(rank, create_machine_id(100 + self.predecessors.len() as u64));
         }
         self.history.repair_cuts(false);
         self
@@ -102,9 +107,29 @@ impl Installation {
         let world = &mut self.history.world;
         world.replace_process(rank, process.clone());
         world.apply_event(Event::Restart { rank, has_empty_disk, identity: IDENTITY });
-        let machine_id = process.formation.get_own_announcement().machine_id.unwrap();
+        let announcement = process.formation.get_own_announcement();
+        let (machine_id, epoch_counter) = (announcement.machine_id.unwrap(), announcement.machine_epoch_counter);
         let machines = if has_empty_disk { Default::default() } else { process.formation.get_known_machines().clone() };
-        world.run_handler(rank, |formation, now_ns| formation.handle_machines(machine_id, machines, now_ns));
+        world.run_handler(rank, |formation, now_ns| {
+            formation.handle_machines(machine_id, epoch_counter, machines, now_ns)
+        });
+    }
+
+    /// Starts the stores of `processes` with the ranks `ranks` without markers, and with IDs that `change_id` has edited.
+    fn move_stores(&mut self, ranks: &[usize], processes: &[Shared<Process>], change_id: fn(&mut MachineId)) {
+        self.history.isolate_nodes(&Vec::from_iter(self.history.world.get_all_nodes()));
+        for &rank in ranks {
+            self.predecessors.push((rank, self.history.world.processes[rank].clone()));
+            self.restart_machine(rank, &processes[rank], false);
+            self.history.world.run_handler(rank, |formation, now_ns| {
+                let announcement = formation.get_own_announcement();
+                let (mut machine_id, known_nodes) = (announcement.machine_id.unwrap(), announcement.known_nodes);
+                change_id(&mut machine_id);
+                formation.handle_machine_history(known_nodes, true, now_ns);
+                formation.handle_machines(machine_id, 0, formation.get_known_machines().clone(), now_ns);
+            });
+        }
+        self.history.repair_cuts(false);
     }
 
     /// Returns the members of the group that forms if the predecessors restart, and `cut_ranks` are cut off.
@@ -184,7 +209,7 @@ fn replaced_machine_that_is_put_back_joins_a_full_group_and_then_counts_again() 
 fn node_that_has_missed_a_replacement_forms_a_reduced_group_with_the_successor() {
     let mut installation = Installation::start(4, 1);
     installation.history.isolate_node(3);
-    installation.install_machine(1, 100);
+    installation.install_machine(1, create_machine_id(100));
     assert_eq!(installation.history.isolate_node(3).list_serving_nodes(), [0, 1, 2]);
     assert_eq!(installation.history.isolate_node(0).list_serving_nodes(), [1, 2, 3]);
 }
@@ -199,6 +224,67 @@ fn any_one_disk_restores_a_group_whose_machines_were_replaced() {
         }
         assert_eq!(installation.history.repair_cuts(false).list_serving_nodes(), [0, 1, 2, 3]);
     }
+}
+
+#[test]
+fn backup_from_before_replacements_restores_a_group_of_emptied_successors() {
+    for (node_count, max_missing_count) in [(2, 0), (3, 1)] {
+        let mut installation = Installation::start(node_count, max_missing_count);
+        let backup = installation.history.world.processes[0].clone();
+        (1..node_count).for_each(|rank| _ = installation.replace_machines(&[rank]));
+        for (rank, process) in installation.history.world.processes.clone().iter().enumerate() {
+            installation.restart_machine(rank, if rank == 0 { &backup } else { process }, rank != 0);
+        }
+        assert_eq!(installation.history.repair_cuts(false).list_serving_nodes().len(), node_count);
+    }
+}
+
+#[test]
+fn emptied_predecessor_still_counts_as_replaced() {
+    let mut installation = Installation::start(2, 0);
+    for (rank, process) in installation.replace_machines(&[0]).replace_machines(&[1]).predecessors.clone() {
+        installation.restart_machine(rank, &process, rank == 0);
+    }
+    assert_eq!(installation.history.repair_cuts(false).world.find_serving_members(), None);
+}
+
+const PARTIAL_ID_CHANGES: [fn(&mut MachineId); 2] = [|id| id.location_hash += 100, |id| id.bundle_id = Some(100)];
+
+#[test]
+fn quorum_of_new_machines_with_copied_stores_waits_for_the_operator() {
+    for ranks in [&[1, 2, 3][..], &[0, 1, 2, 3]] {
+        let mut installation = Installation::start(4, 1);
+        let processes = installation.history.world.processes.clone();
+        installation.move_stores(ranks, &processes, |id| *id = create_machine_id(100 + id.location_hash));
+        assert_eq!(installation.history.world.find_serving_members(), None, "{ranks:?}");
+    }
+}
+
+#[test]
+fn quorum_with_partly_changed_ids_serves_on_current_stores_and_waits_on_backups() {
+    for change_id in PARTIAL_ID_CHANGES {
+        let mut installation = Installation::start(4, 1);
+        let backups = installation.history.world.processes.clone();
+        for _ in 0..2 {
+            installation.history.isolate_nodes(&[0, 1, 2, 3]).repair_cuts(false);
+        }
+        let mut restored = installation.clone();
+        restored.move_stores(&[1, 2, 3], &backups, change_id);
+        assert_eq!(restored.history.world.find_serving_members(), None);
+        installation.move_stores(&[1, 2, 3], &installation.history.world.processes.clone(), change_id);
+        assert!(installation.history.world.is_group_serving());
+    }
+}
+
+/// The clones have the stores and either the bundles or `/etc/machine-id`. See journal/bug-copied-stores-form-second-group.md.
+#[test]
+#[should_panic(expected = "two groups serve")]
+fn known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals() {
+    let mut installation = Installation::start(4, 1);
+    installation.move_stores(&[1, 2, 3], &installation.history.world.processes.clone(), PARTIAL_ID_CHANGES[0]);
+    let clones = installation.history.world.find_serving_members();
+    let originals = installation.find_group_of_predecessors(&[0]);
+    assert!(clones.is_none() || originals.is_none(), "two groups serve: {clones:?} and {originals:?}");
 }
 
 /// See journal/bug-emptied-machines-form-second-group.md.
@@ -219,7 +305,7 @@ fn known_issue_failover_for_a_node_that_still_serves_forms_no_second_group() {
     replaced_side.history.isolate_nodes(&[0, 1, 2]);
     let mut successor_side = replaced_side.clone();
     let replaced_members = replaced_side.history.isolate_node(1).world.find_serving_members();
-    successor_side.install_machine(2, 100);
+    successor_side.install_machine(2, create_machine_id(100));
     assert!(successor_side.history.isolate_node(0).list_serving_nodes().is_empty());
     successor_side.history.world.apply_event(Event::Failover { absent_node: 0 });
     let successor_members = successor_side.history.isolate_node(0).world.find_serving_members();
