@@ -16,6 +16,7 @@ Those entries have since been corrected.
 | Two of three machines are replaced at once without `apply`, and the old pair still serves | Fixed | `two_new_machines_do_not_serve_beside_their_predecessors` |
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
+| The same, for clones of a quorum's machines | Open | They have the inputs of [the originals after a move or a new bundle](bug-copied-stores-form-second-group.md) |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
 | The same, after more than 16 runs | Fixed | `expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore`. Runs that an earlier release saved have no ID, which nothing can recover |
 | Restored disks that missed a raised retention expire a request that a newer disk retains | Fixed | `expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention`. A full group on such disks [equals one whose retention was lowered](group-retention.md#a-run-on-restored-disks) |
