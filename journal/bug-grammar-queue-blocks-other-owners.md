@@ -17,3 +17,7 @@ checks that the queued bodies get 429 beyond the owner's share. `listings_that_w
 
 **A lead that changed only the manual.** Under a tight limit, many tools without `strict` can get 413. Falling back to the looser grammar would make
 the tokens depend on the node's `memory_limit`.
+
+**Later find.** A model that tested this fix saw other owners' documents wait 40 s under a tight limit, while one owner deleted 9,600 requests by label. The deletion kept
+its permit until every disk had erased them, a large call needed the whole budget, and all others queued behind that. Deletions now have a budget of their own, an
+eighth of the other and at least 6 MiB, which the plan does not count. **Test:** `deletion_by_label_that_waits_for_the_leader_delays_no_tokenization`.

@@ -37,6 +37,8 @@ const STREAM_COPY_COUNT: usize = 4;
 const SNAPSHOT_SLOT_COUNT: usize = 16;
 /// Any size that `WorkBudget` does not exempt.
 const SNAPSHOT_SLOT_BYTE_COUNT: usize = 4 << 20;
+/// The deletions of two owners.
+const MIN_DELETION_BYTE_COUNT: usize = 6 << 20;
 /// Prose has 4 to 5 bytes per token, so a node with any limit tokenizes a whole context.
 const MIN_TEXT_BYTE_COUNT_PER_TOKEN: usize = 8;
 
@@ -61,6 +63,8 @@ pub struct CallMemory {
     pub limits: CallMemoryLimits,
     pub buffers: Arc<BufferBudget>,
     pub work: WorkBudget,
+    /// For deletions by label, which can take minutes. In `work`, they would block all calls behind a large one.
+    pub deletions: WorkBudget,
     connections: ConnectionShares,
     /// One owner gets half of them.
     snapshot_slots: WorkBudget,
@@ -73,6 +77,7 @@ impl CallMemory {
             limits,
             buffers,
             work,
+            deletions: WorkBudget::new((limits.work_byte_count / 8).max(MIN_DELETION_BYTE_COUNT)),
             connections: ConnectionShares::new(limits.connection_count),
             snapshot_slots: WorkBudget::new(SNAPSHOT_SLOT_COUNT * SNAPSHOT_SLOT_BYTE_COUNT),
         }

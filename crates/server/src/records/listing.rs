@@ -17,7 +17,7 @@ use crate::codec::encode_json;
 use crate::error::ApiError;
 use crate::http::routes::{ServerState, SharedState};
 use crate::limits::{MAX_LABEL_BYTE_COUNT, MAX_SMALL_BODY_BYTE_COUNT};
-use crate::memory::{MemoryAccount, WorkPermit};
+use crate::memory::{MemoryAccount, WorkBudget, WorkPermit};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -61,9 +61,14 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
 }
 
 /// The leader's first scan reads every saved request, so no permit is held during it.
-async fn acquire_scan_permit(state: &ServerState, owner: Owner, byte_count: usize) -> Result<WorkPermit, ApiError> {
+async fn acquire_scan_permit(
+    state: &ServerState,
+    budget: &WorkBudget,
+    owner: Owner,
+    byte_count: usize,
+) -> Result<WorkPermit, ApiError> {
     state.get_services()?.backend.wait_for_directory().await?;
-    Ok(state.get_memory().work.acquire_bytes(owner, byte_count).await)
+    Ok(budget.acquire_bytes(owner, byte_count).await)
 }
 
 pub async fn list_requests(State(state): SharedState, selection: Selection) -> Result<Response, ApiError> {
@@ -84,7 +89,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
     }
     let backend = &*state.get_services()?.backend;
     let byte_count = SCAN_BYTE_COUNT + LABEL_COPY_COUNT * MAX_LABEL_BYTE_COUNT * page_size;
-    let _permit = acquire_scan_permit(&state, selection.owner, byte_count).await?;
+    let _permit = acquire_scan_permit(&state, &state.get_memory().work, selection.owner, byte_count).await?;
     let after = match after {
         Some(cursor) => {
             let (order, id) = parse_cursor(&cursor).ok_or_else(create_cursor_error)?;
@@ -148,7 +153,7 @@ pub async fn delete_requests(State(state): SharedState, selection: Selection) ->
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
     let filter = RequestFilter { label_selection: LabelSelection::None, ..filter };
-    let _permit = acquire_scan_permit(&state, owner, SCAN_BYTE_COUNT).await?;
+    let _permit = acquire_scan_permit(&state, &state.get_memory().deletions, owner, SCAN_BYTE_COUNT).await?;
     let ActionResult { listings, absent_node_names } =
         apply_action_to_all_matches(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
     let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});

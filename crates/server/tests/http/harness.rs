@@ -1,7 +1,7 @@
 //! A server on loopback with the real request service, whose scheduler emits scripted tokens.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -71,7 +71,8 @@ pub struct Group {
     pub is_disk_full: AtomicBool,
     /// Calls reach the request service even between epochs, and wait there.
     has_planned_change: AtomicBool,
-    ends_epoch_at_next_call: AtomicBool,
+    /// The epoch ends at the check of its lease that reduces this to 0.
+    remaining_check_count: AtomicUsize,
     request_memory: Option<usize>,
 }
 
@@ -134,7 +135,7 @@ impl TestServer {
             is_draining: false.into(),
             is_disk_full: false.into(),
             has_planned_change: false.into(),
-            ends_epoch_at_next_call: false.into(),
+            remaining_check_count: 0.into(),
             request_memory: setup.request_memory,
         });
         let services = Services {
@@ -177,7 +178,8 @@ impl TestServer {
         let (sender, receiver) = tokio::sync::mpsc::unbounded_channel();
         let (group, lease_ended) = (Arc::clone(&self.group), ended.clone());
         let check_lease = move || {
-            if group.ends_epoch_at_next_call.swap(false, Ordering::Relaxed) {
+            let decrement = |count: usize| count.checked_sub(1);
+            if group.remaining_check_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement) == Ok(1) {
                 lease_ended.cancel();
             }
             true
@@ -211,12 +213,17 @@ impl TestServer {
         self.group.has_planned_change.store(true, Ordering::Relaxed);
     }
 
+    /// Ends the epoch as planned when calls to the leader have checked its lease `check_count` times.
+    pub async fn end_epoch_at_check(&mut self, check_count: usize) {
+        self.plan_epoch_change();
+        self.group.remaining_check_count.store(check_count, Ordering::Relaxed);
+        wait_until(|| self.group.remaining_check_count.load(Ordering::Relaxed) == 0).await;
+        self.end_epoch().await;
+    }
+
     /// Ends the epoch as planned while the next call is in flight, and starts another.
     pub async fn change_epoch_at_next_call(&mut self) {
-        self.plan_epoch_change();
-        self.group.ends_epoch_at_next_call.store(true, Ordering::Relaxed);
-        wait_until(|| !self.group.ends_epoch_at_next_call.load(Ordering::Relaxed)).await;
-        self.end_epoch().await;
+        self.end_epoch_at_check(1).await;
         self.start_epoch().await;
     }
 

@@ -274,3 +274,21 @@ async fn listings_that_wait_for_the_leader_hold_no_work_permit() {
     }
     panic!("the tokenization always waited until a listing had timed out");
 }
+
+#[tokio::test]
+async fn deletion_by_label_that_waits_for_the_leader_delays_no_tokenization() {
+    let mut server = TestServer::start(Setup { request_memory: Some(0), ..Setup::new(&[]) }).await;
+    // A call waits for the next epoch only for `MAX_HOLD_DURATION`, which a tokenization can exceed on a busy machine.
+    for _ in 0..10 {
+        let deletion = tokio::spawn(server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=1").send());
+        // The first call only waits for the directory.
+        server.end_epoch_at_check(2).await;
+        // This needs the whole budget.
+        fetch_json(server.post("/tokenize", json!({"prompt": "a".repeat(180_000)})), 200).await;
+        server.start_epoch().await;
+        if deletion.await.unwrap().unwrap().status() == 200 {
+            return;
+        }
+    }
+    panic!("the tokenization always waited until the deletion had timed out");
+}
