@@ -89,17 +89,18 @@ async fn count_preceding_reads(read_count: usize, byte_count: usize) -> usize {
     let services = open_services(&directories);
     let epoch = RunningEpoch::start(&services).await;
     let (mut targets, mut streams) = (Vec::new(), Vec::new());
-    // Its unread tokens keep the first request in the leader's memory, so only the second waits for a load.
-    for (owner, token_count, byte_count) in [(OWNER, 3 * WINDOW_TOKEN_COUNT, 4 << 20), (Owner([9; 32]), 1, byte_count)]
-    {
+    // Their unread tokens keep the requests in the leader's memory, so the order does not depend on the time of a load.
+    let token_count = WINDOW_TOKEN_COUNT + WINDOW_TOKEN_COUNT / 2;
+    for (owner, byte_count) in [(OWNER, 4 << 20), (Owner([9; 32]), byte_count)] {
         let request = NewRequest { owner, presentation: vec![1; byte_count], ..create_request(1, token_count) };
         let mut stream = services[0].submit(request, Admission::Open).await.unwrap();
         read_tokens(&mut stream, &mut Vec::new(), 1).await;
         targets.push((owner, stream.info.id));
         streams.push(stream);
     }
-    let (owner, id) = targets[1];
-    while services[0].get_request(owner, id).await.unwrap().status == RequestStatus::Running {}
+    for &(owner, id) in &targets {
+        while services[0].get_request(owner, id).await.unwrap().status == RequestStatus::Running {}
+    }
     let read_request = async |(owner, id)| services[1].get_request(owner, id).await.map(|_| owner).unwrap();
     let reads =
         FuturesUnordered::from_iter([targets[0]; 30].into_iter().chain(vec![targets[1]; read_count]).map(read_request));
@@ -112,6 +113,6 @@ async fn count_preceding_reads(read_count: usize, byte_count: usize) -> usize {
 async fn reads_of_a_large_request_take_turns_with_those_of_another_owner() {
     for (read_count, byte_count) in [(1, 4 << 20), (30, 100), (30, 32 << 10)] {
         let count = count_preceding_reads(read_count, byte_count).await;
-        assert!(count < 15, "{count} large reads preceded {read_count} of {byte_count} bytes");
+        assert!(count < 10, "{count} large reads preceded {read_count} of {byte_count} bytes");
     }
 }

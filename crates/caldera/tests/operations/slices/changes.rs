@@ -226,6 +226,18 @@ fn sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_fil
     restart_without_text_file(&mut start_site(4, 3, "max_missing_nodes = 1"), 3);
 }
 
+/// Without a node that needs slices, none saves a manifest. See journal/bug-lost-text-file-replaces-model.md.
+#[test]
+#[should_panic(expected = "the loss has changed the model")]
+fn known_issue_loss_of_a_text_file_on_all_sources_changes_no_model() {
+    let mut site = start_site(2, 2, "");
+    let fingerprint = get_fingerprint(&site);
+    restart_nodes(&mut site, |site| {
+        (0..2).for_each(|index| fs::remove_file(get_model_path(site, index).join("generation_config.json")).unwrap());
+    });
+    assert_eq!(get_fingerprint(&site), fingerprint, "the loss has changed the model");
+}
+
 #[test]
 fn source_that_has_lost_a_text_file_is_refused_with_a_new_pinned_hash() {
     let mut site = start_site(2, 1, "");
