@@ -6,9 +6,10 @@ use caldera_system::{NodeId, NodeSet};
 
 use crate::protocol::{DiskOperation, DiskReport, FileBackup, LoadId, PageHash};
 
-/// A batch that takes longer is repeated after `RETRY_DELAY_NS`, since each step has an exchange while it is open.
+/// A batch that takes longer is repeated later, since each step has an exchange while it is open.
 const BATCH_TIMEOUT_NS: u64 = 3_000_000_000;
-const RETRY_DELAY_NS: u64 = 60_000_000_000;
+/// The delay starts at `BATCH_TIMEOUT_NS`, and doubles with each further failure in a row.
+const MAX_RETRY_DELAY_NS: u64 = 60_000_000_000;
 
 struct Batch {
     id: LoadId,
@@ -22,6 +23,8 @@ pub struct FileBackups {
     pub queue: VecDeque<PageHash>,
     batch: Option<Batch>,
     next_batch_ns: u64,
+    /// 0 after a complete batch.
+    retry_delay_ns: u64,
 }
 
 impl FileBackups {
@@ -75,16 +78,39 @@ impl FileBackups {
         let finished_reports = reports.iter().filter(|(_, report)| report.sent_backup_id == Some(id));
         let finished_nodes: NodeSet = finished_reports.map(|&(node, _)| node).collect();
         if backups.iter().all(|backup| finished_nodes.contains(backup.source)) {
-            self.batch = None;
+            (self.batch, self.retry_delay_ns) = (None, 0);
             return Some(DiskOperation::EndLoad { id });
         }
         let has_failed_read =
             reports.iter().flat_map(|(_, report)| &report.failed_reads).any(|read| read.load_id == id);
         if has_failed_read || now_ns >= start_ns + BATCH_TIMEOUT_NS {
-            self.next_batch_ns = now_ns + RETRY_DELAY_NS;
+            self.retry_delay_ns = (2 * self.retry_delay_ns).clamp(BATCH_TIMEOUT_NS, MAX_RETRY_DELAY_NS);
+            self.next_batch_ns = now_ns + self.retry_delay_ns;
         } else if !reports.iter().any(|(_, report)| report.is_congested) {
             return None;
         }
         self.cancel_batch()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_after_a_timeout_doubles_until_a_batch_completes() {
+        const SECOND_NS: u64 = 1_000_000_000;
+        let backup = FileBackup { hash: PageHash::default(), group_id: 0, source: 0, target: 1 };
+        let (mut backups, mut now_ns) = (FileBackups::default(), 0);
+        let delays_s = [false, false, false, false, false, false, true, false].map(|is_sent| {
+            backups.start_batch(1, vec![backup], now_ns, 0);
+            now_ns += BATCH_TIMEOUT_NS;
+            backups.apply_reports(
+                &[(0, DiskReport { sent_backup_id: is_sent.then_some(1), ..Default::default() })],
+                now_ns,
+            );
+            backups.next_batch_ns.saturating_sub(now_ns) / SECOND_NS
+        });
+        assert_eq!(delays_s, [3, 6, 12, 24, 48, 60, 0, 3]);
     }
 }
