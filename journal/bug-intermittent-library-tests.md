@@ -39,12 +39,13 @@ Its nodes peaked at 161 to 164 MiB, and at up to 5 MiB more on busy cores, again
 depend on the model, so the model now has 104 layers instead of 96. Both bounds keep their formulas. Releasing the tokenizer's JSON tree before its parser runs saves
 25 MiB, but the plan's fitted constants and three other tests assume today's peak, so that was withdrawn.
 
-## Three tests on real nodes
+## Tests on real nodes
 
 | Test | Cause | Change |
 |---|---|---|
 | `time_without_a_computing_group_is_an_outage` | It took a listing for the acknowledgement. In 12 of 200 runs on busy cores, the group stopped between the two, and the call was rightly refused | It also reads the request, which waits for the acknowledgement |
 | `node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup` | It removed the bundle while the node wrote to it | The node is stopped meanwhile |
+| `up_and_init_leave_the_files_of_running_nodes_unchanged` | By reading, it compared the node's machine marker, which the node writes just after it has begun to serve | The marker and temporary files are left out. Other tests repeat a `cp` of a running node's bundle |
 | `known_issue_one_oversized_result_stays_within_the_memory_limit` | Its call was admitted only before the leader had learned its memory limit, and the test took a 429 for a result | The call fits that limit, and must succeed |
 
 ## Other tests that were suspected

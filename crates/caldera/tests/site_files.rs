@@ -30,7 +30,9 @@ fn run_command(directory: &Path, arguments: &str) -> Result<(), String> {
 
 fn read_configuration_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let certificates = std::fs::read_dir(directory.join("certificates")).unwrap().map(|entry| entry.unwrap().path());
-    let paths = certificates.chain([directory.join("cluster.toml")]);
+    // A running node replaces its own markers, through temporary files.
+    let is_marker = |path: &PathBuf| path.extension().is_none_or(|extension| extension == "machine");
+    let paths = certificates.filter(|path| !is_marker(path)).chain([directory.join("cluster.toml")]);
     paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
 }
 

@@ -13,15 +13,11 @@ pub const APPLY_COMMAND: &str = "apply site/cluster.toml --config site/cluster.t
 
 pub fn copy_directory(site: &Site, source: &str, target: &str) {
     fs::create_dir_all(site.get_path(target)).unwrap();
-    let mut command = std::process::Command::new("cp");
-    assert!(
-        command
-            .arg("-R")
-            .args([format!("{source}/."), target.into()].map(|path| site.get_path(&path)))
-            .status()
-            .unwrap()
-            .success()
-    );
+    let paths = [format!("{source}/."), target.into()].map(|path| site.get_path(&path));
+    // A running node's temporary file can vanish during a copy.
+    wait_until(TIMEOUT, "cp succeeds", || {
+        std::process::Command::new("cp").arg("-R").args(&paths).status().unwrap().success()
+    });
 }
 
 pub fn install_machine(site: &mut Site, index: usize) {
