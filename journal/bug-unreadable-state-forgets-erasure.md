@@ -19,6 +19,9 @@ A missing or empty state is right only until the file's first merge, and the fil
 saves the state before its store serves. So such a file is not imported if the store has served since the quarantine. `is_merged` shows
 that, and for a store of 0.6.0, a later epoch counter and an epoch in `requests.epoch` that the store has and the file lacks.
 
+**Regression.** That check first took a file with an unreadable header for one of 0.6.0, and never imported it. `test_up_keeps_a_node_whose_store_has_an_unreadable_block`
+showed that. Such a file is now retried like any other, so the check misses a lost state beside a header that becomes readable later.
+
 **Wrong guess.** That the two directories are equal. The overwritten frames of copied records differ too, but a file may have had none.
 
 **Tests.** `due_erasure_survives_a_restart_with_an_unreadable_state`, `state_that_stays_unreadable_is_overwritten_with_the_age`

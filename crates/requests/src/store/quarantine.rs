@@ -161,7 +161,9 @@ impl QuarantinedFile {
             Err(error) => error.kind() != io::ErrorKind::NotFound,
             Ok(metadata) => metadata.len() > 0,
         };
+        // A read error shows nothing about the format, and the file may be the only copy.
         Ok(!has_state
+            && read_first_block(&self.path).is_ok()
             && may_skip_salvage(&self.path)
             && !may_hold_torn_commits(&self.path)?
             && store.has_served_since_quarantine(&self.path)?)
