@@ -366,7 +366,7 @@ impl Formation {
             (self.own.stage, self.own.is_caught_up) = (Stage::Serving, true);
             (self.own.merged_epoch_counter, self.is_superseded) = (self.own.last_epoch_counter, false);
             (self.own.has_unproven_merge, self.own.previous_store) = (self.may_lack_writes(), None);
-            if self.own.is_new_machine {
+            if self.own.has_outdated_marker(self.own.last_epoch_counter) {
                 self.own.machine_epoch_counter = self.own.last_epoch_counter;
             }
             (self.own.known_nodes, self.own.is_new_machine) = (self.rules.get_all_nodes(), false);

@@ -29,6 +29,14 @@ pub struct KnownMachine {
 /// By peer.
 pub type KnownMachines = std::collections::BTreeMap<NodeId, KnownMachine>;
 
+impl Announcement {
+    /// Returns whether joining the epoch `epoch_counter` sets `machine_epoch_counter`. A restore of all stores from a backup
+    /// lowers the counters of epochs.
+    pub(crate) fn has_outdated_marker(&self, epoch_counter: u64) -> bool {
+        self.is_new_machine || epoch_counter < self.machine_epoch_counter
+    }
+}
+
 impl Formation {
     /// Takes `Announcement::machine_id`, `Announcement::machine_epoch_counter` and a saved `get_known_machines`. Must
     /// precede the first `handle_prepared`.

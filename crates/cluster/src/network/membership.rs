@@ -374,7 +374,7 @@ impl Membership {
         state.last_formation_ns = Some(formation_ns);
         self.update_drain_state(&mut state);
         self.local.update_report(self.get_own_report(&mut state));
-        if state.formation.get_own_announcement().is_new_machine {
+        if state.formation.get_own_announcement().has_outdated_marker(epoch_counter) {
             let (config, rank) = (self.config.clone(), self.rank);
             tokio::task::spawn_blocking(move || MachineMarker::new(&config, rank).save_epoch_counter(epoch_counter));
         }

@@ -173,6 +173,39 @@ fn machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predece
 }
 
 #[test]
+fn markers_from_before_a_restored_backup_let_no_predecessors_serve() {
+    let mut installation = Installation::start(4, 1);
+    installation.history.isolate_nodes(&[0, 1, 2, 3]);
+    for rank in 0..4 {
+        let process = installation.history.world.processes[rank].clone();
+        installation.restart_machine(rank, &process, false);
+        installation.history.world.run_handler(rank, |formation, now_ns| {
+            let machines = formation.get_known_machines().clone();
+            formation.handle_machines(create_machine_id(rank as u64), 1000, machines, now_ns)
+        });
+    }
+    installation.history.repair_cuts(false);
+    assert!(installation.replace_machines(&[2, 3]).replace_machines(&[1]).history.world.is_group_serving());
+    assert_eq!(installation.find_group_of_predecessors(&[0]), None);
+}
+
+/// They have the IDs of machines that were replaced by others with an equal `/etc/machine-id`.
+#[test]
+#[should_panic(expected = "the restored machines count as replaced")]
+fn known_issue_disk_images_from_before_a_fresh_bundle_form_a_group() {
+    let mut installation = Installation::start(3, 1);
+    let images = installation.history.world.processes.clone();
+    installation.move_stores(&[1, 2], &images, |id| id.bundle_id = id.bundle_id.map(|number| number + 50));
+    assert!(installation.history.world.is_group_serving());
+    installation.history.isolate_nodes(&[0, 1, 2]);
+    (1..3).for_each(|rank| installation.restart_machine(rank, &images[rank], false));
+    assert!(
+        installation.history.repair_cuts(false).world.is_group_serving(),
+        "the restored machines count as replaced"
+    );
+}
+
+#[test]
 fn predecessors_of_three_machines_of_four_serve_only_while_their_successors_wait() {
     let mut installation = Installation::start(4, 1);
     assert_eq!(installation.replace_machines(&[1, 2, 3]).history.world.find_serving_members(), None);
