@@ -30,3 +30,6 @@ value or call ends. So a valid call before `Done.` is kept. Counting unmatched e
 **Cost:** after a malformed call, a valid one and the text behind it arrive only at the end of the turn. It is content if another malformed call or prose with such a character follows.
 **Open:** a quote with an end marker still releases its call if the reply ends before any such character, as at the token limit
 (`known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote`). That text has the form of a malformed call, a valid one and prose.
+
+**Held text hid a stop string,** as a model that tested the hold found: generation went on, and later text could turn the valid call into content. A stop string in held content now
+ends the reply as the token limit does (`a_stop_string_after_a_held_call_ends_the_reply_with_that_call`).

@@ -598,6 +598,18 @@ fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the
 }
 
 #[test]
+fn a_stop_string_after_a_held_call_ends_the_reply_with_that_call() {
+    let options = create_chat_options(false, Some(ToolCallFormat::Hermes));
+    let options = OutputOptions { stop_strings: vec!["Observation:".into()], ..options };
+    let call = r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#;
+    let pieces = ["<tool_call>find()</tool_call>", call, " Done. Obser", "vation:", r#" {"count": 3}"#];
+    let deltas = decode_strings(&pieces, Some(PLAIN_EOS_ID), &options);
+    assert_eq!(deltas.iter().position(|delta| delta.is_stopped), Some(3));
+    let (_, text, calls) = join_deltas(&deltas);
+    assert_eq!((text.trim_end(), calls.len()), ("<tool_call>find()</tool_call> Done.", 1));
+}
+
+#[test]
 fn a_call_after_prose_that_shows_the_form_of_one_is_delivered() {
     use ToolCallFormat::{Glm, Hermes, QwenCoder};
     let hermes_call = r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#;

@@ -196,7 +196,9 @@ impl OutputDecoder {
             self.character_count += text.chars().count();
             if let Some(parser) = &mut self.reply_parser {
                 let ending = is_last.then_some(if is_stop_token { Ending::StopToken } else { Ending::Limit });
+                let byte_count = text.len();
                 parser.parse_text(text, ending, &mut delta);
+                parser.end_at_held_stop_string(&self.stop_strings, byte_count, &mut delta);
                 text = std::mem::take(&mut delta.text);
             }
             self.apply_stop_strings(&text, is_last, &mut delta);

@@ -149,6 +149,27 @@ impl ReplyParser {
         }
     }
 
+    /// Ends the reply as the limit does if the held content has one of `stop_strings` in or near its last `byte_count` bytes.
+    pub(super) fn end_at_held_stop_string(
+        &mut self,
+        stop_strings: &[String],
+        byte_count: usize,
+        delta: &mut OutputDelta,
+    ) {
+        /// Exceeds the start of a marker, which can wait in `scanner` for a later token.
+        const MAX_DELAYED_BYTE_COUNT: usize = 64;
+        let (Section::Content, Some(HeldBlock { text, calls: None })) = (self.section, self.held_blocks.last()) else {
+            return;
+        };
+        let has_string = |string: &String| {
+            let start = text.len().saturating_sub(byte_count + string.len() + MAX_DELAYED_BYTE_COUNT);
+            text[text.floor_char_boundary(start)..].contains(string)
+        };
+        if stop_strings.iter().any(has_string) {
+            self.parse_text(String::new(), Some(Ending::Limit), delta);
+        }
+    }
+
     /// Without `has_valid_calls`, the calls become content.
     fn release_held_blocks(&mut self, has_valid_calls: bool, delta: &mut OutputDelta) {
         for HeldBlock { text, calls } in std::mem::take(&mut self.held_blocks) {
