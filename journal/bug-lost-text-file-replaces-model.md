@@ -8,7 +8,7 @@
 | Three of four nodes lost that file, served the damaged model as a reduced group, and the fourth followed | The first fix only withheld the link to the previous revision, and a serving revision wins | Such a source uses its slices |
 | After one start without the file, the source's complete new version was refused | The new revision succeeded only the damaged one | The damaged one is never saved. A node with unusable files keeps its modification times, and so remains a source |
 | Such a source followed another's new version. Restoring its file then reverted the group, and erased the new slices | It had kept the old files' modification times with the new revision, so the write counted as a replacement | It keeps them only with the revision of those files |
-| A new `model_sha256` or `quantize` let the damaged files serve | The check applied only to equal settings | It compares the name |
+| A new `model_sha256` or `quantize` let the damaged files serve | The check applied only to equal settings | It compares the name. Files that the node has not served count as new only with a new `model_sha256`, since the first fix still let `quantize` pass them (`files_that_lack_a_text_file_are_refused_with_another_quantization`) |
 | After `apply` had added a slash to `model`, no node found its slices | The command compared paths, and the manifests strings | Both compare paths |
 
 **Tests.** `repaired_files_of_a_source_do_not_succeed_the_version_that_it_has_followed_since`, `source_that_has_lost_a_text_file_is_refused_with_a_new_pinned_hash`,

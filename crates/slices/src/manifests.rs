@@ -222,9 +222,9 @@ impl ModelOptions {
         let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
         let Some(name) = checkpoint.find_lost_text_file(&previous) else { return Ok(()) };
         let [weight_stamp, _] = checkpoint.hash_modification_times();
-        // Without a stamp, the files may be older than that revision, and only other settings show that they are new.
-        let may_be_new =
-            last.source_stamp.map_or(!last.is_configured(&self.settings), |[stamp, _]| stamp != weight_stamp);
+        // Without a stamp, the files may be older than that revision, and only a pinned hash shows that they are meant.
+        let has_new_hashes = self.settings.sha256.is_some() && self.settings.sha256 != last.revision.settings.sha256;
+        let may_be_new = last.source_stamp.map_or(has_new_hashes, |[stamp, _]| stamp != weight_stamp);
         let has_new_weights =
             may_be_new && !checkpoint.create_manifest(Some(&self.cache_directory))?.has_same_weights(&previous);
         ensure!(

@@ -251,6 +251,18 @@ fn source_that_has_lost_a_text_file_is_refused_with_a_new_pinned_hash() {
 }
 
 #[test]
+fn files_that_lack_a_text_file_are_refused_with_another_quantization() {
+    let mut site = start_site(2, 1, "");
+    restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    copy_path(&get_fixture_path("llama"), &get_model_path(&site, 0));
+    fs::remove_file(get_model_path(&site, 0).join("generation_config.json")).unwrap();
+    site.edit_config(0, |config| config.settings.quantize = serde_json::from_value(json!("q8_0")).unwrap());
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node names the file", || read_log(&site, 0).contains("lack generation_config.json"));
+}
+
+#[test]
 fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
     let mut site = start_site(2, 1, "");
     restart_without_text_file(&mut site, 1);
