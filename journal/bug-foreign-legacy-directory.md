@@ -13,6 +13,9 @@ unless both stores are empty or have a request in common. Each sends the 16 lowe
 
 **Regression.** That rule first ignored the requests. A model that tested it found that a site of 0.4.0 formed no group if its first key was
 created while the nodes were stopped. The test is `directories_of_version_0_4_0_with_a_common_request_join_if_only_one_has_keys`.
+That test passes for a wrong reason, as another model showed: the scan does not read format 2, so two stores of 0.4.0 always count as empty, and join as they did in 0.7.0.
+The IDs need SQLite's reader, which must not checkpoint a damaged log, and that was not built. The fix was kept, because refusing a site's own directories is worse.
+`known_issue_directories_of_version_0_4_0_from_two_installations_are_refused_if_only_one_has_keys` shows it.
 
 **Open.** A directory from before 0.5.0 still joins if neither side has keys, or if one has none and the peer's directory is new or already
 upgraded. Only a common request is evidence: the 16 hashes of a long-absent node may all differ from its peers'. The expected failure is

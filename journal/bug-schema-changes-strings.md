@@ -15,7 +15,7 @@ Grammars that 0.7.0 saved have no such name, and their `DecodingVersion` disable
 |---|---|---|
 | `pattern`, `format`, and a key under `patternProperties` | Fails | A substitute gives another identifier or date |
 | The first token of such a string | Fails | Otherwise `US7654321` becomes `EP7654321`. The model chose the quote, so it has begun a string |
-| `maxLength` | Ends the string, unless it has a `pattern` or `format`, or equals `minLength` | The first fix failed it too, which broke its ordinary use: see the last two rows below. The manual of 0.7.0 promises that a long string fails no reply, the result is the model's own prefix, and its length shows the cut. In a DSML call, any `minLength` makes it fail |
+| `maxLength` | Ends the string, unless it has a `pattern` or `format`, or equals `minLength` | The first fix failed it too, which broke its ordinary use: see the last two rows below. The manual of 0.7.0 promises that a long string fails no reply, and its length shows the cut. A substitute can replace the token that crosses the limit. In a DSML call, any `minLength` makes it fail: protecting only the shortest strings let the start of the end tag complete a short value |
 | `minLength` | Fails | The substitute invents text |
 | `enum`, `const`, and property names | Substitute | The client asks for a selection from a list that is not in the prompt. After the first substitute, a mask cannot tell it from the model's own choice, so the rule would fail a selection that the model is completing |
 

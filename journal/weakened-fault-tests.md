@@ -67,7 +67,9 @@ Another model that had not written these changes compared each test with its ear
 | e80baf8f: the model of the memory plan's test has 104 layers | **Weaker, and not restored.** The bound of 95% of the model was 165.6 MiB, and the plan's 10% now binds at 174.1 MiB, for under 2 MiB more weights. One run peaked at 164 to 166 MiB. With 96 layers the test [fails now and then](bug-intermittent-library-tests.md) until a node needs less for its tokenizer |
 | 92cd377b: the expected failure of an oversized result makes a smaller call | Stricter. The call must now succeed, and the limit is the same |
 | 3c3e622d, d3bbb7ed, f48753f5, 5438d502 | As strict or stricter. They add cases, and `maxLength` alone has a test of its new result |
-| b1dff82a: up to 14 large reads of 30 may precede another owner's, instead of 9 | **Weaker, and not restored.** The setup changed too, and small reads are new cases. With 6 copies at once on 3 cores, the earlier limit failed in 6 of 60 runs, and the highest count was 13 |
+| b1dff82a: up to 14 large reads of 30 may precede another owner's, instead of 9 | **Weaker, and not restored.** The setup changed too, and small reads are new cases. With 6 copies at once on 3 cores, the earlier limit failed in 6 of 60 runs, and the highest count was 13. See the next row |
+| 6cc29555: that limit is 9 again, with both requests in the leader's memory | The limit is restored, but **no test covers a turn that waits for a load** |
+| bf291934: the rollback tests no longer read the request that a rollback loses | **Weaker.** Its expected failure covers only a plain mesh |
 
 Four ordinary tests asserted a known issue: the second request of a retry, the request that a rollback loses, the undone cancellation, and call
 markup as text. Each such assertion is now an expected failure that uses the same helper, and the ordinary tests keep the others.
