@@ -93,7 +93,51 @@ In its worst round, 1326e54e chose fewer drafts. Two figures are worse:
 Every `drafting` request equalled the reference. In each round of both workloads, the versions gave the same tokens for every request. Eight of the 32 records of the
 last `peak-16` run of 1326e54e, with both of the longest document, were compared with the reference, and were equal. The other `peak-16` runs were not compared with it.
 
+## A layer and `drafting` on b41ab3f5
+
+b41ab3f5 adds the position weights in the checksum of sums (612a2f5c), the row checksums of prefill stages (00fb9967) and further checks of
+submissions (5336f74f, d3bbb7ed, d1f77f36). Release builds alternated, three runs each, on an otherwise idle machine with 32 AMD EPYC vCPUs (Zen 3, AVX2).
+`drafting` ran with the command above and a fresh seed for each round, which both versions shared.
+
+| `drafting` | 0.7.0 | b41ab3f5 |
+|---|---|---|
+| **Slowest request, tokens/s** | 21.82, 21.00, 22.18 | 22.21, 20.65, 20.82 |
+| Median request, tokens/s | 26.74, 25.39, 26.54 | 26.73, 26.53, 25.18 |
+| Median first token, s | 0.44, 0.46, 0.39 | 0.37, 0.44, 0.65 |
+| Latest first token, s | 1.15, 1.12, 1.09 | 1.06, 1.11, 1.58 |
+| p99 gap, ms | 72, 67, 66 | 67, 69, 72 |
+| Longest gap, ms | 92, 71, 74 | 69, 72, 108 |
+| Steal, % | 0.02, 0.09, 0.02 | 0.01, 0.06, 0.10 |
+
+No run had an error or a refusal. Every request equalled the reference, and in each round the versions gave the same tokens.
+
+**The slowest request's median rate is 4.6% lower**, and just below the range of 0.7.0. The rounds give ratios of 1.02, 0.98 and 0.94, and the median request's
+ratio is 1.00, so three runs cannot tell this from noise. The third run of b41ab3f5 missed the target of 1.5 s for a first token. The cause was not examined.
+
+After each of the six runs, its build measured a layer with the other build as a variant:
+
+```sh
+caldera bench layer short-1 patents-16 prefill-1024 --model generated:full-width,layers=1 --threads 14 \
+  --link-latency-us 50 --link-gbps 80 --rounds 9 --json --variant OTHER_BUILD
+```
+
+The logits were always equal, and steal was at most 0.07%. A ratio is the median of nine paired rounds, b41ab3f5 over 0.7.0, so it can differ from the ratio of the times.
+
+| Case | 0.7.0 | b41ab3f5 | Ratio |
+|---|---|---|---|
+| `short-1`, µs | 632, 656, 713, 710, 656, 613 | 634, 651, 709, 725, 638, 614 | 0.996, 0.996, 1.028, 1.015, 0.966, 1.011 |
+| `patents-16`, µs | 4,181, 4,579, 4,800, 4,363, 4,256, 4,204 | 4,277, 4,615, 4,844, 4,476, 4,360, 4,329 | 1.016, 1.015, 1.023, 1.011, 1.016, 1.026 |
+| `prefill-1024`, ms | 56.4, 68.1, 70.8, 62.4, 69.8, 67.3 | 62.0, 70.6, 70.5, 62.2, 70.5, 66.6 | 1.033, 1.062, 1.038, 1.036, 0.980, 0.990 |
+| Its part `norms`, ms | 1.33, 1.93, 1.72, 1.36, 1.77, 1.49 | 2.12, 2.93, 2.67, 2.18, 2.77, 2.36 | |
+
+`short-1` shows no cost. Two costs appear in all six runs:
+
+- **A layer of `patents-16` takes 1.1% to 2.6% longer.**
+- **A prefill layer spends 0.8 to 1.0 ms more in `norms`**, which includes the row checksums. That is about 1.4% of the layer. The whole layer's median ratio is 1.03, but two runs were faster.
+
+These are the costs of all fixes since 0.7.0. No commit was measured alone.
+
 ## Not measured
 
 - A served workload with the AVX-512 kernels, and a load from a model file.
-- The fixes after 1326e54e, among them further changes to the checksums of sums and of prefill rows.
+- `peak-16` and the AVX-512 kernels after 1326e54e, and the fixes after b41ab3f5.
