@@ -421,8 +421,13 @@ fn miss_second_change(edit_before_stop: fn(&mut ClusterConfig)) -> (Site, Cluste
     edit_site_config(&site, |config| config.settings.peak_sessions = Some(5));
     assert_apply(&site, true, "serves with configuration 1");
     site.edit_config(2, edit_before_stop);
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    let read_served_epoch = |site: &Site| fs::read(site.get_path("data/ws2/served-epoch")).ok();
+    let previous_epoch = read_served_epoch(&site);
     restart_nodes(&mut site, 3);
     wait_until_covered(&site);
+    // A node saves this just after it has begun to serve. Until then, its edit counts as new.
+    wait_until(TIMEOUT, "ws2 has saved its epoch", || read_served_epoch(&site) != previous_epoch);
     site.stop_node(2, Signal::KILL);
     wait_until_reduced(&site, 2);
     edit_site_config(&site, |config| config.settings.request_retention_s = Some(7200));

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::error::Elapsed;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub(super) use self::erasures::answer_erasure_query;
 use self::keys::KeyRounds;
@@ -38,6 +38,8 @@ const WITNESS_INTERVAL: Duration = Duration::from_millis(500);
 /// A refused node retries several times within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 const RELAY_HOLD_DURATION: Duration = Duration::from_secs(1);
+/// How long the first session waits for `StoreNodes::save_file`, so that a stalled disk does not prevent it.
+const SAVE_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The reasons for which the store refuses new requests.
@@ -194,7 +196,7 @@ impl StoreClient {
             // If a later cluster file gives this node a store, that store must not pass for a first one.
             if let Some(nodes) = unsaved_nodes.take() {
                 let directory = self.group.config.get_data_directory(self.group.rank);
-                spawn_blocking(move || nodes.save_file(&directory));
+                let _ = timeout(SAVE_TIMEOUT, spawn_blocking(move || nodes.save_file(&directory))).await;
             }
             let error = tokio::select! {
                 biased;
