@@ -1,5 +1,7 @@
 //! Runs the last product of a stage inside the reduction of its sums, which sends each range of columns when it is complete.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use caldera_collective::{CollectiveError, Communicator, StripeBlocks, StripeWriter, SumShape};
 use caldera_kernels::{StripeSink, StripeSums, StripedProduct};
 use caldera_system::get_monotonic_ns;
@@ -16,7 +18,8 @@ pub struct SumSender<'a> {
 
 struct LinkSink<'a, 'b, 'c> {
     writer: &'a mut StripeWriter<'b, 'c>,
-    is_checking: bool,
+    /// `Some` while this rank verifies its own sums.
+    checked_stripe_count: Option<&'a AtomicUsize>,
 }
 
 impl StripeSink for LinkSink<'_, '_, '_> {
@@ -26,6 +29,7 @@ impl StripeSink for LinkSink<'_, '_, '_> {
             StripeSums::Wide(blocks) => StripeBlocks::Wide(blocks),
         };
         self.writer.write_stripe(stripe_index, blocks, row_stride, checksum);
+        self.checked_stripe_count.iter().for_each(|count| _ = count.fetch_add(1, Ordering::Relaxed));
     }
 
     fn serve_links(&mut self) {
@@ -33,7 +37,7 @@ impl StripeSink for LinkSink<'_, '_, '_> {
     }
 
     fn is_checking(&self) -> bool {
-        self.is_checking
+        self.checked_stripe_count.is_some()
     }
 }
 
@@ -43,18 +47,20 @@ impl ProductRunner for SumSender<'_> {
     }
 
     fn run_product(&mut self, context: &LayerContext, product: &StripedProduct) {
-        let is_checking = context.shard.sum_mismatch_flag.is_some();
+        let (flag, stripe_counter) = (context.shard.sum_mismatch_flag.as_ref(), AtomicUsize::new(0));
+        let checked_stripe_count = flag.map(|_| &stripe_counter);
         let run_kernel = |writer: &mut StripeWriter| {
-            product.run_thread(writer.get_thread_index(), &mut LinkSink { writer, is_checking })
+            product.run_thread(writer.get_thread_index(), &mut LinkSink { writer, checked_stripe_count })
         };
         let (start_ns, stripe_count) = (get_monotonic_ns(), product.get_stripe_count());
         let result =
             self.communicator.begin_reduction(context.pool, self.channel, &self.shape, stripe_count, &run_kernel);
         self.result = Some(result.map(|kernel_ns| {
             context.timer.borrow_mut().record_wait(get_monotonic_ns() - start_ns - kernel_ns);
-            if let Some(flag) = &context.shard.sum_mismatch_flag {
-                flag.record_check(product.are_sums_intact());
-            }
         }));
+        // A peer that has found the mismatch can close its link before `begin_reduction` returns.
+        if let Some(flag) = flag.filter(|_| stripe_counter.load(Ordering::Relaxed) == stripe_count) {
+            flag.record_check(product.are_sums_intact());
+        }
     }
 }
