@@ -32,7 +32,7 @@ pub use epoch::*;
 pub use group_session::{ClusterMembers, GroupDescription};
 pub use listing::{
     ActionResult, GenerationLimit, LabelSelection, RequestAction, RequestFilter, RequestListing, apply_action,
-    apply_action_to_all_matches, execute_action, hash_label_value, list_request_page,
+    apply_action_to_all_matches, apply_action_to_running_requests, execute_action, hash_label_value, list_request_page,
 };
 pub use memory_limits::CallMemoryLimits;
 pub use options::RequestOptions;

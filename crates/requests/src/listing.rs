@@ -231,6 +231,26 @@ pub struct ActionResult {
     pub absent_node_names: Vec<String>,
 }
 
+impl ActionResult {
+    /// Adds the listings of a previous pass, which replace later ones of the same request.
+    pub fn add_earlier_listings(&mut self, listings: Vec<RequestListing>) {
+        self.listings.splice(..0, listings);
+        self.listings.sort_by_key(|listing| (Reverse(listing.order), listing.id));
+        self.listings.dedup_by_key(|listing| listing.id);
+    }
+}
+
+/// Applies `action` to the queued and generating requests that match `filter`, without waiting for the first full listing
+/// of an epoch, which reads the whole store.
+pub async fn apply_action_to_running_requests(
+    backend: &dyn RequestBackend,
+    action: RequestAction,
+    filter: RequestFilter,
+) -> Result<Vec<RequestListing>, RequestError> {
+    let filter = RequestFilter { is_running_only: true, is_for_deletion: action == RequestAction::Delete, ..filter };
+    apply_to_listed_requests(backend, action, filter).await
+}
+
 /// Returns the listings of `execute_action`.
 pub async fn apply_action(
     backend: &dyn RequestBackend,
@@ -247,20 +267,18 @@ pub async fn execute_action(
     filter: RequestFilter,
 ) -> Result<ActionResult, RequestError> {
     let filter = RequestFilter { is_for_deletion: action == RequestAction::Delete, ..filter };
-    let mut listings = Vec::new();
-    if action != RequestAction::List {
-        // The first full listing of an epoch reads the whole store, and the running requests must not wait for that.
-        let running_filter = RequestFilter { is_running_only: true, ..filter.clone() };
-        listings = apply_to_listed_requests(backend, action, running_filter).await?;
-    }
-    listings.extend(apply_to_listed_requests(backend, action, filter.clone()).await?);
+    let running_listings = match action {
+        RequestAction::List => Vec::new(),
+        _ => apply_action_to_running_requests(backend, action, filter.clone()).await?,
+    };
+    let listings = apply_to_listed_requests(backend, action, filter.clone()).await?;
     let absent_node_names = match action {
         RequestAction::Delete => backend.delete_expired_requests(filter).await?,
         _ => Vec::new(),
     };
-    listings.sort_by_key(|listing| (Reverse(listing.order), listing.id));
-    listings.dedup_by_key(|listing| listing.id);
-    Ok(ActionResult { listings, absent_node_names })
+    let mut result = ActionResult { listings, absent_node_names };
+    result.add_earlier_listings(running_listings);
+    Ok(result)
 }
 
 /// Returns the `page_size` newest requests that match `filter` and follow the (order, ID) `after`, and whether more follow.

@@ -6,7 +6,7 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use caldera_requests::{
     ActionResult, LabelSelection, Owner, RequestAction, RequestFilter, RequestId, RequestListing,
-    apply_action_to_all_matches, list_request_page,
+    apply_action_to_all_matches, apply_action_to_running_requests, list_request_page,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -153,9 +153,15 @@ pub async fn delete_requests(State(state): SharedState, selection: Selection) ->
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
     let filter = RequestFilter { label_selection: LabelSelection::None, ..filter };
-    let _permit = acquire_scan_permit(&state, &state.get_memory().deletions, owner, SCAN_BYTE_COUNT).await?;
-    let ActionResult { listings, absent_node_names } =
-        apply_action_to_all_matches(&*state.get_services()?.backend, RequestAction::Delete, filter).await?;
+    let (backend, budget) = (&*state.get_services()?.backend, &state.get_memory().deletions);
+    let running_listings = {
+        let _permit = budget.acquire_bytes(owner, SCAN_BYTE_COUNT).await;
+        apply_action_to_running_requests(backend, RequestAction::Delete, filter.clone()).await?
+    };
+    let _permit = acquire_scan_permit(&state, budget, owner, SCAN_BYTE_COUNT).await?;
+    let mut result = apply_action_to_all_matches(backend, RequestAction::Delete, filter).await?;
+    result.add_earlier_listings(running_listings);
+    let ActionResult { listings, absent_node_names } = result;
     let render = |listing: &RequestListing| json!({"id": listing.id.to_string(), "object": "request", "deleted": true});
     Ok(Json(
         json!({"object": "list", "data": listings.iter().map(render).collect::<Value>(), "absent_nodes": absent_node_names}),

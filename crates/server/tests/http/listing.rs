@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use caldera_requests::{ANONYMOUS_OWNER, Admission, NewRequest, Owner, RequestBackend};
+use caldera_requests::{ANONYMOUS_OWNER, Admission, NewRequest, Owner, RequestBackend, RequestFilter};
 use caldera_server::{KeyFile, KeyList};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -281,8 +281,8 @@ async fn deletion_by_label_that_waits_for_the_leader_delays_no_tokenization() {
     // A call waits for the next epoch only for `MAX_HOLD_DURATION`, which a tokenization can exceed on a busy machine.
     for _ in 0..10 {
         let deletion = tokio::spawn(server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=1").send());
-        // The first call only waits for the directory.
-        server.end_epoch_at_check(2).await;
+        // The first call lists the running requests, and the second only waits for the directory.
+        server.end_epoch_at_check(3).await;
         // This needs the whole budget.
         fetch_json(server.post("/tokenize", json!({"prompt": "a".repeat(180_000)})), 200).await;
         server.start_epoch().await;
@@ -291,4 +291,55 @@ async fn deletion_by_label_that_waits_for_the_leader_delays_no_tokenization() {
         }
     }
     panic!("the tokenization always waited until the deletion had timed out");
+}
+
+#[tokio::test]
+async fn deletion_by_label_stops_a_running_request_during_the_first_scan() {
+    let mut server = TestServer::start(Setup { queue_limit: 4000, ..Setup::new(&["a", "b"]) }).await;
+    let service = server.group.service.clone();
+    for _ in 0..20 {
+        let submit_request = |_| service.submit(create_saved_request("other"), Admission::Open);
+        futures_util::future::try_join_all((0..200).map(submit_request)).await.unwrap();
+    }
+    server.lock_script().stall_index = Some(1);
+    // The scan takes over 600 store commands. On a busy machine, it can end before the stream was read.
+    for _ in 0..10 {
+        let mut stream = server.open_stream(CHAT, json!({"metadata": {"matter": "1"}})).await;
+        stream.read_events(1).await;
+        // A submission starts the scan if disk space is scarce, so the deletion needs an epoch without one.
+        server.end_epoch().await;
+        let start_count = server.lock_script().started.len();
+        server.start_epoch().await;
+        wait_until(|| server.lock_script().started.len() > start_count).await;
+        let deletion = server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=1");
+        let deletion = tokio::spawn(fetch_json(deletion, 200));
+        stream.read_to_end().await;
+        // Each listing takes one store command, and so does the wait if the scan has ended.
+        let list_repeatedly = async {
+            for _ in 0..8 {
+                service.list_requests(RequestFilter { is_running_only: true, ..Default::default() }).await.unwrap();
+            }
+        };
+        let is_stopped_during_scan = tokio::select! {
+            biased;
+            _ = service.wait_for_directory() => false,
+            () = list_repeatedly => true,
+        };
+        deletion.await.unwrap();
+        if is_stopped_during_scan {
+            return;
+        }
+    }
+    panic!("the request always ran until the leader had read its directory");
+}
+
+#[tokio::test]
+async fn deletion_by_label_lists_running_and_finished_requests_once() {
+    let server = TestServer::start(Setup::new(&["a", "b"])).await;
+    let members = json!({"metadata": {"matter": "1"}});
+    let finished_id = fetch_json(server.post(CHAT, members.clone()), 200).await["id"].take();
+    server.lock_script().stall_index = Some(1);
+    let stream = server.open_stream(CHAT, members).await;
+    let deleted = fetch_json(server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=1"), 200).await;
+    assert_eq!(list_ids(&deleted), [json!(stream.id), finished_id]);
 }
