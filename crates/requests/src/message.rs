@@ -77,7 +77,11 @@ pub(crate) enum Operation {
         last_delivered_index: i64,
     },
     /// The leader's own call. It erases the request, if the record still has this version. There is no reply.
-    Expire(Version),
+    /// `age_ms` is that on the store by whose clock the request is due.
+    Expire {
+        version: Version,
+        age_ms: u64,
+    },
     /// The leader's own call. It resumes an interrupted request whose cancellation is pending. There is no reply.
     ContinueCancellation,
     /// Deletes the expired requests that the filter selects. It ignores the call's request ID and owner.

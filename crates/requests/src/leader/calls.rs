@@ -24,7 +24,7 @@ impl Leader {
             &Operation::ExtendWindow { end_index } => {
                 self.extend_window(call.call.request_id, rank, call.call.call_id, end_index);
             }
-            Operation::Expire(_) | Operation::ContinueCancellation => return Err(ProtocolError),
+            Operation::Expire { .. } | Operation::ContinueCancellation => return Err(ProtocolError),
             Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
             Operation::Close { .. } => self.route_call(call),
             _ => self.hold_call(call),
@@ -196,7 +196,7 @@ impl Leader {
     pub(super) fn reply_not_found(&mut self, call: RankCall, error: Option<RequestError>) {
         match call.call.operation {
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
-            Operation::Close { .. } | Operation::Expire(_) | Operation::ContinueCancellation => {}
+            Operation::Close { .. } | Operation::Expire { .. } | Operation::ContinueCancellation => {}
             Operation::Delete if self.duplicate_ids.contains_key(&call.get_key()) => self.continue_deletion(call),
             Operation::Delete if error.is_none() => self.confirm_deletion(&call),
             _ => self.send_reply(&call, Err(error.unwrap_or(RequestError::NotFound))),
@@ -207,7 +207,7 @@ impl Leader {
     pub(super) fn execute_calls(&mut self, id: RequestId, calls: Vec<RankCall>) {
         for call in calls {
             let is_retry = call.call.operation.get_idempotency().is_some() && call.call.request_id != id;
-            let is_own_call = matches!(call.call.operation, Operation::Expire(_) | Operation::ContinueCancellation);
+            let is_own_call = matches!(call.call.operation, Operation::Expire { .. } | Operation::ContinueCancellation);
             if !is_own_call && call.call.owner != self.get_entry(id).body.request.owner {
                 self.send_reply(&call, Err(self.get_unknown_id_error()));
                 continue;
@@ -244,7 +244,7 @@ impl Leader {
         let is_first_retry =
             operation.get_idempotency().is_some_and(|key| Some(key) == entry.body.request.idempotency.as_ref())
                 && entry.body.get_binding_counter(&entry.state) < counter;
-        let reads_state = !matches!(operation, Operation::Delete | Operation::Expire(_) | Operation::Close { .. });
+        let reads_state = !matches!(operation, Operation::Delete | Operation::Expire { .. } | Operation::Close { .. });
         if is_first_retry {
             entry.state.retry_epoch_counter = counter;
         } else if matches!(operation, Operation::RunInBackground) && !entry.is_background() && entry.state.is_running()
@@ -290,14 +290,14 @@ impl Leader {
             | Operation::DeleteTombstones(_) => {
                 unreachable!("these calls have no request")
             }
-            Operation::Expire(version) if *version != entry.state.version => {}
+            Operation::Expire { version, .. } if *version != entry.state.version => {}
             Operation::Interrupt if entry.is_running_without_stream() => {
                 self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 })
             }
             Operation::Interrupt | Operation::SaveResumingKey(_) => {
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }))
             }
-            Operation::Expire(_) => self.expire_request(id),
+            &Operation::Expire { age_ms, .. } => self.expire_request(id, age_ms),
             Operation::Delete => self.erase_request(id, Erasure::Deletion),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);

@@ -26,8 +26,8 @@ impl Leader {
     }
 
     /// `start_second_write` confirms the expiry, unless the group may lack writes. See `crate::retention`.
-    pub(super) fn expire_request(&mut self, id: RequestId) {
-        let mut update = self.apply_erasure(id, Erasure::LocalExpiry);
+    pub(super) fn expire_request(&mut self, id: RequestId, age_ms: u64) {
+        let mut update = Update { age_ms, ..self.apply_erasure(id, Erasure::LocalExpiry) };
         if !self.epoch.may_lack_writes {
             update.state.propose_expiry(self.epoch.counter);
             self.get_entry(id).state = update.state.clone();

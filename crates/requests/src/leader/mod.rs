@@ -408,15 +408,15 @@ impl Leader {
                 );
             }
             (Pending::ListDeletionMarkers, StoreReply::Ids(ids)) => self.replace_deletion_markers(ids),
-            (Pending::ListExpired, StoreReply::Summaries(summaries)) => {
-                if !summaries.is_empty() {
+            (Pending::ListExpired, StoreReply::Records(records)) => {
+                if !records.is_empty() {
                     // More requests than one batch may have expired.
                     self.next_expiry_at = self.now + BACKUP_INTERVAL;
                 } else if rank + 1 < self.node_names.len() {
                     self.query_expired_requests(rank + 1);
                 }
-                for summary in summaries {
-                    self.route_own_call(summary.id, Operation::Expire(summary.state.version));
+                for Update { id, state, age_ms, .. } in records {
+                    self.route_own_call(id, Operation::Expire { version: state.version, age_ms });
                 }
             }
             (Pending::SessionBarrier { session_id, ids, awaited_count: 1 }, StoreReply::Done) => {

@@ -62,12 +62,17 @@ impl Merge {
             let StoreReply::ExpiryBatch { next_id, tombstones } = reply else { return Err(ProtocolError) };
             self.next_expiry_ids.extend(next_id.map(|id| (rank, id)));
             let get_key = |Update { id, state, .. }: &Update| (*id, state.get_run_count(), state.version);
-            due_tombstones.extend(tombstones.into_iter().map(|tombstone| (get_key(&tombstone), tombstone)));
+            for tombstone in tombstones {
+                let age_ms = tombstone.age_ms;
+                let kept_tombstone = due_tombstones.entry(get_key(&tombstone)).or_insert(tombstone);
+                kept_tombstone.age_ms = kept_tombstone.age_ms.max(age_ms);
+            }
         }
-        if due_tombstones.is_empty() {
+        let (ExpiryStep::Review { retention_ms, .. }, false) = (step, due_tombstones.is_empty()) else {
             return Ok(self.start_next_confirmation(step));
-        }
-        let command = StoreCommand::ExpireStaleCopies(due_tombstones.into_values().collect());
+        };
+        let tombstones = due_tombstones.into_values().collect();
+        let command = StoreCommand::ExpireStaleCopies { tombstones, retention_ms };
         Ok(self.start_step(Step::ExpireStaleCopies(step), (0..self.rank_count).map(|rank| (rank, command.clone()))))
     }
 

@@ -66,7 +66,7 @@ pub(crate) enum StoreCommand {
     InspectMarkers,
     /// Returns `Ids` with one batch of the records that hold a `Marker::Deletion`.
     ListDeletionMarkers,
-    /// Returns `Summaries`.
+    /// Returns `Records` with only their states and ages.
     ListExpired {
         retention_ms: u64,
     },
@@ -80,9 +80,12 @@ pub(crate) enum StoreCommand {
         step: ExpiryStep,
         first_id: RequestId,
     },
-    /// Applies each local expiry to a copy that has an earlier run or lacks a part of the output. The repairs would otherwise
-    /// restore the request from it.
-    ExpireStaleCopies(Vec<Update>),
+    /// Applies each local expiry to a copy that has an earlier run or lacks a part of the output, and if its age is due by
+    /// `retention_ms`, to every copy without a later write. The repairs would otherwise restore the request from it.
+    ExpireStaleCopies {
+        tombstones: Vec<Update>,
+        retention_ms: u64,
+    },
     /// Returns `Tombstones` for the expired requests that `filter` selects in some buckets from `first_bucket` on.
     PrepareTombstoneDeletion {
         filter: Arc<RequestFilter>,
@@ -191,8 +194,8 @@ pub(crate) enum StoreReply {
     ExpiryBatch {
         /// The start of the next batch, or `None` after the last one.
         next_id: Option<RequestId>,
-        /// The local expiries with `State::is_run_unproven` that are due by `saved_retention_ms`, so that their group has
-        /// missed no raise that a member knows. They are for `StoreCommand::ExpireStaleCopies`.
+        /// For `StoreCommand::ExpireStaleCopies`: the local expiries that are due by `retention_ms` and not proposed, and those
+        /// with `State::is_run_unproven` that are due by `saved_retention_ms`. Their group has missed no raise that a member knows.
         tombstones: Vec<Update>,
     },
     Usage(Vec<Usage>),

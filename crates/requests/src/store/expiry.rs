@@ -16,11 +16,11 @@ const CONFIRMATION_BATCH_SIZE: usize = 2048;
 
 impl<D: Database> Store<D> {
     /// Returns up to `EXPIRY_BATCH_SIZE` requests whose age has reached `retention_ms` or their own retention.
-    pub(super) fn list_expired(&mut self, retention_ms: u64) -> StoreResult<Vec<Summary>> {
+    pub(super) fn list_expired(&mut self, retention_ms: u64) -> StoreResult<Vec<Row>> {
         let clock_ms = self.metadata.clock_ms;
         let is_due = |times: ExpiryTimes| times.is_due(clock_ms, retention_ms);
         let due_entries = self.index.earliest_times.iter().filter(|&(_, &times)| is_due(times));
-        let mut summaries = Vec::new();
+        let mut expired_rows = Vec::new();
         for bucket in Vec::from_iter(due_entries.map(|(&bucket, _)| bucket)) {
             let rows = self.list_bucket(bucket)?;
             match rows.iter().filter_map(Row::get_expiry_times).reduce(ExpiryTimes::compute_minimum) {
@@ -28,12 +28,12 @@ impl<D: Database> Store<D> {
                 None => self.index.earliest_times.remove(&bucket),
             };
             let due_rows = rows.into_iter().filter(|row| row.get_expiry_times().is_some_and(is_due));
-            summaries.extend(due_rows.map(|row| row.summary).take(EXPIRY_BATCH_SIZE - summaries.len()));
-            if summaries.len() == EXPIRY_BATCH_SIZE {
+            expired_rows.extend(due_rows.take(EXPIRY_BATCH_SIZE - expired_rows.len()));
+            if expired_rows.len() == EXPIRY_BATCH_SIZE {
                 break;
             }
         }
-        Ok(summaries)
+        Ok(expired_rows)
     }
 
     /// Returns `None` before the store's first merge. Store format 4 counted no runs, so its tombstone could erase a later run.
@@ -45,8 +45,8 @@ impl<D: Database> Store<D> {
     pub(super) fn expire_requests_locally(&mut self, own_retention_ms: u64) -> StoreResult<Vec<Update>> {
         let Some(retention_ms) = self.get_local_retention_ms(own_retention_ms) else { return Ok(Vec::new()) };
         let mut tombstones = Vec::new();
-        for summary in self.list_expired(retention_ms)? {
-            let tombstone = self.create_tombstone(summary, Erasure::LocalExpiry)?;
+        for row in self.list_expired(retention_ms)? {
+            let tombstone = self.create_tombstone(row.summary, Erasure::LocalExpiry)?;
             self.apply_update(&tombstone)?;
             tombstones.push(tombstone);
         }
@@ -86,9 +86,9 @@ impl<D: Database> Store<D> {
                         self.save_row(Some(&row), &new_row)?;
                     }
                     let state = &row.summary.state;
-                    if state.is_run_unproven
+                    let is_due_by_markers = !row.is_retained(self.metadata.clock_ms, saved_retention_ms);
+                    if (is_due || state.is_run_unproven && is_due_by_markers)
                         && state.provenance != Provenance::Imported
-                        && !row.is_retained(self.metadata.clock_ms, saved_retention_ms)
                     {
                         let age_ms = row.get_age_ms(self.metadata.clock_ms);
                         tombstones.push(Update { age_ms, ..self.create_local_expiry(new_row.summary)? });
@@ -109,11 +109,17 @@ impl<D: Database> Store<D> {
     }
 
     /// Executes `StoreCommand::ExpireStaleCopies`.
-    pub(super) fn expire_stale_copies(&mut self, tombstones: &[Update]) -> StoreResult<()> {
+    pub(super) fn expire_stale_copies(&mut self, tombstones: &[Update], retention_ms: u64) -> StoreResult<()> {
+        let clock_ms = self.metadata.clock_ms;
         for tombstone in tombstones {
-            let is_stale = |Row { summary: Summary { state, token_count, .. }, .. }| {
+            let is_stale = |mut row: Row| {
+                row.ended_at_ms = Some(clock_ms.saturating_sub_unsigned(tombstone.age_ms));
+                let Summary { state, token_count, .. } = &row.summary;
+                let is_later = (state.run_count, state.version) > (tombstone.state.run_count, tombstone.state.version);
                 !state.is_erased()
-                    && (state.run_count < tombstone.state.run_count || token_count < tombstone.state.erased_token_count)
+                    && (state.run_count < tombstone.state.run_count
+                        || *token_count < tombstone.state.erased_token_count
+                        || !is_later && !row.is_retained(clock_ms, retention_ms))
             };
             // Many IDs may have no row, and `Self::read_row` would read a whole bucket for each.
             if self.database.read_row(tombstone.id)?.is_some_and(is_stale) {

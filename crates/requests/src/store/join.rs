@@ -15,7 +15,7 @@ impl Store<SqliteDatabase> {
             if [0, store.index.digests[bucket]].contains(&source.index.digests[bucket]) {
                 return Ok(());
             }
-            for row in source.list_bucket(bucket)? {
+            for mut row in source.list_bucket(bucket)? {
                 match own_rows.binary_search_by_key(&row.summary.id, |own_row| own_row.summary.id) {
                     Ok(index) if own_rows[index].summary.includes(&row.summary) => {}
                     Ok(_) => store.apply_update(&read_record(&mut source.database, row, true, source_clock_ms)?)?,
@@ -23,8 +23,9 @@ impl Store<SqliteDatabase> {
                         if !row.summary.state.is_erased() {
                             part_counts.insert(row.summary.id, row.part_count);
                         }
-                        let age_ms = row.get_age_ms(source_clock_ms);
-                        store.replace_row(None, row, age_ms)?;
+                        let (age_ms, clock_ms) = (row.get_age_ms(source_clock_ms), store.metadata.clock_ms);
+                        row.ended_at_ms = row.can_have_age().then(|| clock_ms.saturating_sub_unsigned(age_ms));
+                        store.save_row(None, &row)?;
                     }
                 }
             }

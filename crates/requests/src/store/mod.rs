@@ -311,7 +311,12 @@ impl<D: Database> Store<D> {
                 ));
             }
             StoreCommand::ListExpired { retention_ms } => {
-                return self.list_expired(*retention_ms).map(StoreReply::Summaries);
+                let create_record = |row: Row| Update {
+                    age_ms: row.get_age_ms(clock_ms),
+                    ..Update::from_state(row.summary.id, row.summary.state)
+                };
+                let rows = self.list_expired(*retention_ms)?;
+                return Ok(StoreReply::Records(rows.into_iter().map(create_record).collect()));
             }
             StoreCommand::ExpireLocally { retention_ms } => {
                 return self.expire_requests_locally(*retention_ms).map(StoreReply::Records);
@@ -319,7 +324,9 @@ impl<D: Database> Store<D> {
             &StoreCommand::ConfirmExpiries { step, first_id } => {
                 return self.confirm_expiries(step, first_id);
             }
-            StoreCommand::ExpireStaleCopies(tombstones) => self.expire_stale_copies(tombstones)?,
+            StoreCommand::ExpireStaleCopies { tombstones, retention_ms } => {
+                self.expire_stale_copies(tombstones, *retention_ms)?
+            }
             StoreCommand::PrepareTombstoneDeletion { filter, first_bucket } => {
                 return self.prepare_tombstone_deletion(filter, *first_bucket);
             }
@@ -453,20 +460,31 @@ impl<D: Database> Store<D> {
                     self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
             }
         }
-        let kept_age_ms =
-            previous.as_ref().filter(|_| update.keeps_age).map(|row| row.get_age_ms(self.metadata.clock_ms));
-        self.replace_row(previous.as_ref(), row, kept_age_ms.unwrap_or(update.age_ms))
+        row.ended_at_ms =
+            self.compute_end_time(previous.as_ref(), &row.summary.state, update).filter(|_| row.can_have_age());
+        self.save_row(previous.as_ref(), &row)
     }
 
-    /// Sets `row.ended_at_ms`, and updates the index.
-    fn replace_row(&mut self, previous: Option<&Row>, mut row: Row, age_ms: u64) -> StoreResult<()> {
-        let state = &row.summary.state;
-        row.ended_at_ms = match previous {
-            _ if state.is_running() || state.is_erased() && !state.is_restorable() => None,
-            Some(previous) if previous.summary.state.is_same_write(state) => previous.ended_at_ms,
-            _ => Some(self.metadata.clock_ms.saturating_sub_unsigned(age_ms)),
-        };
-        self.save_row(previous, &row)
+    /// Returns `Row::ended_at_ms` for `state`, the join of `previous` and `update`.
+    fn compute_end_time(&self, previous: Option<&Row>, state: &State, update: &Update) -> Option<i64> {
+        let clock_ms = self.metadata.clock_ms;
+        let offered_at_ms = clock_ms.saturating_sub_unsigned(update.age_ms);
+        let is_offered_write = state.is_same_write(&update.state);
+        // The copy has outranked the expiry of another history, whose age is unrelated.
+        let outlasts_expiry = update.state.has_expiry() && !state.is_erased() && !is_offered_write;
+        match previous {
+            // Each age is a lower bound. The tombstone must be due even if this store was closed for a part of the retention.
+            Some(previous) if previous.summary.state.is_same_write(state) => {
+                match update.is_local_expiry && is_offered_write {
+                    true => previous.ended_at_ms.map(|ended_at_ms| ended_at_ms.min(offered_at_ms)),
+                    false => previous.ended_at_ms,
+                }
+            }
+            Some(previous) if update.keeps_age || outlasts_expiry => {
+                Some(clock_ms.saturating_sub_unsigned(previous.get_age_ms(clock_ms)))
+            }
+            _ => Some(offered_at_ms),
+        }
     }
 
     fn save_row(&mut self, previous: Option<&Row>, row: &Row) -> StoreResult<()> {

@@ -101,6 +101,12 @@ impl Row {
         }
     }
 
+    /// See `ended_at_ms`.
+    pub(super) fn can_have_age(&self) -> bool {
+        let state = &self.summary.state;
+        !state.is_running() && (!state.is_erased() || state.is_restorable())
+    }
+
     pub(super) fn get_age_ms(&self, clock_ms: i64) -> u64 {
         self.ended_at_ms.map_or(0, |ended_at_ms| clock_ms.saturating_sub(ended_at_ms).max(0) as u64)
     }

@@ -351,7 +351,7 @@ impl StoreWorker {
                     | StoreCommand::BeginEpoch { .. }
                     | StoreCommand::CompleteUpgrade
                     | StoreCommand::ConfirmExpiries { .. }
-                    | StoreCommand::ExpireStaleCopies(_)
+                    | StoreCommand::ExpireStaleCopies { .. }
                     | StoreCommand::ExpireLocally { .. }
             )
         }) {

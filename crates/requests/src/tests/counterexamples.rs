@@ -2,7 +2,7 @@
 //! every reply on the way.
 
 use super::final_counts::convert_to_format;
-use super::history::{Action, CANCELLED, System};
+use super::history::{Action, CANCELLED, System, get_request_id};
 use super::scenarios::COMPLETED;
 use crate::api::{RequestError, RequestStatus};
 use crate::record::{Phase, State};
@@ -332,6 +332,34 @@ fn copy_of_an_earlier_run_restores_no_local_expiry_that_is_due_by_every_known_re
                 assert!(system.disks.iter().all(|disk| disk.bodies.is_empty()));
             }
         }
+    }
+}
+
+/// Every group may lack writes. The second one passes the expiry on to A, which must apply it to the copy of D.
+#[test]
+fn copy_of_the_same_run_restores_no_local_expiry_that_is_due() {
+    let system = System::create(4, TOKEN_COUNT).run_epoch(&[A, B, C, D], Action::Submit);
+    let mut system = system.run_epoch(&[A, B, C, D], COMPLETE);
+    system.are_restored.fill(true);
+    system = system.run_epoch(&[B, C], Action::Expire);
+    for members in [[A, B], [D, A]] {
+        assert_eq!(system.read_request(&members), Err(RequestError::Unavailable), "{members:?}");
+        assert!(members.iter().all(|&node| system.disks[node].bodies.is_empty()));
+    }
+}
+
+/// Rule 14. The tombstone's age belongs to the run of the restored disks.
+#[test]
+fn run_of_the_newer_disk_inherits_no_age_from_an_expiry_on_restored_disks() {
+    let backup = create_interrupted_request();
+    let system = backup.run_epoch(&[A, B], COMPLETE).restore_disks(&backup, A);
+    let system = system.run_epoch(&[B, C], INTERRUPT).run_epoch(&[B, C], INTERRUPT).run_epoch(&[B, C], Action::Expire);
+    for system in [system.clone().copy_records(B, A, true), system] {
+        let system = system.run_epoch(&[A, B, C], Action::Read);
+        for disk in &system.disks {
+            assert!(disk.metadata.clock_ms - disk.rows[&get_request_id()].ended_at_ms.unwrap() < 60_000);
+        }
+        system.assert_answer(&[A, B], Ok((COMPLETED, TOKEN_COUNT)));
     }
 }
 

@@ -277,3 +277,32 @@ fn healthy_node_expires_its_requests_while_every_epoch_fails() {
         assert_eq!([counts[98], counts[160]], [1, 0], "reaches_serving = {reaches_serving}");
     }
 }
+
+/// Ranks 0 and 1 expire the request by the clock of `fast_rank`. Only the other one then forms a group with the absent node.
+#[test]
+fn expiry_by_the_clock_of_one_member_holds_in_a_group_without_that_member() {
+    for (fast_rank, may_lack_writes, own_retention_s) in
+        [(0, true, None), (1, true, None), (0, false, None), (1, true, Some(900))]
+    {
+        let mut group = Group::start(3);
+        let request = NewRequest { max_retention_s: own_retention_s, ..create_request(1, 2) };
+        let (id, _) = group.submit_request(0, request).unwrap();
+        group.run_steps(10);
+        let mut disks = [0, 1, 2].map(|rank| group.get_disk(rank).clone());
+        disks[fast_rank].metadata.clock_ms += 1000 * own_retention_s.map_or(RETENTION_S as i64, i64::from);
+        group.exclude_node(2);
+        (0..2).for_each(|rank| group.restart_node(rank, Some(disks[rank].clone())));
+        group.may_lack_writes = true;
+        group.form_epoch();
+        assert_eq!(count_requests_after(&mut group, 1), 0);
+
+        group.readmit_node();
+        (0..3).for_each(|rank| group.restart_node(rank, None));
+        group.exclude_node(fast_rank);
+        group.may_lack_writes = may_lack_writes;
+        group.form_epoch();
+        let expected = if may_lack_writes { RequestError::Unavailable } else { RequestError::NotFound };
+        assert_eq!(group.get_snapshot(id).err(), Some(expected), "fast_rank {fast_rank}");
+        assert!((0..2).all(|rank| group.get_disk(rank).bodies.is_empty()));
+    }
+}

@@ -94,7 +94,7 @@ fn assert_no_loss(worker: &mut StoreWorker, directory: &TempDir, case: &str) {
     let live_indexes = Vec::from_iter((0..RECORD_COUNT).filter(|&index| !is_deleted(index)));
     let running_count = live_indexes.iter().filter(|index| index.is_multiple_of(7)).count();
     let StoreReply::Records(running) = retry_command(worker, StoreCommand::ReadRunning) else { panic!() };
-    let StoreReply::Summaries(ended) = retry_command(worker, StoreCommand::ListExpired { retention_ms: 0 }) else {
+    let StoreReply::Records(ended) = retry_command(worker, StoreCommand::ListExpired { retention_ms: 0 }) else {
         panic!()
     };
     assert_eq!((running.len(), ended.len()), (running_count, live_indexes.len() - running_count), "{case}");
