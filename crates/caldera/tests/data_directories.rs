@@ -577,16 +577,19 @@ fn directories_of_version_0_4_0_with_a_common_request_join_if_only_one_has_keys(
     assert!(can_form_group(["0.4.0/replies"; 2], true));
 }
 
-/// The scan of a store finds no request of format 2, so any two such stores count as empty.
 #[test]
-#[should_panic(expected = "the foreign directory has joined")]
-fn known_issue_directories_of_version_0_4_0_from_two_installations_are_refused_if_only_one_has_keys() {
+fn directories_of_version_0_4_0_from_two_installations_are_refused_if_only_one_has_keys() {
     assert!(!can_form_group(["0.4.0/replies", "0.4.0/store"], true), "the foreign directory has joined");
+}
+
+#[test]
+fn directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys() {
+    assert!(!can_form_group(["0.4.0/replies", "0.5.0/replies"], false), "the foreign directory has joined");
 }
 
 /// See journal/bug-foreign-legacy-directory.md.
 #[test]
 #[should_panic(expected = "the foreign directory has joined")]
-fn known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys() {
-    assert!(!can_form_group(["0.4.0/replies", "0.5.0/replies"], false), "the foreign directory has joined");
+fn known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_beside_an_upgraded_one_without_keys() {
+    assert!(!can_form_group(["0.6.0/replies", "0.4.0/store"], false), "the foreign directory has joined");
 }

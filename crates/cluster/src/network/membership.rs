@@ -185,6 +185,8 @@ pub struct Membership {
     pub(super) membership_entries: Vec<String>,
     /// Read at the start.
     pub(super) oldest_key_ids: Vec<u64>,
+    /// See `UpgradeState::from_data_directory`.
+    pub(super) origin_ids: caldera_requests::OriginIds,
     pub(super) reconfiguration: Reconfiguration,
     /// What the data directory has. The lock is held during a write.
     pub(super) saved_machines: Mutex<crate::formation::KnownMachines>,
@@ -238,13 +240,14 @@ impl Membership {
             listeners.push((address, bind_listener(&config.nodes[rank], address).await?));
         }
         let (rank_count, neighbors, incarnation) = (config.nodes.len(), config.list_neighbors(rank), rand::random());
+        let (upgrade_state, origin_ids) = UpgradeState::from_data_directory(&config, rank);
         let mut reports = vec![None; rank_count];
         reports[rank] = Some(NodeReport {
             request_retention_s: config.get_settings(rank).get_request_retention().as_secs(),
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             links: neighbors.iter().map(|&peer_rank| LinkReport { peer_rank, ..LinkReport::default() }).collect(),
-            upgrade_state: UpgradeState::from_data_directory(&config, rank),
+            upgrade_state,
             ..NodeReport::default()
         });
         let formation = Formation::new(rank, config.create_group_rules(), incarnation);
@@ -283,6 +286,7 @@ impl Membership {
         let membership = Arc::new(Self {
             membership_entries: config.list_membership_entries(),
             oldest_key_ids: read_oldest_key_ids(&config.get_data_directory(rank)),
+            origin_ids,
             reconfiguration: Reconfiguration::new(&config, rank),
             saved_machines: Mutex::default(),
             link_inbox: LinkInbox::new(rank_count),
@@ -502,6 +506,7 @@ impl Membership {
         let (name, membership_entries) = (self.credentials.name.clone(), self.membership_entries.clone());
         let NodeReport { upgrade_state, identity, request_retention_s, .. } =
             self.get_own_report(&mut self.lock_state()).clone();
+        let has_origin_ids = matches!(purpose, Purpose::Channel(_)) && upgrade_state != UpgradeState::Complete;
         Hello {
             name,
             incarnation: self.incarnation,
@@ -510,6 +515,7 @@ impl Membership {
             purpose,
             upgrade_state,
             oldest_key_ids: self.oldest_key_ids.clone(),
+            origin_ids: if has_origin_ids { self.origin_ids.clone() } else { Default::default() },
             identity,
             request_retention_s,
         }

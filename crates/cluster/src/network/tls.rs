@@ -182,6 +182,7 @@ impl Credentials {
             purpose,
             upgrade_state,
             oldest_key_ids: Vec::new(),
+            origin_ids: Default::default(),
             identity,
             request_retention_s,
         }

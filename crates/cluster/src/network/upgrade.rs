@@ -47,7 +47,6 @@ pub enum UpgradeState {
     Legacy {
         refusal: String,
         root_epoch_ids: Vec<u64>,
-        record_hashes: Vec<u64>,
     },
     /// See `RequestService::list_root_epochs`.
     Incomplete {
@@ -57,36 +56,22 @@ pub enum UpgradeState {
 }
 
 impl UpgradeState {
-    pub(super) fn from_data_directory(config: &ClusterConfig, rank: NodeId) -> Self {
+    /// The IDs are empty unless the state is `Legacy`.
+    pub(super) fn from_data_directory(config: &ClusterConfig, rank: NodeId) -> (Self, OriginIds) {
         let (name, directory) = (&config.nodes[rank].name, config.get_data_directory(rank));
         let config_path = config.get_path();
         match is_unmerged_legacy_store(&directory) {
             true => {
-                let OriginIds { root_epoch_ids, record_hashes } = scan_origin_ids(&directory);
-                Self::Legacy {
-                    refusal: describe_legacy_directory(name, &directory, &config_path),
-                    root_epoch_ids,
-                    record_hashes,
-                }
+                let origin_ids = scan_origin_ids(&directory);
+                let refusal = describe_legacy_directory(name, &directory, &config_path);
+                (Self::Legacy { refusal, root_epoch_ids: origin_ids.root_epoch_ids.clone() }, origin_ids)
             }
-            false => Self::Unknown,
+            false => Default::default(),
         }
     }
 
     fn is_legacy(&self) -> bool {
         matches!(self, Self::Legacy { .. })
-    }
-
-    /// Returns whether both stores are legacy, have no epochs to compare, and one has a record but none that the other has.
-    fn has_unrelated_records(&self, other: &Self) -> bool {
-        let (Self::Legacy { record_hashes: own_hashes, .. }, Self::Legacy { record_hashes: other_hashes, .. }) =
-            (self, other)
-        else {
-            return false;
-        };
-        have_common_id(self.get_root_epoch_ids(), other.get_root_epoch_ids()).is_none()
-            && own_hashes != other_hashes
-            && have_common_id(own_hashes, other_hashes) != Some(true)
     }
 
     fn get_root_epoch_ids(&self) -> &[u64] {
@@ -134,17 +119,24 @@ impl Membership {
         }
     }
 
-    /// Returns the reason to refuse the sender of `hello`, if it or this node has a legacy directory, and their API keys differ.
+    /// Returns the reason to refuse the sender of `hello`, if it or this node has a legacy directory, and their API keys or requests differ.
     /// Such a directory has no ID, so before the upgrade is complete, only its keys, epochs and records show its installation.
     pub(super) fn check_key_origin(&self, hello: &Hello) -> Result<(), String> {
         let own_state = self.get_own_report(&mut self.lock_state()).upgrade_state.clone();
         let (own_ids, peer_ids, peer_state) = (&self.oldest_key_ids, &hello.oldest_key_ids, &hello.upgrade_state);
         let are_unrelated = match have_common_id(own_ids, peer_ids) {
-            Some(has_common_key) => !has_common_key && (own_state.is_legacy() || peer_state.is_legacy()),
-            // A store from before version 0.5.0 has no epochs to compare. A new node is not legacy, and lacks keys too.
-            None => own_ids.is_empty() != peer_ids.is_empty() && own_state.has_unrelated_records(peer_state),
+            Some(has_common_key) => !has_common_key,
+            // A store from before version 0.5.0 has no epochs to compare.
+            None => {
+                have_common_id(own_state.get_root_epoch_ids(), peer_state.get_root_epoch_ids()).is_none()
+                    && self.origin_ids.record_hashes.are_unrelated(&hello.origin_ids.record_hashes)
+            }
         };
-        if are_unrelated { Err(self.describe_unrelated_peer(&hello.name, "API key")) } else { Ok(()) }
+        let evidence = if own_ids.is_empty() || peer_ids.is_empty() { "request" } else { "API key" };
+        if are_unrelated && (own_state.is_legacy() || peer_state.is_legacy()) {
+            return Err(self.describe_unrelated_peer(&hello.name, evidence));
+        }
+        Ok(())
     }
 
     fn describe_unrelated_peer(&self, peer_name: &str, evidence: &str) -> String {

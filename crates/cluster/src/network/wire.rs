@@ -34,6 +34,8 @@ pub struct Hello {
     pub upgrade_state: UpgradeState,
     /// See `upgrade::read_oldest_key_ids`.
     pub oldest_key_ids: Vec<u64>,
+    /// Empty except for a channel of a node that has started with a legacy store.
+    pub origin_ids: caldera_requests::OriginIds,
     /// See `NodeReport`. An operator's `Hello` has neither.
     pub identity: Vec<(String, String)>,
     pub request_retention_s: u64,

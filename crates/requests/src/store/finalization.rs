@@ -9,13 +9,17 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
+
 use super::files::{DamagedFileReader, OBSOLETE_EPOCH_FILE_NAME, StoreFiles, get_wal_path, open_private_file};
 use super::frame::{Frame, FrameKind, scan_frames};
+use super::legacy::scan_row_ids;
 use super::markers::list_root_epochs;
 use super::salvage::SourceFile;
 use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
 use super::stored::{decode_metadata, decode_row};
 use super::{Database, Store, StoreResult, hash_id};
+use crate::api::RequestId;
 use crate::marker::{EpochId, Marker, UPGRADE_MARKER_ID};
 use crate::record::Phase;
 
@@ -31,8 +35,11 @@ pub const MERGED_EPOCH_FILE_NAME: &str = "merged-epoch";
 /// Each row may be in another page, so this bounds the write-ahead log.
 const REMOVAL_BATCH_SIZE: usize = 256;
 
-/// Bounds `OriginIds::record_hashes`, which a node sends to its peers.
-const COMPARED_RECORD_COUNT: usize = 16;
+/// Bounds `RecordHashes`, which a node sends to its peers.
+const COMPARED_RECORD_COUNT: usize = 16_384;
+
+/// The last format whose rows are not in frames.
+const MAX_UNFRAMED_FORMAT_VERSION: u32 = 2;
 
 /// Returns whether the store in `directory` is from before version 0.6.0, and has completed no merge since.
 pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
@@ -41,20 +48,62 @@ pub fn is_unmerged_legacy_store(directory: &Path) -> bool {
 }
 
 /// The IDs that a store shares only with those of its installation.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OriginIds {
     /// See `RequestService::list_root_epochs`. Format 2 and earlier have none.
     pub root_epoch_ids: Vec<u64>,
-    /// The lowest results of `hash_id` over its requests and their tombstones, up to `COMPARED_RECORD_COUNT`.
-    pub record_hashes: Vec<u64>,
+    pub record_hashes: RecordHashes,
+}
+
+/// The lowest results of `hash_id` over a store's requests and their tombstones, up to `COMPARED_RECORD_COUNT`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecordHashes(BTreeSet<u64>);
+
+impl RecordHashes {
+    pub(super) fn add_id(&mut self, id: RequestId) {
+        self.0.insert(hash_id(id));
+        if self.0.len() > COMPARED_RECORD_COUNT {
+            self.0.pop_last();
+        }
+    }
+
+    /// Returns whether each store has a record that the other lacks, and no hash is common. No tombstone is ever removed,
+    /// so the store of a node that was absent for any time is a subset of its peers', apart from unconfirmed submissions.
+    pub fn are_unrelated(&self, other: &Self) -> bool {
+        self.lacks_first_record(other) && other.lacks_first_record(self) && self.0.is_disjoint(&other.0)
+    }
+
+    /// A full list does not show whether its store has a higher hash.
+    fn lacks_first_record(&self, other: &Self) -> bool {
+        let is_covered = |hash| self.0.len() < COMPARED_RECORD_COUNT || Some(hash) < self.0.last();
+        other.0.first().is_some_and(|hash| is_covered(hash) && !self.0.contains(hash))
+    }
 }
 
 /// Scans the store in `directory`. Both lists are empty after an I/O error.
 pub fn scan_origin_ids(directory: &Path) -> OriginIds {
-    let origin = StoreOrigin::scan_files(&StoreFiles::new(directory).get_database_path()).unwrap_or_default();
-    OriginIds {
-        root_epoch_ids: list_root_epochs(&origin.parent_ids),
-        record_hashes: Vec::from_iter(origin.record_hashes),
+    let files = StoreFiles::new(directory);
+    let scan_store = |path: &Path| {
+        let mut origin = StoreOrigin::scan_files(path)?;
+        if files.read_header_version() <= Some(MAX_UNFRAMED_FORMAT_VERSION) {
+            visit_store_files(path, |reader| scan_row_ids(reader, |id| origin.record_hashes.add_id(id)))?;
+        }
+        io::Result::Ok(origin)
+    };
+    let origin = scan_store(&files.get_database_path()).unwrap_or_default();
+    OriginIds { root_epoch_ids: list_root_epochs(&origin.parent_ids), record_hashes: origin.record_hashes }
+}
+
+/// Visits the database, and then its write-ahead log.
+fn visit_store_files(
+    database_path: &Path,
+    mut visit: impl FnMut(DamagedFileReader<SourceFile>) -> io::Result<()>,
+) -> io::Result<()> {
+    for path in [database_path, &get_wal_path(database_path)].into_iter().filter(|path| path.exists()) {
+        let file = SourceFile::from(File::open(path)?);
+        visit(DamagedFileReader::new(&file, file.metadata()?.len()))?;
     }
+    Ok(())
 }
 
 /// Takes a `directory` that has another file from before version 0.6.0. Makes `is_unmerged_legacy_store` true, unless the
@@ -77,19 +126,14 @@ struct StoreOrigin {
     epoch_counter: u64,
     /// By epoch, from each `Marker::Epoch`.
     parent_ids: BTreeMap<EpochId, Vec<EpochId>>,
-    /// See `OriginIds::record_hashes`.
-    record_hashes: BTreeSet<u64>,
+    record_hashes: RecordHashes,
 }
 
 impl StoreOrigin {
     fn scan_files(database_path: &Path) -> io::Result<Self> {
         let has_content = database_path.metadata()?.len() > PAGE_BYTE_COUNT as u64;
         let mut origin = Self { has_content, ..Self::default() };
-        for path in [database_path, &get_wal_path(database_path)].into_iter().filter(|path| path.exists()) {
-            let file = SourceFile::from(File::open(path)?);
-            let reader = DamagedFileReader::new(&file, file.metadata()?.len());
-            scan_frames(reader, &|| {}, |frame, _| origin.add_frame(frame))?;
-        }
+        visit_store_files(database_path, |reader| scan_frames(reader, &|| {}, |frame, _| origin.add_frame(frame)))?;
         Ok(origin)
     }
 
@@ -110,10 +154,7 @@ impl StoreOrigin {
                 // Unrelated stores can have equal markers.
                 Phase::Marker(_) => {}
                 _ if frame.get_id() == UPGRADE_MARKER_ID => {}
-                _ => _ = self.record_hashes.insert(hash_id(frame.get_id())),
-            }
-            if self.record_hashes.len() > COMPARED_RECORD_COUNT {
-                self.record_hashes.pop_last();
+                _ => self.record_hashes.add_id(frame.get_id()),
             }
         }
     }

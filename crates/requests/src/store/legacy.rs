@@ -4,6 +4,7 @@
 //! converted by encoding them with those names, which gives each newer field its default.
 
 use std::fs::OpenOptions;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{Frame, FrameKind};
 use super::salvage::{Salvage, SalvagedContent};
-use super::sqlite::open_connection;
+use super::sqlite::{PAGE_BYTE_COUNT, open_connection};
 use super::stored::{decode_body, decode_metadata, decode_row, decode_tokens, encode_named};
 use super::wal::verify_wal;
 use super::{BUCKET_COUNT, Row, StoreError, StoreResult, get_bucket_bounds};
@@ -187,8 +188,41 @@ fn convert_row(id: RequestId, data: &[u8]) -> Option<StoreResult<Row>> {
     Some(decode_row(Frame { kind: FrameKind::Row, key: &id.0, payload: &payload }))
 }
 
+/// Returns the ID, if `bytes` start with an intact SQLite record of the table `requests`. Its columns are `id`, `is_running`,
+/// `ended_at_ms` and `data`. The format is in section 2.1 of <https://www.sqlite.org/fileformat2.html>.
+fn parse_row_id(bytes: &[u8]) -> Option<RequestId> {
+    const ID_TYPE: u8 = 12 + 2 * 16;
+    const INTEGER_BYTE_COUNTS: [usize; 10] = [0, 1, 2, 3, 4, 6, 8, 8, 0, 0];
+    let (time_type, data_type, values) = match *bytes {
+        [5, ID_TYPE, 8 | 9, time_type, low, ref values @ ..] => (time_type, usize::from(low), values),
+        [6, ID_TYPE, 8 | 9, time_type, high, low, ref values @ ..] => {
+            (time_type, usize::from(high & 0x7f) << 7 | usize::from(low), values)
+        }
+        _ => return None,
+    };
+    let (&id, values) = values.split_first_chunk()?;
+    let data =
+        values.get(*INTEGER_BYTE_COUNTS.get(usize::from(time_type))?..)?.get(..data_type.checked_sub(12)? / 2)?;
+    convert_row(RequestId(id), data).map(|_| RequestId(id))
+}
+
+/// Visits each request and tombstone in a database or a write-ahead log. Unlike SQLite, it changes no file and skips damage.
+pub fn scan_row_ids(mut file: impl Read, mut visit: impl FnMut(RequestId)) -> io::Result<()> {
+    const BLOCK_BYTE_COUNT: usize = 8 * PAGE_BYTE_COUNT;
+    let mut bytes = Vec::new();
+    loop {
+        let is_last_block = file.by_ref().take(BLOCK_BYTE_COUNT as u64).read_to_end(&mut bytes)? < BLOCK_BYTE_COUNT;
+        let end = bytes.len() - if is_last_block { 0 } else { PAGE_BYTE_COUNT };
+        (0..end).filter_map(|offset| parse_row_id(&bytes[offset..])).for_each(&mut visit);
+        if is_last_block {
+            return Ok(());
+        }
+        bytes.drain(..end);
+    }
+}
+
 /// Restores the header fields that are the same in every store, and makes SQLite take the page count from the file size.
-fn repair_header(path: &Path) -> std::io::Result<()> {
+fn repair_header(path: &Path) -> io::Result<()> {
     let fields: [(u64, &[u8]); 4] = [
         (0, b"SQLite format 3\0\x10\x00\x02\x02\x00\x40\x20\x20"),
         (28, &[0; 4]),

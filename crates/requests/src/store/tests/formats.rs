@@ -3,6 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::*;
+use crate::store::finalization::{RecordHashes, scan_origin_ids};
 use crate::store::frame::{BODY_INDEX, Frame, split_value};
 use crate::usage::UsageFilter;
 
@@ -28,6 +29,35 @@ fn store_of_format_1_opens_whole_and_accepts_writes() {
 #[test]
 fn store_of_format_3_opens_whole_and_accepts_writes() {
     assert_store_opens_whole(FORMAT_3_STORE);
+}
+
+fn hash_records(indexes: impl IntoIterator<Item = u32>) -> RecordHashes {
+    let mut hashes = RecordHashes::default();
+    indexes.into_iter().for_each(|index| hashes.add_id(create_id(index)));
+    hashes
+}
+
+#[test]
+fn scan_finds_every_record_of_a_legacy_store_before_and_after_its_upgrade() {
+    let expected = hash_records(0..create_format_records().len() as u32);
+    for bytes in [FORMAT_1_STORE, FORMAT_3_STORE] {
+        let directory = tempdir().unwrap();
+        fs::write(get_files(directory.path()).get_database_path(), bytes).unwrap();
+        assert_eq!(scan_origin_ids(directory.path()).record_hashes, expected);
+        drop(open_worker(directory.path()));
+        assert_eq!(scan_origin_ids(directory.path()).record_hashes, expected);
+    }
+}
+
+#[test]
+fn store_of_an_absent_node_is_never_unrelated_to_that_of_its_peer() {
+    let peer_hashes = hash_records(0..50_000);
+    for own_hashes in (0..100).flat_map(|index| [hash_records(0..index), hash_records([index])]) {
+        assert!(!own_hashes.are_unrelated(&peer_hashes) && !peer_hashes.are_unrelated(&own_hashes));
+    }
+    assert!(!hash_records([0, 50_000]).are_unrelated(&hash_records(0..40)));
+    assert!(hash_records([50_000]).are_unrelated(&hash_records(0..16_000)));
+    assert!(hash_records(50_000..50_100).are_unrelated(&peer_hashes));
 }
 
 pub(super) const FORMAT_1_STORE: &[u8] = include_bytes!("fixtures/format-1-phases.sqlite3");
