@@ -47,11 +47,11 @@ A **local expiry** is one by a node outside a group, or by a group with `may_lac
 confirmed expiry, and a deletion beats all three. The erasure itself moves down in that order, like a lost disk, and is
 the only write that is no join.
 
-1. The tombstone keeps its age. Before the merge, each store confirms those that are due by the longest retention in any
+1. The tombstone keeps its age, which in a group is [that of the clock by which it was due](bug-expired-request-returns-by-slower-clock.md). Before the merge, each store confirms those that are due by the longest retention in any
    member's setting or markers. Without a raise that is all of them, and no text returns.
 2. After the merge, each store confirms the rest, which no member could restore. A 404, a listing or a deletion by label
    thus never precedes a request's return from an absent disk.
-3. A group with `may_lack_writes` confirms nothing, and answers 503.
+3. A group with `may_lack_writes` confirms nothing, and answers 503. Before its merge, the due expiries erase the members' copies.
 4. The tombstone has `erased_token_count`. A copy of an earlier write with fewer tokens restores nothing, since it would
    be a completed request without its output.
 

@@ -70,7 +70,8 @@ Those entries have since been corrected.
 |---|---|---|
 | During an upgrade, another installation's old directory adds its keys and requests | Fixed | `legacy_directory_without_a_common_api_key_is_refused_before_the_upgrade_is_complete` |
 | The same, if one side has no keys | Fixed | `legacy_directory_of_another_installation_is_refused_beside_a_store_without_keys` |
-| The same, for a directory from before 0.5.0 | Open | [It has no epochs to compare](bug-foreign-legacy-directory.md), and is refused only beside another legacy directory if exactly one has keys |
+| The same, for a directory from before 0.5.0 beside another legacy one | Fixed | `directory_of_version_0_4_0_from_another_installation_is_refused_without_any_keys` |
+| The same, if a store is empty, already upgraded, or has over 16,384 requests | Open | [An empty store proves nothing](bug-foreign-legacy-directory.md), and the other two would need a lookup of the peer's IDs in the store |
 | An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Fixed | `legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file`. With its header, one that 0.6.0 opened [has the bytes of a merged one](upgrade-completion.md#stores-whose-header-hides-their-origin) |
 | A deletion by label misses an expired request that restored disks have run | Attempted | [The proof](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, a fix with a key in each body passed the test, and was rejected: each deletion permanently added 193 bytes for every expired request |
 | A damaged `.partial` lets a node import a file of 0.6.0 that deletions have bypassed | Fixed | `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it` |
