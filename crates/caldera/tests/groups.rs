@@ -93,6 +93,30 @@ fn streams_of_a_frozen_group_spread_over_the_other_two() {
 }
 
 #[test]
+fn first_repetition_of_a_prompt_finds_its_pages_in_each_group() {
+    // Its whole pages outweigh a running request in the choice of a group.
+    const PROMPT_TOKEN_COUNT: u32 = 600;
+    let cluster = start_cluster(&[]);
+    // Each of these runs until its cancellation, so the next one goes to another group.
+    let mut streams = [0, 1, 2].map(|seed| cluster.open_stream(0, &create_body(seed, PROMPT_TOKEN_COUNT, 60_000)));
+    streams.iter_mut().for_each(|stream| stream.read_tokens(&mut Vec::new(), 2));
+    wait_until("every group has one stream", || {
+        let groups = &cluster.get_cluster_status(4)["groups"];
+        (0..3).all(|index| groups[index]["scheduler"]["sessions"].as_array().is_some_and(|list| list.len() == 1))
+    });
+    for stream in &streams {
+        let response = cluster.send_post(0, &format!("/v1/requests/{}/cancel", stream.request_id), &json!({}));
+        assert_eq!(response.json::<Value>().unwrap()["status"], "cancelled");
+    }
+    for seed in [2, 0, 1] {
+        let mut body = create_body(seed, PROMPT_TOKEN_COUNT, 1);
+        body["stream"] = false.into();
+        let reply: Value = cluster.send_post(1, "/v1/completions", &body).json().unwrap();
+        assert_eq!(reply["usage"]["prompt_tokens_details"]["cached_tokens"], PROMPT_TOKEN_COUNT - 1, "{reply}");
+    }
+}
+
+#[test]
 fn store_serves_while_no_group_computes() {
     let cluster = start_cluster(&["--no-restart", "--outage-grace-s", "1"]);
     let process_ids = [0, 2, 4].map(|rank| cluster.get_process_id(rank));

@@ -30,9 +30,7 @@ fn run_command(directory: &Path, arguments: &str) -> Result<(), String> {
 
 fn read_configuration_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let certificates = std::fs::read_dir(directory.join("certificates")).unwrap().map(|entry| entry.unwrap().path());
-    // A running node replaces its own markers, through temporary files.
-    let is_marker = |path: &PathBuf| path.extension().is_none_or(|extension| extension == "machine");
-    let paths = certificates.filter(|path| !is_marker(path)).chain([directory.join("cluster.toml")]);
+    let paths = certificates.chain([directory.join("cluster.toml")]);
     paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
 }
 
@@ -63,6 +61,8 @@ fn cluster_file_and_api_keys_of_0_4_0_open() {
 fn up_and_init_leave_the_files_of_running_nodes_unchanged() {
     let mut group = TestGroup::start(1, &[]);
     let (root, data_directory) = (group.directory.path().to_owned(), group.get_data_directory());
+    // A node writes its marker once, through a temporary file, just after it has begun to serve.
+    wait_until("the node has saved its marker", || data_directory.join("certificates/node-0.machine").exists());
     let files = read_configuration_files(&data_directory);
     let error = run_command(&root, "init --output data").unwrap_err();
     assert!(error.contains("another process uses"), "{error}");
