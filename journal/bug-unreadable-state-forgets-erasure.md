@@ -21,6 +21,9 @@ that, and for a store of 0.6.0, a later epoch counter and an epoch in `requests.
 
 **Regression.** That check first took a file with an unreadable header for one of 0.6.0, and never imported it. `test_up_keeps_a_node_whose_store_has_an_unreadable_block`
 showed that. Such a file is now retried like any other, so the check misses a lost state beside a header that becomes readable later.
+A model that tested this found the same mistake for a damaged state: a power failure zeroed the first one, the header was unreadable for 3 s after the
+restart, and 10 of 10 requests got 404 permanently. Such a state now counts as unreadable until the header has been read. The test is
+`damaged_state_beside_an_unreadable_header_is_evaluated_when_the_header_is_readable`.
 
 **Wrong guess.** That the two directories are equal. The overwritten frames of copied records differ too, but a file may have had none.
 

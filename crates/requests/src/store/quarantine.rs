@@ -66,7 +66,7 @@ struct PartialState {
 }
 
 impl PartialState {
-    /// Returns `None` if the state is in an unreadable block.
+    /// Returns `None` if the state is in an unreadable block, or is damaged and depends on an unreadable header.
     fn load_file(database_path: &Path) -> io::Result<Option<Self>> {
         let bytes = match read_first_block(&get_partial_state_path(database_path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(Self::default())),
@@ -74,13 +74,13 @@ impl PartialState {
             result => result?,
         };
         // This ignores the padding. A state is saved only after a salvage, and is empty after a crash in its first save.
-        let state = Self::deserialize(&mut serde_json::Deserializer::from_slice(&bytes)).unwrap_or_else(|_| Self {
-            skips_salvage: !bytes.is_empty()
-                && !String::from_utf8_lossy(&bytes).contains(r#""skips_salvage":false"#)
-                && may_skip_salvage(database_path),
-            ..Self::default()
-        });
-        Ok(Some(state))
+        if let Ok(state) = Self::deserialize(&mut serde_json::Deserializer::from_slice(&bytes)) {
+            return Ok(Some(state));
+        }
+        if bytes.is_empty() || String::from_utf8_lossy(&bytes).contains(r#""skips_salvage":false"#) {
+            return Ok(Some(Self::default()));
+        }
+        Ok(may_have_old_format(database_path).ok().map(|skips_salvage| Self { skips_salvage, ..Self::default() }))
     }
 
     /// The padding lets each save overwrite the last in place, which needs no free space.
@@ -97,10 +97,16 @@ fn read_first_block(path: &Path) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut bytes, 0).map(|()| bytes)
 }
 
-/// Returns false if the database's header proves that its state cannot have `skips_salvage`.
+/// Returns false if the database's header proves that its state cannot have `skips_salvage`. An error shows nothing about
+/// the format, and the file may be the only copy, so no saved state may follow from one.
+fn may_have_old_format(database_path: &Path) -> io::Result<bool> {
+    let versions = read_format_versions(&read_first_block(database_path)?[..]);
+    Ok(!versions.is_ok_and(|[version, other]| version == other && version > MAX_SKIPPED_FORMAT_VERSION))
+}
+
+/// `may_have_old_format`, and true while the header is unreadable.
 fn may_skip_salvage(database_path: &Path) -> bool {
-    let versions = read_first_block(database_path).and_then(|bytes| read_format_versions(&bytes[..]));
-    !versions.is_ok_and(|[version, other]| version == other && version > MAX_SKIPPED_FORMAT_VERSION)
+    may_have_old_format(database_path).unwrap_or(true)
 }
 
 struct QuarantinedFile {
@@ -161,10 +167,8 @@ impl QuarantinedFile {
             Err(error) => error.kind() != io::ErrorKind::NotFound,
             Ok(metadata) => metadata.len() > 0,
         };
-        // A read error shows nothing about the format, and the file may be the only copy.
         Ok(!has_state
-            && read_first_block(&self.path).is_ok()
-            && may_skip_salvage(&self.path)
+            && may_have_old_format(&self.path).unwrap_or(false)
             && !may_hold_torn_commits(&self.path)?
             && store.has_served_since_quarantine(&self.path)?)
     }

@@ -528,3 +528,20 @@ fn file_without_a_state_is_imported_at_the_upgrade_unless_version_0_6_0_has_merg
         }
     }
 }
+
+#[test]
+fn damaged_state_beside_an_unreadable_header_is_evaluated_when_the_header_is_readable() {
+    for is_old_format in [false, true] {
+        let directory = tempdir().unwrap();
+        execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+        let path = get_files(directory.path()).quarantine_database(true).unwrap();
+        is_old_format.then(|| set_format_4(&path));
+        fs::write(files::get_partial_state_path(&path), [0; 160]).unwrap();
+        let fault = ReadFault::inject(&path, 0..1);
+        let mut worker = open_merged_worker(directory.path());
+        drop(fault);
+        wait_until("the header is read", || worker.execute_batch(&[StoreCommand::RequireReadableFiles]).is_ok());
+        drop(worker);
+        assert_eq!(read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_none(), is_old_format);
+    }
+}
