@@ -69,8 +69,8 @@ fn deletion_names_a_member_without_a_store_that_has_just_frozen() {
     assert!(reply["absent_nodes"].as_array().unwrap().contains(&json!("ws3")), "{reply}");
 }
 
-#[test]
-fn doctor_names_a_node_that_cannot_reach_the_store() {
+/// Returns two groups of two nodes. Only ws3 cannot reach the store, while the returned port is reserved.
+fn start_with_a_cut_store_connection() -> (GroupSite, PortReservation) {
     let mut cluster = GroupSite::install(2, 2, &[0]);
     let closed_port = PortReservation::new(0).unwrap();
     cluster.site.edit_config(3, |config| {
@@ -81,6 +81,22 @@ fn doctor_names_a_node_that_cannot_reach_the_store() {
     wait_until(TIMEOUT, "the others have reported their connections", || {
         cluster.site.get_status(0).nodes[..3].iter().all(|node| node.is_connected_to_store == Some(true))
     });
+    (cluster, closed_port)
+}
+
+/// ws2 could forward the store traffic of ws3.
+#[test]
+#[should_panic(expected = "the listing gets 503")]
+fn known_issue_node_serves_beside_one_cut_store_connection() {
+    let (cluster, _closed_port) = start_with_a_cut_store_connection();
+    let status_codes = [2, 3].map(|index| cluster.site.send_get(index, "/v1/requests").unwrap().status().as_u16());
+    assert_eq!(status_codes[0], 200);
+    assert_eq!(status_codes[1], 200, "the listing gets {}", status_codes[1]);
+}
+
+#[test]
+fn doctor_names_a_node_that_cannot_reach_the_store() {
+    let (cluster, _closed_port) = start_with_a_cut_store_connection();
     for index in [0, 3] {
         let text = get_text(cluster.site.run_on_machine(index, "doctor"), false);
         assert!(text.lines().any(|line| line.contains("ws3") && line.contains("it cannot reach the store")), "{text}");
