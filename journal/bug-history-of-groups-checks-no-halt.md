@@ -23,4 +23,5 @@ store off from the store.
 
 **Cost.** The scenario took 154 s on four shared cores. CI runs it beside the other histories, which take longer.
 
-**Tests.** The defects with `fail_several_groups` in `tests/api_history/planted_defects.py`.
+**Tests.** The defects with `fail_several_groups` in `tests/api_history/planted_defects.py`, and
+`first_repetition_of_a_prompt_finds_its_pages_in_each_group` for the first hit.

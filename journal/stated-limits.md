@@ -5,8 +5,8 @@ the fixes or proofs compared each with the code, the tests and the journal at 21
 the experiments that this file names. A limit with a fixed part and a remainder has two rows.
 
 **Impossible** means that the linked argument was checked and holds. **Open** means that no fix was attempted, and that no proof
-excludes one. **Proof fails** means that the journal claimed more than its argument showed, so that limit is open too.
-Those entries have since been corrected.
+excludes one. **Attempted** means that a fix was tried and failed. **Proof fails** means that the journal claimed more than its argument showed, so that limit is open too.
+Those entries have since been corrected. Another model made [a second check](#the-second-check) of what was added later.
 
 ## Lost data
 
@@ -16,7 +16,8 @@ Those entries have since been corrected.
 | Two of three machines are replaced at once without `apply`, and the old pair still serves | Fixed | `two_new_machines_do_not_serve_beside_their_predecessors` |
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
-| The same, for clones of a quorum's machines | Open | They have the inputs of [the originals after a move or a new bundle](bug-copied-stores-form-second-group.md) |
+| The same, for clones of a quorum's machines with other hardware, or with copied files | Proof fails | [The argument](bug-copied-stores-form-second-group.md) compares only the contents of files. Their hardware addresses or inodes differ, and using those was not tried |
+| The same, for copies of whole disks on equal virtual hardware | Impossible | On a separate network, they have every input of the originals after a power failure, which must serve |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
 | The same, after more than 16 runs | Fixed | `expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore`. Runs that an earlier release saved have no ID, which nothing can recover |
 | Restored disks that missed a raised retention expire a request that a newer disk retains | Fixed | `expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention`. A full group on such disks [equals one whose retention was lowered](group-retention.md#a-run-on-restored-disks) |
@@ -24,8 +25,10 @@ Those entries have since been corrected.
 | Any expiry erases a quarantined file with the only copy of another request | Fixed | `expiry_erases_only_its_own_request_in_a_file_with_the_only_copy_of_another` |
 | Any deletion erases that file, once a sector has been unreadable for 60 s | Impossible | [The sector may hold the deleted text](damaged-files.md), so keeping it means confirming no deletion |
 | One destroyed block of the only store undoes a cancellation | Fixed | `no_destroyed_block_of_the_only_store_undoes_a_cancellation`. [The proof](damaged-files.md#two-limits-of-damage-to-the-only-store) for the loss of both copies holds |
+| Damage of over one bit to the only store loses the records in it | Open | Some damage destroys every copy on one disk. A code that corrects more bits was not tried |
 | After a failover on stale disks, a retry whose key only the absent node knows is a second request | Impossible | [A new key looks the same](bug-failover-on-stale-stores.md), so the alternative refuses every keyed call |
 | Disks that were all restored from one backup serve without later writes | Impossible | [They equal the disks after a power failure](bug-merge-changes-final-output.md), which must serve |
+| A rollback across store formats undoes later requests, deletions and key changes | Open | The earlier release cannot read the later store. No conversion was tried |
 | One lost disk and a model change lose delivered tokens, with three or more members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_three_nodes` |
 | The same, with two members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes`. One member has no second disk |
 | A node with a touched or damaged model file makes the others replace their slices | Fixed | `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` |
@@ -38,10 +41,12 @@ Those entries have since been corrected.
 
 | Limit | Verdict | Evidence |
 |---|---|---|
-| Two flips in weights or KV cancel in the checksum | Fixed | `checksum_detects_flips_of_the_top_bit_of_two_words` and `fewer_than_one_in_a_million_pairs_of_flips_cancel`. Two exchanged words still pass |
+| Two flips in weights or KV cancel in the checksum | Fixed | `checksum_detects_flips_of_the_top_bit_of_two_words` and `fewer_than_one_in_a_million_pairs_of_flips_cancel` |
+| The same, for the remaining pairs and for two exchanged words | Open | Some changes pass any checksum of 32 bits. [Exchanged words](bug-flips-cancel-in-checksum.md) always pass this one |
 | A flip in the residual or a stage's input of a prefill is not detected | Fixed | `the_residual_and_the_input_of_a_paused_batch_are_checked` |
 | A flip in other activations, logits, new KV or program state is not detected | Open | [The proof](bug-unchecked-transient-data.md#activations) that some flip always escapes holds. These buffers have about a fifth of a running chunk's exposure, and checks of them were not built |
-| Two opposite flips in partial sums cancel | Fixed | `no_two_flips_below_bit_32_cancel`. Pairs in higher bits can still cancel, and [the proof](bug-unchecked-transient-data.md) for two top bits holds for any linear checksum modulo 2^64 |
+| Two opposite flips in partial sums cancel | Fixed | `no_two_flips_below_bit_32_cancel` |
+| The same, in higher bits | Open | [The proof](bug-unchecked-transient-data.md) for two top bits holds for any linear checksum modulo 2^64. A prime modulus was not tried |
 | Headers of exchanged KV pages have no checksum | No defect | They have one: `flips_in_exchanged_kv_pages_and_their_headers_reach_no_disk` |
 | `caldera reference` ignores a memory error | Fixed | `reference_gives_no_logits_from_damaged_weights` |
 | A schema changes a number or a duration that the model has begun, as `4.5` to `45`, `-5` to `-0`, or `PT1.5H` to `PT15H` | Fixed | `no_substitute_changes_a_value_that_the_model_has_begun`. [Other notations](bug-foreign-number-is-cut.md) are covered by a list, which is not complete |
@@ -74,6 +79,12 @@ Those entries have since been corrected.
 | The same, if a store is empty, already upgraded, or has over 16,384 requests | Open | [An empty store proves nothing](bug-foreign-legacy-directory.md), and the other two would need a lookup of the peer's IDs in the store |
 | An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Fixed | `legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file`. With its header, one that 0.6.0 opened [has the bytes of a merged one](upgrade-completion.md#stores-whose-header-hides-their-origin) |
 | A deletion by label misses an expired request that restored disks have run | Attempted | [The proof](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, a fix with a key in each body passed the test, and was rejected: each deletion permanently added 193 bytes for every expired request |
+| A disk of 0.5.0 returns with an unacknowledged submission that a deletion by label or owner had selected | Fixed | `upgraded_group_refuses_a_data_directory_of_version_0_5_0_and_imports_only_its_requests`. While that node is merely absent, such a deletion gets 503 |
+| The same, if the operator imports that disk | Impossible for a label, open for an owner | [The proof](bug-old-disk-erases-requests.md) holds if no disk may confirm a guess of a deleted label. Saving the condition of a deletion by owner was not tried |
+| LiteLLM drops labels, so a deletion misses those requests | Impossible in the server | [The body equals that of a valid call](bug-litellm-labels.md#compactions-and-more-than-16-labels). A hook in LiteLLM that forwards them was tried, and one that refuses such calls was not |
+| LiteLLM's clients repeat a long call after its deletion | Attempted | [Two ways](bug-clients-repeat-deleted-call.md) worked with a mock server, and each had an obstacle in the real one |
+| nginx repeats a deleted call whose node has died | Open | [Keeping the hash of its key](bug-nginx-saves-call-twice.md) was not tried |
+| A tombstone has the owner's hash, the key's name and token counts | Open | The manual states it. Replacing them by totals was not tried |
 | A damaged `.partial` lets a node import a file of 0.6.0 that deletions have bypassed | Fixed | `damaged_state_of_a_file_of_version_0_6_0_permits_an_import_only_if_it_shows_that_no_deletion_has_bypassed_it` |
 | The same, if the `.partial` is removed or empty | Fixed | `bypassed_file_of_version_0_6_0_is_not_imported_after_the_loss_of_its_state` |
 | A restart beside an unreadable `.partial` forgets a due erasure | Fixed | `due_erasure_survives_a_restart_with_an_unreadable_state` |
@@ -85,6 +96,27 @@ Those entries have since been corrected.
 | A withdrawn scope's name stays in `api-keys.json` | Fixed | `name_of_a_scope_leaves_every_key_file_with_its_withdrawal_or_revocation`. Its hash stays, and confirms a guess |
 | `/health` names an outage's cause to a revoked monitoring key on an isolated node | Fixed | `health_of_an_isolated_node_names_no_cause_to_a_revoked_monitoring_key` |
 | A deleted prompt was once reported as cached | Fixed | `a_restarted_request_with_the_prompt_of_a_deleted_one_reports_no_cached_token`. A wrong count reproduces the number, but the original history was never examined |
+
+## The second check
+
+This model wrote none of the fixes or proofs either. It compared the tables with the admitted limits of 0.7.0 and with the README's
+wrong answers and lost data, added the missing rows, and confirmed that each named test exists. It read these arguments, and ran no experiment on them.
+
+| Argument | Result |
+|---|---|
+| Clones have the inputs of their originals | Fails, except for copies of whole disks on equal virtual hardware. A copied bundle has another inode and birth time, and another machine has other permanent hardware addresses |
+| New machines for all nodes look like a first start | Holds, if a first start needs no command. Other hardware shows nothing, since no file names the earlier one |
+| A failover for a cut-off node looks like one for a dead node | Holds |
+| Two replaced machines of three, with nothing outside the data directory | Holds, and the marker in the bundle ends its premise |
+| A retry with an unknown key looks like a new call | Holds |
+| An overwritten file looks like a change of the model | Holds without `model_sha256` |
+| Parts of two quantizations equal a mixed one | Holds |
+| A linear checksum modulo 2^64 misses two top bits, and some flip escapes every check | Both hold. Neither excludes a fix of the open rows |
+| A dropped label leaves no trace | Holds for the server only |
+| A label cannot reach an expired request, or an imported one | Holds, given that no hash of a deleted label may stay |
+| A dead node cannot write LiteLLM's error | Holds |
+
+Limits that only refuse or delay a call have no row. Neither have gaps in testing, such as the rules of several groups that were never tested with the rule removed.
 
 ## Reproductions that still fail
 

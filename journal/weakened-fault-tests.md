@@ -45,7 +45,7 @@ Another model that had not written these changes compared each test with its ear
 | 55b01702, 48b2ab64: a 503 without a fault fails a history, unless the recorder measured an overload | Stricter. Each such 503 had been a speed limit, and one near maintenance still is |
 | 55b01702: a failover lasts until its streams continue | Stricter. It only prolongs a fault, and adds a failure |
 | cf552f2c: the rules of an outage cover several groups | Stricter, and unchanged for one group. While only the store serves, `late_halt` counts the tokens of earlier streams alone, since a later one replays saved tokens |
-| cf552f2c: with several groups, a cache probe may miss once for each other group | Weaker: a leader that ignored cached prefixes would pass. The earlier rule was wrong, since the load also decides. `repeated_prompt_finds_its_group_after_an_epoch_of_the_store_or_of_the_groups` failed with that defect planted |
+| cf552f2c: with several groups, a cache probe may miss once for each other group | Weaker: a leader that ignored cached prefixes would pass. [Replaced](#restored-tests) by a test that requires the first hit |
 | 415e5412, 1326e54e: a `logit_bias` suppresses the tokens of numbers under a schema | The histories regain a number, and still allow no failed request. Its digits are all substitutes, so no history checks a number that the model chose. That also narrows the upgrade's schema |
 | ba575999, 48b2ab64: a restart keeps a cluster file that `apply` has rewritten | No assertion changed. The harness had undone the node's own write |
 | 80bd3a51, a165cda3, ad752c44: the stages of CI | Stricter. Every earlier command still runs, and the two exhaustive flip tests now run on real AArch64 machines |
@@ -64,12 +64,42 @@ Another model that had not written these changes compared each test with its ear
 | 612a2f5c: the kernels' checksums are compared with `compute_sum_checksum` | As strict. That function has its own tests, and uses none of the kernels' vector code |
 | ce49ecac: a source without a text file must serve the recorded reply instead of being refused | Stricter |
 | e80baf8f: the idle scrub's generation has six tokens, a listing is no acknowledgement, and a bundle changes only while its node is stopped | As strict. Each change establishes a precondition that the test had assumed |
-| e80baf8f: the model of the memory plan's test has 104 layers | **Weaker, and not restored.** The bound of 95% of the model was 165.6 MiB, and the plan's 10% now binds at 174.1 MiB, for under 2 MiB more weights. One run peaked at 164 to 166 MiB. With 96 layers the test [fails now and then](bug-intermittent-library-tests.md) until a node needs less for its tokenizer |
+| e80baf8f: the model of the memory plan's test has 104 layers | Weaker: the bound rose from 165.6 to 174.1 MiB, for under 2 MiB more weights. [Restored](#restored-tests) |
 | 92cd377b: the expected failure of an oversized result makes a smaller call | Stricter. The call must now succeed, and the limit is the same |
 | 3c3e622d, d3bbb7ed, f48753f5, 5438d502 | As strict or stricter. They add cases, and `maxLength` alone has a test of its new result |
 | b1dff82a: up to 14 large reads of 30 may precede another owner's, instead of 9 | **Weaker, and not restored.** The setup changed too, and small reads are new cases. With 6 copies at once on 3 cores, the earlier limit failed in 6 of 60 runs, and the highest count was 13. See the next row |
 | 6cc29555: that limit is 9 again, with both requests in the leader's memory | The limit is restored, but **no test covers a turn that waits for a load** |
-| bf291934: the rollback tests no longer read the request that a rollback loses | **Weaker.** Its expected failure covers only a plain mesh |
+| bf291934: the rollback tests no longer read the request that a rollback loses | Weaker: its expected failure covered only a plain mesh. [Restored](#restored-tests) |
+| b41ab3f5: the comparison of a running node's files omits its marker, and every file without an extension | Weaker: `init` or `up` could have removed the marker. Restored: the test waits for the marker, and then compares every file. It passed 100 runs on one busy core |
+| b41ab3f5: `cp` of a running node's bundle is repeated until it succeeds | As strict. Only the test's own setup is repeated |
+| 9fa54f41: the tests of a missed change wait for `served-epoch` before the kill | The assertions are the same, and the precondition is narrower. A node that dies between the start of serving and that sync takes its edit for a new one. It then refuses to start and names the differences, as the manual says for an edit that lacks an applied change. No test kills it in that interval |
+| 95a25057, 524b7ce7, bd999160, 73b99647 | They only add tests |
 
 Four ordinary tests asserted a known issue: the second request of a retry, the request that a rollback loses, the undone cancellation, and call
 markup as text. Each such assertion is now an expected failure that uses the same helper, and the ordinary tests keep the others.
+
+## Restored tests
+
+The model that restored these had written none of the changes. All runs were on two or three cores of a machine with a load average above 100.
+
+**The memory plan.** The model has 96 layers again, so the bounds are those of 0.7.0: 171.9 MiB by the plan, and 165.6 MiB by the model.
+The second bound had failed because the peak includes the executable's resident pages, which depend on the build. The tokenizer had not grown.
+These are 32 peaks of each program, in MiB:
+
+| Program | Peak | Its executable | The rest |
+|---|---|---|---|
+| 0.7.0, release build | 157.2 to 160.3 | 31.9 to 33.2 | 125.1 to 127.5 |
+| b1fa0911, release build | 165.2 to 168.2 | 39.0 to 40.1 | 126.0 to 128.5 |
+| b1fa0911, the tests' build | 161.9 to 164.5 | 35.9 to 36.9 | 125.9 to 127.9 |
+
+That bound shows that no node holds the whole model, so it now counts the executable as 33 MiB, and every other page as measured. A mapped
+model file still counts. Only the plan's bound now limits the executable. The test passed 24 runs, and failed in 3 of 3 with 6 MiB
+allocated at the start, which the version with 104 layers had room for.
+
+**The rollbacks.** Version 0.7.0 had no such tests. The expected failure now runs all four setups, and its expected message has the status 404
+for each, which the four tests had asserted. It gave that message in 20 runs.
+
+**The cache probe.** The earlier rule was wrong. The manual sends a request to the group with the least predicted time, and the store's leader counts a running
+request as 512 tokens. A probe saves at most 315, so it must go to a group with one request less, and the history's other clients decide which that is.
+`first_repetition_of_a_prompt_finds_its_pages_in_each_group` makes the earlier assertion on real nodes, with no other load and a prompt
+of 600 tokens in each group. It passed 30 runs, and failed in 3 of 3 with a leader that ignores cached prefixes.
