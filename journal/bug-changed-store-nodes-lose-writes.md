@@ -20,4 +20,7 @@ cannot prove that the other two have stopped, so that change needs `failover --a
 one more field in the announcement. A directory of 0.7.0 has no record until its first merge, so only `init` checks a
 change that is made together with the upgrade.
 
+**Later find.** A model that tested the store filled a disk for 3 s. The node without a store never repeated its failed save, and answered 404 after
+the store was moved to it. A store node repeated it only at its next merge. Both now retry after 0.5 to 16 s, until the file is saved.
+
 **Tests.** `crates/caldera/tests/operations/store_nodes.rs`.

@@ -1,11 +1,16 @@
 //! The nodes of the store that a data directory last served with. Formation compares them with the cluster file, so that
 //! an edit cannot drop a confirmed write or start a second store. See `StoreQuorum::check_node_change`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::ClusterConfig;
 use crate::configuration::NodeIdentity;
@@ -13,6 +18,9 @@ use crate::durable_file::{remove_optional_file, replace_file};
 use crate::formation::{PreviousStore, hash_bytes};
 
 const FILE_NAME: &str = "store-nodes";
+/// The delay before a save is repeated doubles up to the maximum, since each failure is logged.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreNodes {
@@ -62,8 +70,27 @@ impl StoreNodes {
         toml::from_str(body).ok().filter(|_| checksum == format_checksum(body))
     }
 
+    /// Starts a task that saves the file and retries until that succeeds. Waits for its first attempt for up to `wait_timeout`.
+    pub async fn start_saving(self, data_directory: PathBuf, wait_timeout: Duration) -> AbortOnDropHandle<()> {
+        let (attempt_sender, attempt_receiver) = oneshot::channel::<()>();
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let (mut attempt_sender, mut delay) = (Some(attempt_sender), MIN_RETRY_DELAY);
+            loop {
+                let (nodes, directory) = (self.clone(), data_directory.clone());
+                if matches!(spawn_blocking(move || nodes.save_file(&directory)).await, Ok(true)) {
+                    return;
+                }
+                drop(attempt_sender.take());
+                sleep(delay).await;
+                delay = MAX_RETRY_DELAY.min(2 * delay);
+            }
+        }));
+        let _ = timeout(wait_timeout, attempt_receiver).await;
+        task
+    }
+
     /// Blocks, and returns whether the file is saved. A full disk must not stop the node, so a failure is only logged.
-    pub fn save_file(&self, data_directory: &Path) -> bool {
+    fn save_file(&self, data_directory: &Path) -> bool {
         let write_file = || {
             let body = toml::to_string(self)?;
             replace_file(&data_directory.join(FILE_NAME), &format!("{}\n{body}", format_checksum(&body)), 0o600)

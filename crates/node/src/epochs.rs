@@ -19,10 +19,11 @@ use caldera_requests::{
     ClusterNodes, LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress, StoreState,
 };
 use futures_util::FutureExt;
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::merged_epoch::MergedEpochFile;
 use crate::observer::Observer;
@@ -50,8 +51,8 @@ pub struct EpochRunner {
     pub membership: Arc<Membership>,
     pub requests: RequestService,
     pub observer: Arc<Observer>,
-    /// The data directory has the `StoreNodes` of `config`.
-    pub has_saved_store_nodes: AtomicBool,
+    /// The task that saves the `StoreNodes` of `config`, or `None` if the data directory had them at the start.
+    pub store_nodes_task: OnceCell<Option<AbortOnDropHandle<()>>>,
 }
 
 impl EpochRunner {
@@ -69,8 +70,9 @@ impl EpochRunner {
             let counter = merged_epoch_file.load_counter(self.requests.get_last_epoch_counter()).await;
             let directory = self.config.get_data_directory(self.membership.get_rank());
             let store_nodes = spawn_blocking(move || StoreNodes::load_file(&directory)).await?;
-            self.has_saved_store_nodes
-                .store(store_nodes == Some(StoreNodes::from_config(&self.config)), Ordering::Relaxed);
+            if store_nodes == Some(StoreNodes::from_config(&self.config)) {
+                let _ = self.store_nodes_task.set(None);
+            }
             self.membership.report_merged_epoch(counter, store_nodes.as_ref());
             self.membership.load_known_machines().await?;
         }
@@ -142,12 +144,10 @@ impl EpochRunner {
     }
 
     async fn save_store_nodes(&self) {
-        if !self.has_saved_store_nodes.load(Ordering::Relaxed) {
-            let directory = self.config.get_data_directory(self.membership.get_rank());
-            let store_nodes = StoreNodes::from_config(&self.config);
-            let result = timeout(STOP_TIMEOUT, spawn_blocking(move || store_nodes.save_file(&directory))).await;
-            self.has_saved_store_nodes.store(matches!(result, Ok(Ok(true))), Ordering::Relaxed);
-        }
+        let directory = self.config.get_data_directory(self.membership.get_rank());
+        let start_task =
+            async || Some(StoreNodes::from_config(&self.config).start_saving(directory, STOP_TIMEOUT).await);
+        self.store_nodes_task.get_or_init(start_task).await;
     }
 
     async fn copy_store_until<T>(&self, event: impl Future<Output = T>) -> T {

@@ -73,7 +73,7 @@ impl Supervisor<'_> {
             requests: self.requests.clone(),
             observer,
             store_client: store_client.clone(),
-            has_saved_store_nodes: Default::default(),
+            store_nodes_task: Default::default(),
         };
         let (requests, stopped) = (self.requests.clone(), membership.get_stop_token());
         let relay = run_on_own_thread("relay", async move {

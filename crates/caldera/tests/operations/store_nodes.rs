@@ -162,6 +162,24 @@ fn node_that_had_no_store_does_not_serve_an_empty_one() {
 }
 
 #[test]
+fn failed_save_of_the_store_nodes_is_repeated_with_and_without_a_store() {
+    let mut cluster = GroupSite::install(2, 1, &[0]);
+    let paths = [0, 1].map(|index| cluster.site.get_path(&format!("data/ws{index}/store-nodes")));
+    // No file can replace a directory.
+    paths.iter().for_each(|path| std::fs::create_dir_all(path).unwrap());
+    cluster.start_nodes(&[0, 1]);
+    cluster.site.wait_until_serving();
+    for (index, path) in paths.iter().enumerate() {
+        wait_until(TIMEOUT, "a save has failed", || {
+            let log = std::fs::read_to_string(cluster.site.get_path(&format!("ws{index}.log"))).unwrap();
+            log.lines().any(|line| line.contains("cannot write") && line.contains("store-nodes"))
+        });
+        std::fs::remove_dir(path).unwrap();
+    }
+    wait_until(TIMEOUT, "both nodes have saved the file", || paths.iter().all(|path| path.is_file()));
+}
+
+#[test]
 fn no_group_has_a_majority_of_the_store_after_growth_to_three_groups() {
     for (group_size, max_missing_count, expected_count) in [(1, 0, 3), (2, 0, 3), (3, 1, 3), (5, 2, 5)] {
         let site = Site::install(group_size, "mesh", &format!("max_missing_nodes = {max_missing_count}"));

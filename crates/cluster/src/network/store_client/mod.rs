@@ -16,9 +16,8 @@ use caldera_system::NodeSet;
 use futures_util::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::error::Elapsed;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub(super) use self::erasures::answer_erasure_query;
 use self::keys::KeyRounds;
@@ -38,7 +37,7 @@ const WITNESS_INTERVAL: Duration = Duration::from_millis(500);
 /// A refused node retries several times within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 const RELAY_HOLD_DURATION: Duration = Duration::from_secs(1);
-/// How long the first session waits for `StoreNodes::save_file`, so that a stalled disk does not prevent it.
+/// How long the first session waits for `StoreNodes::start_saving`, so that a stalled disk does not prevent it.
 const SAVE_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -184,7 +183,7 @@ impl StoreClient {
     /// Carries the calls of a node without a store through a member of the store's epoch. It does so only while the node
     /// learns of revocations, which must end its open calls.
     pub async fn relay_calls(&self, requests: &RequestService) -> Infallible {
-        let mut unsaved_nodes = Some(StoreNodes::from_config(&self.store_config));
+        let mut save_task = None;
         loop {
             self.wait_for_key_answer().await;
             let (index, stream) = tokio::select! {
@@ -194,9 +193,10 @@ impl StoreClient {
             };
             tracing::info!("this node relays its calls through {}", self.store_config.nodes[index].name);
             // If a later cluster file gives this node a store, that store must not pass for a first one.
-            if let Some(nodes) = unsaved_nodes.take() {
+            if save_task.is_none() {
                 let directory = self.group.config.get_data_directory(self.group.rank);
-                let _ = timeout(SAVE_TIMEOUT, spawn_blocking(move || nodes.save_file(&directory))).await;
+                save_task =
+                    Some(StoreNodes::from_config(&self.store_config).start_saving(directory, SAVE_TIMEOUT).await);
             }
             let error = tokio::select! {
                 biased;
