@@ -81,7 +81,7 @@ pub(crate) enum StoreCommand {
         first_id: RequestId,
     },
     /// Applies each local expiry to a copy that has an earlier run or lacks a part of the output, and if its age is due by
-    /// `retention_ms`, to every copy without a later write. The repairs would otherwise restore the request from it.
+    /// `retention_ms`, to every copy of its run that no client has resumed. The repairs would otherwise restore the request.
     ExpireStaleCopies {
         tombstones: Vec<Update>,
         retention_ms: u64,

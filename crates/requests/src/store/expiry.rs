@@ -6,6 +6,7 @@ use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, ExpiryStep, Row, Store, S
 use crate::api::RequestId;
 use crate::listing::RequestFilter;
 use crate::record::{Phase, Provenance, State, Summary, Update};
+use crate::run_ids::has_foreign_run;
 use crate::tombstone::Erasure;
 
 /// A scan for tombstones stops after the bucket in which it reaches this many rows, so that no write waits long.
@@ -112,17 +113,23 @@ impl<D: Database> Store<D> {
     pub(super) fn expire_stale_copies(&mut self, tombstones: &[Update], retention_ms: u64) -> StoreResult<()> {
         let clock_ms = self.metadata.clock_ms;
         for tombstone in tombstones {
-            let is_stale = |mut row: Row| {
-                row.ended_at_ms = Some(clock_ms.saturating_sub_unsigned(tombstone.age_ms));
-                let Summary { state, token_count, .. } = &row.summary;
-                let is_later = (state.run_count, state.version) > (tombstone.state.run_count, tombstone.state.version);
-                !state.is_erased()
-                    && (state.run_count < tombstone.state.run_count
-                        || *token_count < tombstone.state.erased_token_count
-                        || !is_later && !row.is_retained(clock_ms, retention_ms))
-            };
             // Many IDs may have no row, and `Self::read_row` would read a whole bucket for each.
-            if self.database.read_row(tombstone.id)?.is_some_and(is_stale) {
+            let Some(mut row) = self.database.read_row(tombstone.id)?.filter(|row| !row.summary.state.is_erased())
+            else {
+                continue;
+            };
+            row.ended_at_ms = Some(clock_ms.saturating_sub_unsigned(tombstone.age_ms));
+            let Summary { state, token_count, .. } = &row.summary;
+            let is_due = state.run_count == tombstone.state.run_count
+                && !has_foreign_run(&tombstone.state.run_ids, &state.run_ids)
+                && !row.is_retained(clock_ms, retention_ms);
+            let is_stale =
+                state.run_count < tombstone.state.run_count || *token_count < tombstone.state.erased_token_count;
+            if is_due && state.version > tombstone.state.version && !state.is_running() {
+                // A run stops once, so its later writes have the same age.
+                let own_tombstone = self.create_tombstone(row.summary, Erasure::LocalExpiry)?;
+                self.apply_update(&Update { age_ms: tombstone.age_ms, ..own_tombstone })?;
+            } else if is_stale || is_due && state.version <= tombstone.state.version {
                 self.apply_update(tombstone)?;
             }
         }

@@ -348,6 +348,21 @@ fn copy_of_the_same_run_restores_no_local_expiry_that_is_due() {
     }
 }
 
+/// Only A has synced the write that precedes a read.
+#[test]
+fn later_unconfirmed_write_of_the_same_run_restores_no_local_expiry_that_is_due() {
+    let mut system = create_running_request().run_epoch(&[A, B, C], COMPLETE).sync_first_write(&[A, B], Action::Read);
+    system.are_restored.fill(true);
+    let system = system.run_epoch(&[B, C], Action::Expire);
+    for members in [[A, B], [B, A]] {
+        let mut system = system.clone();
+        assert_eq!(system.read_request(&members), Err(RequestError::Unavailable), "{members:?}");
+        assert!(system.disks.iter().all(|disk| disk.bodies.is_empty()));
+        system.are_restored.fill(false);
+        system.assert_answer(&[A, B, C], Err(RequestError::NotFound));
+    }
+}
+
 /// Rule 14. The tombstone's age belongs to the run of the restored disks.
 #[test]
 fn run_of_the_newer_disk_inherits_no_age_from_an_expiry_on_restored_disks() {
