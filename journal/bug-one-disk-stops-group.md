@@ -43,8 +43,24 @@ group, which `max_missing_nodes = 1` and `caldera failover` already permit.
 
 **For reads, a fix needs a group that serves without any write.** A formation saves its epoch counter and the merge on every member. The first read
 of a request in an epoch writes its state again, so that an unconfirmed state on an absent disk cannot replace what a client has seen.
-No argument excludes such a group, and none was built. It could answer for a request whose state is equal on every member. But it would need a
-kind of epoch without `BeginEpoch`, repairs and formation's two writes, in which nothing expires and every change gets 503. The expected failure is `known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write`.
+No argument excludes such a group.
+
+**Attempt.** A prototype took 63 lines. After a failed `BeginEpoch`, a store answers only reads for 10 s, and then ends the epoch to try again. If a member of a full
+epoch reports that, the leader skips the repairs and all writes. It answers a `GET` of a request whose bucket has the same digest on every member, and every other
+call with 503. One run each, on nodes of which one had a file size limit of 0:
+
+| Check | Result |
+|---|---|
+| `GET` of a completed request, once a second for 24 s | 200 after the first second. The expected failure below passed |
+| Its stream, the listing, and `GET` of a running request | 503 |
+| The disk takes writes again | Submissions got 503 for another 6 s, in 5 of which `/health` passed |
+| A retention of 4 s | The request was still readable at the end of the run, after 14 s. Such an epoch expires nothing, and postpones the healthy node's local expiry to its end |
+| Three nodes with `max_missing_nodes = 1` | The group left that node out, as before |
+
+So such reads are possible, but the prototype was rejected: it serves requests beyond their retention, and reports a group as healthy that refuses every
+submission. By reading, it also shows a state that every member has and whose second write is missing, such as an unconfirmed completion, and it ignores several
+groups. The enumeration of fault sequences has no such epoch. A fix needs all of these, and a comparison of records instead of buckets.
+The expected failure is `known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write`.
 
 **A torn commit, a full disk and a program that keeps writing.** The repair needs two new files, so the start releases its own blocks, and that program can
 take them first. A single node on ext4 was killed 12 times beside a process that allocated every free block, 8 times with a damaged frame
