@@ -6,7 +6,6 @@
 
 **Fix.** The validator reads it as the largest binary64 value of its sign. The masks still apply the bounds to its exact value, and the client gets its digits.
 
-**Open.** `multipleOf` is validated on the rounded value, so `123456789012345678901230` fails under `multipleOf: 15`. The crate's keywords receive only
-parsed values, and exact ones need `arbitrary_precision` in every parser of the workspace. Under `integer`, `1e999` is masked on purpose, since clients parse it as infinity.
+`multipleOf` needed [its own fix](bug-rounded-multiple-fails.md). Under `integer`, `1e999` is masked on purpose, since clients parse it as infinity.
 
 **Tests.** `number_beyond_binary64_is_a_valid_reply` and `argument_beyond_binary64_keeps_its_digits`.

@@ -9,7 +9,8 @@ inside a word. Each reply ended with `stop`.
 **Fix.** From the opening quote of a restricted string, the sampler first selects from all tokens, and a masked result fails the request.
 The exception is a token that ends the string validly and is masked for what follows. Its substitute must end the string too. The grammar
 names the lexemes of such strings, and the parser asks the lexer whether one is open. That replaces the probe for an open duration.
-Grammars that 0.7.0 saved have no such name, and their `DecodingVersion` disables the rule.
+Grammars that 0.7.0 saved have no such name, and their `DecodingVersion` disables the rule. After a kill of 0.7.0 with ten running requests of a random model
+under a `pattern`, two formats, bounds and `multipleOf`, both versions gave the same 401 events for each.
 
 | Keyword | Decision | Reason |
 |---|---|---|
@@ -44,6 +45,30 @@ So a prompt must state the form. A control character that the model does not esc
 
 **Limit.** If a masked token has punctuation before its valid closing quote, as in `.",`, the model's next choice among the closing tokens
 decides about that punctuation, as it does in an unrestricted string.
+
+## Patterns with a wildcard
+
+Two reproductions of [the failure after a recovery](bug-constraint-fails-after-recovery.md) use `^[A-Z].*\.$`. With 0.7.0 they complete, and now their
+uninterrupted request gets `constraint_failed`. No rule completes both and keeps this fix, since each expects a spliced string:
+
+| Model | Its own choice | 0.7.0 delivers | The same case |
+|---|---|---|---|
+| Random | ` gp` as the string's first token | `H` in its place | `US7654321` becomes `EP7654321` |
+| Three biased tokens | After `A`, a token whose quote ends the string without a point | 1,600 more words | `AB-1` gets two more digits |
+
+A mask sees only the schema and the tokens, so it cannot tell these models from one that means what it writes. Exempting patterns with `.*` would restore 0.7.0's
+substitutes for them, and so for every pattern without both anchors, such as `^EP`. Asked to copy a sentence under that schema, the greedy SmolLM2-360M gave these results:
+
+| Sentence | 0.7.0 | Now |
+|---|---|---|
+| Two that match | Unchanged | Unchanged |
+| `12 valves surround the pump.` | `The claim is '12 valves surround the pump.' The exact value is 12.`, with `stop` | `constraint_failed` |
+| `3D printers form the housing.` | Similar prose, up to the token limit | `constraint_failed` |
+| `pH is below 7.` | `The pH is below 7.` | `constraint_failed` |
+| `The pump has two valves` | The same with a point | `constraint_failed` |
+
+The last two rows are the rule's cost. Both reproductions pass with biases under which the model's own choices are valid, and the random one with `[A-Za-z ]` as its first character.
+In that form they still fail on 0.5.0 at the interruption, and pass there without it.
 
 **Tests.** `max_length_ends_a_string_without_a_pattern_or_format`, `no_substitute_changes_a_string_that_the_model_has_begun`, `no_substitute_changes_a_string_argument_that_the_model_has_begun` and
 `a_masked_token_fails_the_reply_only_if_its_forbidden_byte_is_in_a_restricted_string`.

@@ -34,8 +34,7 @@ It has no URL to fetch, and is built without the features that fetch. Only `is_v
 `pattern` is matched with the compiler's own lazy automaton, since the crate's engines expand counted repetitions and cannot select a
 dialect. That keyword is therefore not independent, and a property test compares it with `regress`, an ECMAScript engine.
 
-The validator reads numbers beyond 64-bit integers as binary64. `123456789012345678901230` therefore fails under `multipleOf: 15`,
-although its digits are a multiple. Exact numbers need `arbitrary_precision` in `serde_json`, which would change every parser in the workspace.
+The validator reads numbers beyond 64-bit integers as binary64. Only `multipleOf` [also reads their digits](bug-rounded-multiple-fails.md).
 
 ## Verdicts
 

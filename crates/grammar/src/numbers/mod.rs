@@ -10,5 +10,5 @@ mod rules;
 
 pub use self::decimal::{Decimal, Divisor};
 pub use self::prefix::{is_number_byte, is_number_start};
-pub use self::range::{NumberRange, Spelling};
+pub use self::range::{NumberRange, Spelling, is_exact_multiple};
 pub use self::rules::{GRAMMAR_COMMENT, NumberRules, NumberSet, OpenNumber, TAG_START, format_number_terminal};

@@ -48,6 +48,13 @@ impl Serialize for NumberRange {
     }
 }
 
+/// Returns whether `text` is a JSON number without a sign whose exact value is a multiple of `divisor`.
+pub fn is_exact_multiple(text: &str, divisor: Divisor) -> bool {
+    let (min, divisor) = (Decimal::default(), Some(divisor));
+    let multiples = NumberRange { is_negative: false, min, max: None, divisor, spelling: Spelling::Any };
+    NumberPrefix::parse_text(text).is_some_and(|number| multiples.contains_number(&number))
+}
+
 impl NumberRange {
     /// Returns the ranges of the multiples of `divisor` from `min` to `max`. Zero has both signs, except among
     /// integers without a negative one, since typed clients refuse `-0` for an unsigned integer.

@@ -1,5 +1,6 @@
 //! Decides whether a reply may deliver its calls and end its turn, from what its client receives and without the grammar.
 
+mod multiples;
 mod schema;
 
 use caldera_text::{DecodingVersion, OutputDecoder, OutputOptions, TextModel, ToolCall};
@@ -43,9 +44,10 @@ impl ReplySchemas {
         validators.map(SchemaValidator::get_schema_byte_count).sum()
     }
 
-    fn accepts_call(&self, name: &str, arguments: &str) -> bool {
+    fn accepts_call(&self, name: &str, arguments: &str, version: DecodingVersion) -> bool {
         let mut functions = self.functions.iter().filter(|(other_name, _)| other_name == name);
-        functions.any(|(_, parameters)| parameters.as_ref().is_none_or(|schema| schema.accepts_json(arguments)))
+        functions
+            .any(|(_, parameters)| parameters.as_ref().is_none_or(|schema| schema.accepts_json(arguments, version)))
     }
 }
 
@@ -65,14 +67,14 @@ impl Validation {
     }
 
     fn accepts_call(&self, call: &ToolCall) -> bool {
-        self.schemas.accepts_call(&call.name, &call.arguments) && !self.output_options.rejects_json(&call.arguments)
+        self.schemas.accepts_call(&call.name, &call.arguments, self.output_options.version)
+            && !self.output_options.rejects_json(&call.arguments)
     }
 
     fn accepts_content(&self, content: &str) -> bool {
-        self.schemas
-            .content
-            .as_ref()
-            .is_none_or(|schema| schema.accepts_json(content) && !self.output_options.rejects_json(content))
+        self.schemas.content.as_ref().is_none_or(|schema| {
+            schema.accepts_json(content, self.output_options.version) && !self.output_options.rejects_json(content)
+        })
     }
 }
 

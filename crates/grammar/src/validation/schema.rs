@@ -1,13 +1,16 @@
 //! Validates one JSON text with the `jsonschema` crate. The result is a boolean, so no error holds client text.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError};
 
+use caldera_text::DecodingVersion;
 use jsonschema::{Draft, Keyword, PatternOptions, PatternSyntax, ValidationError, Validator};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::multiples::{MultipleKeyword, NumberTexts};
 use crate::json::{NormalizedSchema, add_matching_string, normalize_schema};
 use crate::numbers::is_number_byte;
 use crate::schema::{SchemaResult, TOO_COMPLEX};
@@ -30,26 +33,35 @@ pub struct SchemaValidator {
     validator: OnceLock<Option<Validator>>,
     #[serde(skip)]
     patterns: SharedPatterns,
+    #[serde(skip)]
+    number_texts: Arc<NumberTexts>,
 }
 
 impl SchemaValidator {
     /// Builds the validator once, so that the limits of a compilation apply to it.
     pub fn compile(schema: &Value) -> SchemaResult<Self> {
         let schema = normalize_schema(schema)?;
-        build_validator(&schema, Arc::default())
+        build_validator(&schema, Arc::default(), Arc::default())
             .filter(|_| schema.applicator_depth < MAX_RECURSION_DEPTH)
             .ok_or(TOO_COMPLEX)?;
-        Ok(Self { schema, validator: OnceLock::new(), patterns: Arc::default() })
+        Ok(Self { schema, validator: OnceLock::new(), patterns: Arc::default(), number_texts: Arc::default() })
     }
 
     pub fn get_schema_byte_count(&self) -> usize {
         self.schema.json.len()
     }
 
-    pub fn accepts_json(&self, json: &str) -> bool {
-        let validator = self.validator.get_or_init(|| build_validator(&self.schema, Arc::clone(&self.patterns)));
+    /// Before `DecodingVersion::V4`, `multipleOf` applies only to the parsed value of a number.
+    pub fn accepts_json(&self, json: &str, version: DecodingVersion) -> bool {
+        let validator = self
+            .validator
+            .get_or_init(|| build_validator(&self.schema, Arc::clone(&self.patterns), Arc::clone(&self.number_texts)));
+        if version >= DecodingVersion::V4 && self.schema.json.contains("multipleOf") {
+            self.number_texts.add_magnitudes(list_magnitude_ranges(json).map(|range| &json[range]));
+        }
         let is_valid = measure_nesting_depth(json) < MAX_RECURSION_DEPTH / self.schema.applicator_depth
             && validator.as_ref().zip(parse_json(json)).is_some_and(|(validator, value)| validator.is_valid(&value));
+        self.number_texts.clear_magnitudes();
         // No automaton outlives a value, so the result does not depend on the values of drafts.
         let patterns = std::mem::take(&mut *self.patterns.lock().unwrap_or_else(PoisonError::into_inner));
         is_valid && !patterns.has_exceeded_limit
@@ -74,17 +86,26 @@ fn list_unquoted_bytes(json: &str) -> impl Iterator<Item = (usize, u8)> {
     })
 }
 
+/// Returns the byte range of each number of `json`, without its sign.
+fn list_magnitude_ranges(json: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut number_end = 0;
+    list_unquoted_bytes(json).filter_map(move |(offset, byte)| {
+        if !byte.is_ascii_digit() || offset < number_end {
+            return None;
+        }
+        number_end = offset + json[offset..].bytes().take_while(|&byte| is_number_byte(byte)).count();
+        Some(offset..number_end)
+    })
+}
+
 /// Replaces each number beyond the range of binary64, which the parser refuses, with the nearest one in that range.
 fn clamp_numbers(json: &str) -> String {
-    let (mut clamped, mut copied_length, mut number_end) = (String::new(), 0, 0);
-    for (offset, byte) in list_unquoted_bytes(json) {
-        if byte.is_ascii_digit() && offset >= number_end {
-            number_end = offset + json[offset..].bytes().take_while(|&byte| is_number_byte(byte)).count();
-            let magnitude = &json[offset..number_end];
-            if magnitude.parse() == Ok(f64::INFINITY) && serde_json::from_str::<IgnoredAny>(magnitude).is_ok() {
-                clamped += &format!("{}{:e}", &json[copied_length..offset], f64::MAX);
-                copied_length = number_end;
-            }
+    let (mut clamped, mut copied_length) = (String::new(), 0);
+    for Range { start, end } in list_magnitude_ranges(json) {
+        let magnitude = &json[start..end];
+        if magnitude.parse() == Ok(f64::INFINITY) && serde_json::from_str::<IgnoredAny>(magnitude).is_ok() {
+            clamped += &format!("{}{:e}", &json[copied_length..start], f64::MAX);
+            copied_length = end;
         }
     }
     clamped + &json[copied_length..]
@@ -98,7 +119,11 @@ fn measure_nesting_depth(json: &str) -> usize {
     list_unquoted_bytes(json).scan(0, update_depth).max().unwrap_or(0)
 }
 
-fn build_validator(schema: &NormalizedSchema, patterns: SharedPatterns) -> Option<Validator> {
+fn build_validator(
+    schema: &NormalizedSchema,
+    patterns: SharedPatterns,
+    number_texts: Arc<NumberTexts>,
+) -> Option<Validator> {
     jsonschema::options()
         .offline()
         .with_draft(Draft::Draft202012)
@@ -109,6 +134,9 @@ fn build_validator(schema: &NormalizedSchema, patterns: SharedPatterns) -> Optio
         .with_keyword("pattern", move |_, pattern, _| {
             let pattern = pattern.as_str().unwrap_or_default().into();
             Ok(Box::new(PatternKeyword { pattern, patterns: Arc::clone(&patterns) }))
+        })
+        .with_keyword("multipleOf", move |_, divisor, _| {
+            Ok(Box::new(MultipleKeyword::new(divisor, Arc::clone(&number_texts))))
         })
         .build(&parse_json(&schema.json)?)
         .ok()

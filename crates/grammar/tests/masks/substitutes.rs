@@ -21,7 +21,7 @@ fn generate_saved_item(schema: &Value, intended_item: &str) -> String {
 }
 
 /// The definitions of version 0.7.0 differ from later ones only in their `DecodingVersion`.
-fn define_with_version(fixture: &Fixture, schema: &Value, version: DecodingVersion) -> String {
+pub fn define_with_version(fixture: &Fixture, schema: &Value, version: DecodingVersion) -> String {
     let mut definition: Value = fixture.define_content(schema).unwrap().parse().unwrap();
     definition["validation"]["output_options"]["version"] = json!(version);
     definition.to_string()
@@ -324,10 +324,11 @@ fn a_token_with_several_bytes_keeps_the_sign_and_the_magnitude_of_a_value() {
 }
 
 /// (keywords, a valid string, invalid ones).
-fn list_restricted_strings() -> [(Value, &'static str, &'static [&'static str]); 6] {
+fn list_restricted_strings() -> [(Value, &'static str, &'static [&'static str]); 7] {
     [
         (json!({"pattern": "^AB-[0-9]{3}$"}), "AB-123", &["AB-12345", "AB-1", "AB 123", "CD-123", ""]),
         (json!({"pattern": r#"^a"\\[0-9]$"#}), r#"a"\1"#, &[r#"a"\x"#, r#"a"\12"#]),
+        (json!({"pattern": r"^[A-Z].*\.$"}), "A bell.", &["pH sensor.", "3 bells.", "A bell"]),
         (json!({"format": "hostname"}), "example.com", &["example.com.", "my_host", "*.example.com"]),
         (json!({"format": "date"}), "2024-02-29", &["2023-02-29", "2024-02", "12/31/1999"]),
         (json!({"minLength": 2, "maxLength": 2}), "é1", &["Germany", "G"]),

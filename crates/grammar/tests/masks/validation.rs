@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use caldera_text::DecodingVersion;
+
 use super::spellings::{Encoder, StrictCall, format_call};
+use super::substitutes::define_with_version;
 use super::*;
 
 fn start_content(fixture: &Fixture, schema: &Value) -> Constraint {
@@ -22,9 +25,6 @@ fn invalid_content_that_the_grammar_allows_fails_after_its_last_token() {
         (json!({"minProperties": 2}), r#"{"a":1,"a":2}"#, r#"{"a":1,"b":2}"#),
         (json!({"minProperties": 2, "properties": {"a": true}}), r#"{"a":1,"a":2}"#, r#"{"b":1,"a":2}"#),
         (json!({"format": "time"}), r#""10:30:60+01:00""#, r#""00:59:60+01:00""#),
-        // As binary64, which most clients use, these numbers are no multiples.
-        (json!({"items": {"multipleOf": 15}}), "[123456789012345678901230]", "[12345678901234567890]"),
-        (json!({"items": {"multipleOf": 15}}), "[15e31]", "[15e20]"),
     ] {
         let constraint = start_content(&fixture, &schema);
         assert!(has_mask_after(&constraint, &invalid_text[..invalid_text.len() - 1]), "{invalid_text}");
@@ -287,10 +287,38 @@ fn number_beyond_binary64_is_a_valid_reply() {
 }
 
 #[test]
-#[should_panic(expected = "a valid reply fails")]
-fn known_issue_multiple_that_binary64_rounds_is_a_valid_reply() {
+fn multiple_that_binary64_rounds_is_a_valid_reply() {
     let fixture = Fixture::new();
-    let constraint = fixture.compiler.start_constraint(&fixture.define_content(&json!({"multipleOf": 15})).unwrap());
-    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("1234567890")));
-    assert!(fixture.is_reply_unchanged(&constraint, &encode_bytes("123456789012345678901230")), "a valid reply fails");
+    for (divisor, valid_text, invalid_text) in [
+        (json!(15), "123456789012345678901230", "123456789012345678901231"),
+        (json!(15), "-15E31", "-16E31"),
+        (json!(7), "7e400", "8e400"),
+        (json!(0.07), "7000000000000000.07", "7000000000000000.08"),
+        (json!(1.5), "9007199254740993", "9007199254740992"),
+    ] {
+        let parameters = json!({"properties": {"a": {"type": "array", "items": {"multipleOf": divisor}}}});
+        let call =
+            StrictCall::new(&fixture, create_chat_options(Some(ToolCallFormat::Hermes), 0), &parameters).unwrap();
+        let template = format_call(ToolCallFormat::Hermes, Encoder::JavaScript, &json!({"a": [0, 1]}), &parameters);
+        for (constraint, template) in
+            [(&start_content(&fixture, &parameters), r#"{"a":[0,1]}"#), (&call.constraint, &template)]
+        {
+            let [valid_ids, invalid_ids] =
+                [valid_text, invalid_text].map(|text| encode_bytes(&template.replace('1', text)));
+            assert!(fixture.is_reply_unchanged(constraint, &valid_ids), "{valid_text} in {template}");
+            assert!(!fixture.is_reply_unchanged(constraint, &invalid_ids), "{invalid_text} in {template}");
+        }
+    }
+}
+
+#[test]
+fn multiple_that_binary64_rounds_still_fails_a_request_of_version_0_7_0() {
+    let (fixture, schema) = (Fixture::new(), json!({"items": {"multipleOf": 15}}));
+    let constraint = fixture.compiler.start_constraint(&define_with_version(&fixture, &schema, DecodingVersion::V3));
+    for (invalid_text, valid_text) in [("[123456789012345678901230]", "[12345678901234567890]"), ("[15e31]", "[15e20]")]
+    {
+        assert!(has_mask_after(&constraint, &invalid_text[..invalid_text.len() - 1]), "{invalid_text}");
+        assert!(!has_mask_after(&constraint, invalid_text), "{invalid_text}");
+        assert!(is_text_allowed(&constraint, valid_text), "{valid_text}");
+    }
 }
