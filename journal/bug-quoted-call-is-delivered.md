@@ -28,8 +28,14 @@ before `Done.`, which a test forbids. **Cost:** after prose that mentions the st
 Calls are now held after every malformed call. After its end marker they become content only if later text has a quote, a closing bracket or `>`, with which any
 value or call ends. So a valid call before `Done.` is kept. Counting unmatched end markers would fail, since the quote can also supply a start marker.
 **Cost:** after a malformed call, a valid one and the text behind it arrive only at the end of the turn. It is content if another malformed call or prose with such a character follows.
-**Open:** a quote with an end marker still releases its call if the reply ends before any such character, as at the token limit
-(`known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote`). That text has the form of a malformed call, a valid one and prose.
 
 **Held text hid a stop string,** as a model that tested the hold found: generation went on, and later text could turn the valid call into content. A stop string in held content now
-ends the reply as the token limit does (`a_stop_string_after_a_held_call_ends_the_reply_with_that_call`).
+[ends the reply](bug-stop-string-after-call.md) (`a_stop_string_after_a_held_call_ends_the_reply_with_that_call`).
+
+**The token limit** could cut the quote before any such character, and released its call. It now makes every held call content
+(`a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote`). **Cost:** so is a valid call after a malformed one, in a reply that ends with `length`.
+
+**Open:** the call is still delivered if the model ends its turn inside the quote, or writes a stop string there
+(`known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_turn_ends_inside_the_quote`). `<tool_call>{"a</tool_call>CALL` is an unfinished quote, and also a malformed call with
+its correction. Both have the same tokens and the same end, so any parser either delivers the quoted call or loses the valid one. 0.7.0 delivers the valid one, and
+`complete_calls_are_found_in_unusual_forms` requires it.

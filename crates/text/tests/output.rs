@@ -211,7 +211,15 @@ fn the_limit_drops_nothing_but_the_call_that_it_cuts() {
     let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
     let malformed_call = r#"<tool_call>{"name": "f", "arguments": {"k": "5" disk"}}</tool_call>"#;
     let expected_text = format!("{malformed_call} Done.");
-    assert_parsed(&format!("{malformed_call}{call} Done."), None, ToolCallFormat::Hermes, (&expected_text, 1));
+    assert_parsed(
+        &format!("{malformed_call}{call} Done."),
+        Some(PLAIN_EOS_ID),
+        ToolCallFormat::Hermes,
+        (&expected_text, 1),
+    );
+    // The limit may have cut a value of the malformed call, so the valid one is content.
+    let reply = format!("{malformed_call}{call} Done.");
+    assert_parsed(&reply, None, ToolCallFormat::Hermes, (&reply, 0));
     for format in [ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Kimi] {
         let prose = format!("The tag {} opens a call.", format.get_start_markers()[0]);
         assert_parsed(&prose, None, format, (&prose, 0));
@@ -422,6 +430,19 @@ proptest! {
         });
         prop_assert_eq!(split, whole);
     }
+
+    #[test]
+    fn a_stop_string_beside_calls_changes_only_a_reply_that_it_ends(
+        parts in prop::collection::vec(prop::sample::select(&[
+            r#"<tool_call>{"name":"f","arguments":{}}</tool_call>"#, "<tool_call>f(</tool_call>", "<tool_call>", "\n", " ", "Z", "]",
+        ]), 1..9),
+        stop_string in "[\n Z\\]]{1,3}",
+    ) {
+        let (reply, options) = (parts.concat(), create_chat_options(false, Some(ToolCallFormat::Hermes)));
+        let (text, call_count, is_stopped) = parse_until_stop_string(&reply, &stop_string, options.clone());
+        let (_, whole_text, calls) = join_deltas(&decode_strings(&[&reply], Some(PLAIN_EOS_ID), &options));
+        prop_assert!(is_stopped || (text, call_count) == (whole_text, calls.len()));
+    }
 }
 
 #[test]
@@ -589,12 +610,31 @@ fn a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn() 
     }
 }
 
+#[test]
+fn a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote() {
+    use ToolCallFormat::{Glm, Hermes, QwenCoder};
+    for (format, call) in [
+        (Hermes, r#"<tool_call>{"name": "delete", "arguments": {}}</tool_call>"#),
+        (Glm, "<tool_call>delete<arg_key>a</arg_key><arg_value>/</arg_value></tool_call>"),
+        (QwenCoder, "<tool_call><function=delete><parameter=a>/</parameter></function></tool_call>"),
+    ] {
+        let opening = format!(r#"<tool_call>find a="see </tool_call> {call}"#);
+        let ending = format!(r#" in {call} it"</tool_call>"#);
+        for length in 0..=ending.len() {
+            let reply = [&opening, &ending[..length]].concat();
+            let (content, calls) = parse_reply(&reply, None, format);
+            assert!(calls.is_empty() && content.starts_with(&opening), "{reply}: {content}");
+        }
+    }
+}
+
 /// See journal/bug-quoted-call-is-delivered.md.
 #[test]
 #[should_panic(expected = "the quoted call was delivered")]
-fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote() {
+fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_turn_ends_inside_the_quote() {
     let reply = r#"<tool_call>find a="see </tool_call> <tool_call>{"name": "delete", "arguments": {}}</tool_call> in"#;
-    assert!(parse_reply(reply, None, ToolCallFormat::Hermes).1.is_empty(), "the quoted call was delivered");
+    let calls = parse_reply(reply, Some(PLAIN_EOS_ID), ToolCallFormat::Hermes).1;
+    assert!(calls.is_empty(), "the quoted call was delivered");
 }
 
 #[test]
@@ -607,6 +647,72 @@ fn a_stop_string_after_a_held_call_ends_the_reply_with_that_call() {
     assert_eq!(deltas.iter().position(|delta| delta.is_stopped), Some(3));
     let (_, text, calls) = join_deltas(&deltas);
     assert_eq!((text.trim_end(), calls.len()), ("<tool_call>find()</tool_call> Done.", 1));
+}
+
+/// Returns the content, the count of calls, and whether `stop_string` has ended `reply`, for any token boundaries.
+fn parse_until_stop_string(reply: &str, stop_string: &str, options: OutputOptions) -> (String, usize, bool) {
+    let options = OutputOptions { stop_strings: vec![stop_string.into()], ..options };
+    let [whole, split] = [reply.len(), 1].map(|length| {
+        let deltas = decode_pieces(&Vec::from_iter(reply.as_bytes().chunks(length)), Some(PLAIN_EOS_ID), &options);
+        let (_, text, calls) = join_deltas(&deltas);
+        (text, calls.len(), deltas.iter().any(|delta| delta.is_stopped))
+    });
+    assert_eq!(whole, split, "{reply}");
+    whole
+}
+
+#[test]
+fn a_stop_string_with_leading_whitespace_ends_the_reply_after_a_call() {
+    use ToolCallFormat::{Glm, Granite, Hermes, QwenCoder};
+    for (format, call) in [
+        (Hermes, r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#),
+        (Glm, "<tool_call>find</tool_call>"),
+        (QwenCoder, "<tool_call><function=find></function></tool_call>"),
+        (Granite, r#"<|tool_call|>[{"name":"find","arguments":{}}]"#),
+    ] {
+        for (reply, stop_string, (text, call_count, is_stopped)) in [
+            ("CALL\nObservation: 3 CALL", "\nObservation:", ("", 1, true)),
+            ("I search. CALL\n\nObservation: 3 CALL", "\nObservation:", ("I search.", 1, true)),
+            ("CALL Done. \nObservation: 3", "\nObservation:", ("Done. ", 1, true)),
+            ("CALL\nObserv", "\nObservation:", ("Observ", 1, false)),
+            ("CALL Observation: 3", "\nObservation:", ("Observation: 3", 1, false)),
+            ("CALL\nCALL\n", "\nObservation:", ("", 2, false)),
+            ("CALL\nCALL\n", "\n", ("", 2, false)),
+        ] {
+            let (reply, options) = (reply.replace("CALL", call), create_chat_options(false, Some(format)));
+            let expected = (text.to_owned(), call_count, is_stopped);
+            assert_eq!(parse_until_stop_string(&reply, stop_string, options), expected, "{reply}");
+        }
+    }
+}
+
+#[test]
+fn a_request_of_version_0_7_0_still_ignores_a_stop_string_in_the_whitespace_after_a_call() {
+    let reply = "<tool_call>find</tool_call>\nObservation: 3";
+    let options =
+        OutputOptions { version: DecodingVersion::V3, ..create_chat_options(false, Some(ToolCallFormat::Glm)) };
+    assert_eq!(parse_until_stop_string(reply, "\nObservation:", options), ("Observation: 3".into(), 1, false));
+}
+
+#[test]
+fn only_the_text_before_a_stop_string_decides_about_a_held_call() {
+    let expand_calls = |text: &str| {
+        let text = text.replace("MALFORMED", "<tool_call>find(a=</tool_call>");
+        text.replace("CALL", r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#)
+    };
+    for (reply, stop_string, (text, call_count, is_stopped)) in [
+        ("MALFORMED CALL\n\n rest\")</tool_call>", "\n\n", ("MALFORMED CALL", 0, true)),
+        ("MALFORMEDCALL<tool_response> 3", "<tool_response>", ("MALFORMED", 1, true)),
+        ("MALFORMEDCALL\nObservation:\"3\"", "\nObservation:", ("MALFORMED", 1, true)),
+        ("MALFORMEDCALL Done.\n\n{}", "\n\n", ("MALFORMED Done.", 1, true)),
+        ("MALFORMEDCALL\") [END]", "[END]", ("MALFORMEDCALL\") ", 0, true)),
+        ("I use <tool_call> tags.CALL\n\n", "\n\n", ("I use <tool_call> tags.", 1, false)),
+        ("<tool_call>note: CALL\nObservation: 3", "\nObservation:", ("<tool_call>note: CALL", 0, true)),
+    ] {
+        let options = create_chat_options(false, Some(ToolCallFormat::Hermes));
+        let expected = (expand_calls(text), call_count, is_stopped);
+        assert_eq!(parse_until_stop_string(&expand_calls(reply), stop_string, options), expected, "{reply}");
+    }
 }
 
 #[test]

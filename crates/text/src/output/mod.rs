@@ -168,6 +168,7 @@ pub struct OutputDecoder {
 
 impl OutputDecoder {
     pub fn new(model: &TextModel, options: &OutputOptions) -> Self {
+        let stop_strings = Vec::from_iter(options.stop_strings.iter().filter(|text| !text.is_empty()).cloned());
         Self {
             table: Arc::clone(model.get_table(options.version)),
             stop_token_ids: options.stop_token_ids.clone(),
@@ -177,8 +178,8 @@ impl OutputDecoder {
             pending_bytes: Vec::new(),
             strips_leading_space: options.chat.as_ref().is_some_and(|chat| !chat.continues_text)
                 && model.get_table(options.version).adds_space_prefix,
-            reply_parser: options.chat.clone().map(|chat| ReplyParser::new(chat, options.version)),
-            stop_strings: options.stop_strings.iter().filter(|text| !text.is_empty()).cloned().collect(),
+            reply_parser: options.chat.clone().map(|chat| ReplyParser::new(chat, options.version, &stop_strings)),
+            stop_strings,
             stop_scanner: MarkerScanner::default(),
             stop_string_index: None,
         }
@@ -194,14 +195,17 @@ impl OutputDecoder {
                 text = String::from_utf8_lossy(&std::mem::take(&mut self.pending_bytes)).into_owned();
             }
             self.character_count += text.chars().count();
+            let mut parser_stop_index = None;
             if let Some(parser) = &mut self.reply_parser {
                 let ending = is_last.then_some(if is_stop_token { Ending::StopToken } else { Ending::Limit });
-                let byte_count = text.len();
                 parser.parse_text(text, ending, &mut delta);
-                parser.end_at_held_stop_string(&self.stop_strings, byte_count, &mut delta);
+                parser_stop_index = parser
+                    .get_matched_stop_string()
+                    .and_then(|matched| self.stop_strings.iter().position(|string| string == matched));
                 text = std::mem::take(&mut delta.text);
             }
-            self.apply_stop_strings(&text, is_last, &mut delta);
+            self.apply_stop_strings(&text, is_last || parser_stop_index.is_some(), &mut delta);
+            self.stop_string_index = self.stop_string_index.or(parser_stop_index);
             self.tool_call_count += delta.tool_calls.len() as u32;
         }
         delta.is_stopped = self.stop_string_index.is_some();

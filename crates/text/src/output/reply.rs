@@ -19,6 +19,13 @@ struct HeldBlock {
     calls: Option<Vec<ParsedCall>>,
 }
 
+struct StopStrings {
+    /// Those with a character other than whitespace.
+    with_text: Vec<String>,
+    /// The others. They do not apply directly after a call, where they would separate it from the next one.
+    without_text: Vec<String>,
+}
+
 #[derive(Clone, Copy)]
 enum Section {
     /// Before the text shows whether the reply opens with reasoning or with a bare JSON call.
@@ -59,10 +66,15 @@ pub(super) struct ReplyParser {
     follows_malformed_call: bool,
     /// The reply from the first call after a malformed one. It waits for the end of the turn, since a quoting value would go on.
     held_blocks: Vec<HeldBlock>,
+    stop_strings: Arc<StopStrings>,
+    /// `Some` after the first valid call, from `DecodingVersion::V4`.
+    stop_scanner: Option<MarkerScanner>,
+    matched_stop_string: Option<String>,
 }
 
 impl ReplyParser {
-    pub(super) fn new(options: ChatOutputOptions, version: DecodingVersion) -> Self {
+    pub(super) fn new(options: ChatOutputOptions, version: DecodingVersion, stop_strings: &[String]) -> Self {
+        let (without_text, with_text) = stop_strings.iter().cloned().partition(|string| string.trim().is_empty());
         let mut trimmer = WhitespaceTrimmer::default();
         let section = if options.starts_in_reasoning {
             if !options.continues_text {
@@ -92,6 +104,9 @@ impl ReplyParser {
             end_scanner: MarkerScanner::default(),
             follows_malformed_call: false,
             held_blocks: Vec::new(),
+            stop_strings: Arc::new(StopStrings { with_text, without_text }),
+            stop_scanner: None,
+            matched_stop_string: None,
         }
     }
 
@@ -132,7 +147,7 @@ impl ReplyParser {
         let is_last = ending.is_some();
         // Each section returns the text that belongs to the next section, if it has ended.
         let mut remainder = Some(text);
-        while let Some(text) = remainder {
+        while let Some(text) = remainder.filter(|_| self.matched_stop_string.is_none()) {
             remainder = match self.section {
                 Section::Opening => self.parse_opening(&text, is_last, delta),
                 Section::Reasoning => self.parse_reasoning(&text, is_last, delta),
@@ -144,30 +159,25 @@ impl ReplyParser {
             };
         }
         if is_last && !self.held_blocks.is_empty() {
-            self.release_held_blocks(ending == Some(Ending::StopToken) || !self.has_malformed_call, delta);
+            self.release_held_blocks(ending == Some(Ending::StopToken), delta);
             self.trimmer.flush_whitespace(&mut delta.text);
         }
     }
 
-    /// Ends the reply as the limit does if the held content has one of `stop_strings` in or near its last `byte_count` bytes.
-    pub(super) fn end_at_held_stop_string(
-        &mut self,
-        stop_strings: &[String],
-        byte_count: usize,
-        delta: &mut OutputDelta,
-    ) {
-        /// Exceeds the start of a marker, which can wait in `scanner` for a later token.
-        const MAX_DELAYED_BYTE_COUNT: usize = 64;
-        let (Section::Content, Some(HeldBlock { text, calls: None })) = (self.section, self.held_blocks.last()) else {
-            return;
-        };
-        let has_string = |string: &String| {
-            let start = text.len().saturating_sub(byte_count + string.len() + MAX_DELAYED_BYTE_COUNT);
-            text[text.floor_char_boundary(start)..].contains(string)
-        };
-        if stop_strings.iter().any(has_string) {
-            self.parse_text(String::new(), Some(Ending::Limit), delta);
-        }
+    /// Returns the stop string that has ended the reply after a call. The parser then ignores all text.
+    pub(super) fn get_matched_stop_string(&self) -> Option<&str> {
+        self.matched_stop_string.as_deref()
+    }
+
+    fn start_stop_scanner(&mut self) {
+        self.stop_scanner = (self.version >= DecodingVersion::V4).then(MarkerScanner::default);
+    }
+
+    /// Unlike the token limit, a stop string keeps the calls after a malformed one that has an end marker.
+    fn end_at_stop_string(&mut self, stop_string: String, delta: &mut OutputDelta) {
+        self.release_held_blocks(!self.has_malformed_call, delta);
+        self.trimmer.flush_whitespace(&mut delta.text);
+        self.matched_stop_string.get_or_insert(stop_string);
     }
 
     /// Without `has_valid_calls`, the calls become content.
@@ -180,16 +190,37 @@ impl ReplyParser {
         }
     }
 
+    /// After a call, finds stop strings before the content is trimmed or held. `is_complete`: no content follows directly.
+    fn write_content(&mut self, text: &str, is_complete: bool, delta: &mut OutputDelta) {
+        let Some(scanner) = self.stop_scanner.as_mut() else { return self.write_scanned_content(text, delta) };
+        let scan = scanner.scan_text(text, &self.stop_strings.with_text, is_complete);
+        self.write_scanned_content(&scan.before, delta);
+        if let Some(index) = scan.marker_index {
+            self.end_at_stop_string(self.stop_strings.with_text[index].clone(), delta);
+        }
+    }
+
     /// Text that may belong to a quoting value turns the held calls into content. That is any text but whitespace while the
     /// malformed call is open, and after its end marker, text with one of `CLOSING_DELIMITERS`.
-    fn write_content(&mut self, text: &str, delta: &mut OutputDelta) {
-        if self.has_malformed_call && !text.trim().is_empty() || text.contains(CLOSING_DELIMITERS) {
-            self.release_held_blocks(false, delta);
-        }
-        match self.held_blocks.last_mut() {
-            None => self.trimmer.write_text(text, &mut delta.text),
-            Some(HeldBlock { text: held_text, calls: None }) => held_text.push_str(text),
-            Some(_) => self.held_blocks.push(HeldBlock { text: text.into(), calls: None }),
+    fn write_scanned_content(&mut self, text: &str, delta: &mut OutputDelta) {
+        for (offset, character) in text.char_indices() {
+            if self.matched_stop_string.is_some() {
+                return;
+            }
+            if self.has_malformed_call && !character.is_whitespace() || CLOSING_DELIMITERS.contains(&character) {
+                self.release_held_blocks(false, delta);
+            }
+            match self.held_blocks.last_mut() {
+                None => return self.trimmer.write_text(&text[offset..], &mut delta.text),
+                Some(HeldBlock { text: held_text, calls: None }) => {
+                    held_text.push(character);
+                    let mut stop_strings = self.stop_strings.without_text.iter();
+                    if let Some(string) = stop_strings.find(|string| held_text.trim_start().ends_with(*string)) {
+                        self.end_at_stop_string(string.clone(), delta);
+                    }
+                }
+                Some(_) => self.held_blocks.push(HeldBlock { text: character.into(), calls: None }),
+            }
         }
     }
 
@@ -199,7 +230,7 @@ impl ReplyParser {
             self.has_malformed_call = !format.list_end_markers().any(|marker| text.trim_end().ends_with(marker));
             self.follows_malformed_call = true;
         }
-        self.write_content(text, delta);
+        self.write_content(text, true, delta);
     }
 
     fn parse_opening(&mut self, mut text: &str, is_last: bool, delta: &mut OutputDelta) -> Option<String> {
@@ -286,7 +317,7 @@ impl ReplyParser {
         }
         let markers = self.get_start_markers();
         let scan = self.scanner.scan_text(text, markers, is_last);
-        self.write_content(&scan.before, delta);
+        self.write_content(&scan.before, is_last || scan.after.is_some(), delta);
         if self.has_malformed_call {
             let end_marker = self.options.tool_call_format.and_then(ToolCallFormat::get_end_marker);
             self.has_malformed_call =
@@ -334,6 +365,7 @@ impl ReplyParser {
                 Vec::new()
             };
             if !calls.is_empty() {
+                self.start_stop_scanner();
                 self.emit_calls(calls, delta);
             }
             return None;
@@ -361,6 +393,12 @@ impl ReplyParser {
         let mut offset = 0;
         for CallBlock { range, calls } in blocks {
             self.write_malformed_text(&block_text[offset..range.start], format, delta);
+            if self.matched_stop_string.is_some() {
+                return None;
+            }
+            if !calls.is_empty() {
+                self.start_stop_scanner();
+            }
             if !self.held_blocks.is_empty() || self.follows_malformed_call && !calls.is_empty() {
                 self.held_blocks.push(HeldBlock { text: block_text[range.clone()].into(), calls: Some(calls) });
             } else {
@@ -370,7 +408,7 @@ impl ReplyParser {
         }
         // Unbalanced quotes extend a block over the prose after its last call.
         if offset > 0 && !self.held_blocks.is_empty() && !block_text[offset..].contains('<') {
-            self.write_content(&block_text[offset..], delta);
+            self.write_content(&block_text[offset..], true, delta);
         } else if is_v3 || !is_cut_short || start_marker.is_empty() {
             // The finish reason reports the limit, and half a call is of no use to a client. `recover_calls` has removed it.
             self.write_malformed_text(&block_text[offset..], format, delta);
