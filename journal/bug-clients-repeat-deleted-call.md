@@ -14,11 +14,11 @@
 | Status 200 with an error object | 3 for a chat. A completion takes it for a result | 429 after Responses |
 | Status 200 with invalid JSON | 1, but its own client gets 500 and retries | 429 |
 
-**Fix.** A submission or stream reports a saved request's 404, 409 or 500 as 410, and a chat's error event has its type in the message. A final error after status 200 is a complete body that is invalid JSON. No body after status 200 works for LiteLLM, so its calls get their headers only after 55 minutes, below its timeout of 6,000 s.
+**Fix.** A submission or stream reports a saved request's 404, 409 or 500 as 410, and a chat's error event has its type in the message. A final error after status 200 is a complete body that is invalid JSON. No body after status 200 works for LiteLLM, so its calls get their headers only after 55 minutes, [if they state a longer timeout](bug-litellm-long-call-times-out.md).
 
 **Wrong guesses.** The first version also changed the error events of old requests, which the replay of a store of 0.6.0 caught. A flag in the saved presentation now selects the form. `invalid_request_error` in the message does not stop the retry of a 409 or 500, although LiteLLM maps such an error to `BadRequestError`.
 
-**Cost.** Programs that test for those statuses or parse a late error must change. With a LiteLLM `timeout` below 55 minutes, a longer call without `stream` now times out. After 55 minutes, LiteLLM's own clients still retry.
+**Cost.** Programs that test for those statuses or parse a late error must change. With a LiteLLM `timeout` below 600 s, a longer call without `stream` now times out. After 55 minutes, LiteLLM's own clients still retry.
 
 **Test.** `crates/server/tests/http/final_errors.rs`, and `test_litellm_repeats_no_cancelled_or_deleted_call`.
 

@@ -310,3 +310,14 @@ def test_known_issue_litellm_names_the_request_of_a_dead_node(group: Group, gate
     with pytest.raises(openai.APIError) as raised:
         list(stream)
     assert request_id in raised.value.message
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LiteLLM ends the stream with `response.failed`")
+def test_known_issue_litellm_raises_for_a_responses_stream_of_a_dead_node(group: Group, gateway: openai.OpenAI) -> None:
+    # A cooldown of the model `caldera` after the previous test would give status 429.
+    request: Any = {"model": "translated", "input": LONG_REPLY_PROMPT, "max_output_tokens": 2000}
+    stream = gateway.responses.create(**request, stream=True, extra_body={"ignore_eos": True})
+    next(event for event in stream if event.type == "response.output_text.delta")
+    group.kill_rank(0)
+    with pytest.raises(openai.APIError):
+        assert [event.type for event in stream][-1] == "response.failed"

@@ -17,10 +17,12 @@ use crate::delivery::stream::UNBUFFERED_HEADER;
 use crate::error::{ApiError, create_id_headers};
 use crate::parse::Endpoint;
 
-/// A client with at least this read timeout gets its headers after `LONG_HEADER_DELAY`. LiteLLM's default is 6,000 s.
+/// A client with at least this read timeout gets its headers after `LONG_HEADER_DELAY`.
 const LONG_READ_TIMEOUT_S: f64 = 3600.0;
 /// Below `LONG_READ_TIMEOUT_S`, which is also `proxy_read_timeout` in the manual's nginx configuration.
 const LONG_HEADER_DELAY: Duration = Duration::from_secs(3300);
+/// Below 600 s, which is LiteLLM's default read timeout where it states none.
+const LITELLM_HEADER_DELAY: Duration = Duration::from_secs(570);
 /// Makes a body invalid JSON from its first byte, since some parsers ignore what follows a value.
 const FINAL_ERROR_PREFIX: &str = "error: ";
 
@@ -28,11 +30,12 @@ const FINAL_ERROR_PREFIX: &str = "error: ";
 /// status 200 into status 500, which its own clients retry. It states its read timeout only where it uses OpenAI's SDK.
 pub fn select_header_delay(headers: &HeaderMap, default_delay: Duration) -> Duration {
     let get_header = |name| headers.get(name)?.to_str().ok();
-    let has_long_timeout = match get_header("x-stainless-read-timeout") {
-        Some(timeout_s) => timeout_s.parse().is_ok_and(|timeout_s: f64| timeout_s >= LONG_READ_TIMEOUT_S),
-        None => get_header(USER_AGENT.as_str()).is_some_and(|agent| agent.starts_with("litellm/")),
-    };
-    if has_long_timeout { LONG_HEADER_DELAY } else { default_delay }
+    let is_litellm = get_header(USER_AGENT.as_str()).is_some_and(|agent| agent.starts_with("litellm/"));
+    match get_header("x-stainless-read-timeout").map(str::parse::<f64>) {
+        Some(Ok(timeout_s)) if timeout_s >= LONG_READ_TIMEOUT_S => LONG_HEADER_DELAY,
+        None if is_litellm => LITELLM_HEADER_DELAY,
+        _ => default_delay,
+    }
 }
 
 /// Returns the response of `result`, if that is ready within `header_delay`. Otherwise it returns status 200 then, with
@@ -84,11 +87,24 @@ mod tests {
 
     use super::*;
 
+    fn create_litellm_headers() -> HeaderMap {
+        HeaderMap::from_iter([(USER_AGENT, "litellm/1.116.0".parse().unwrap())])
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn litellm_gets_the_headers_before_its_default_read_timeout() {
+        let header_delay = select_header_delay(&create_litellm_headers(), Duration::ZERO);
+        let id = format!("req-{}", "0".repeat(32)).parse().ok().unwrap();
+        let response = respond_with_result(Endpoint::Responses, id, header_delay, header_delay, std::future::pending());
+        assert!(timeout(Duration::from_secs(590), response).await.is_ok_and(|response| response.is_ok()));
+    }
+
     /// See journal/bug-clients-repeat-deleted-call.md.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "LiteLLM would report the deletion as status 500")]
     async fn known_issue_litellm_gets_the_status_of_a_deletion_after_an_hour() {
-        let headers = HeaderMap::from_iter([(USER_AGENT, "litellm/1.116.0".parse().unwrap())]);
+        let mut headers = create_litellm_headers();
+        headers.insert("x-stainless-read-timeout", "6000".parse().unwrap());
         let has_error_status = async |delay_s| {
             let result = async move {
                 tokio::time::sleep(Duration::from_secs(delay_s)).await;
