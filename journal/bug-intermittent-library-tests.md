@@ -48,6 +48,7 @@ The first change, a model of 104 layers, had weakened the test. Releasing the to
 | `node_accepts_its_data_directory_after_a_rotation_from_an_outdated_backup` | It removed the bundle while the node wrote to it | The node is stopped meanwhile |
 | `up_and_init_leave_the_files_of_running_nodes_unchanged` | It compared the node's machine marker, which the node writes just after it has begun to serve: 18 of 100 runs failed | The marker and temporary files are left out, and 300 runs passed. Other tests repeat a `cp` of a running node's bundle |
 | `missed_change_replaces_an_edit_with_which_the_node_had_served` and `node_that_had_no_store_does_not_serve_an_empty_one` | Each stopped a node before it had saved a file that follows the start of serving. The first failed once on busy cores, and both did with 150 ms added to each such sync | The first waits for that file. The second was right, since that node then took its empty store for a first one: a node without a store now waits up to 0.5 s for the file before its first session |
+| `call_in_flight_at_a_planned_epoch_change_is_saved_once` | It failed once with 503 on a busy machine. A call waits only 1.5 s for the next epoch, whose start syncs the store. With 1.8 s added to 0.5% of the syncs, 4 of 30 runs failed in that way | A 503 repeats the case only if the measured change took 1.5 s or more. 30 of 30 such runs passed |
 | `known_issue_one_oversized_result_stays_within_the_memory_limit` | Its call was admitted only before the leader had learned its memory limit, and the test took a 429 for a result | The call fits that limit, and must succeed |
 
 ## Other tests that were suspected

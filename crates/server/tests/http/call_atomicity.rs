@@ -1,15 +1,15 @@
 //! A call with several choices is admitted, joined, cancelled, deleted and ended as one unit.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use caldera_requests::{
-    ANONYMOUS_OWNER, Admission, Idempotency, NewRequest, Owner, RequestAction, RequestBackend, RequestFilter,
-    RequestId, apply_action,
+    ANONYMOUS_OWNER, Admission, Idempotency, MAX_HOLD_DURATION, NewRequest, Owner, RequestAction, RequestBackend,
+    RequestFilter, RequestId, apply_action,
 };
 use caldera_server::{Endpoint, KeyFile, KeyLimits};
 use futures_util::future::join_all;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::listing::create_saved_request;
@@ -61,21 +61,42 @@ async fn concurrent_attempts_join_one_call_that_exceeds_the_limit_of_an_empty_qu
     assert_eq!(list_members(&server, "status").await, ["running"; 6]);
 }
 
+/// Returns false, without a check, if an epoch change took longer than a call waits, as it can on a busy disk.
+async fn check_call_at_epoch_change(choice_count: usize, has_key: bool) -> bool {
+    let mut server = start_server().await;
+    // The second call with the key joins the choices under their new IDs.
+    for _ in 0..=usize::from(has_key) {
+        let request = server.post(COMPLETIONS, json!({"n": choice_count}));
+        let request = if has_key { request.header("Idempotency-Key", "1") } else { request };
+        let change_epoch = async {
+            let start = Instant::now();
+            server.change_epoch_at_next_call().await;
+            start.elapsed()
+        };
+        let (change_duration, response) = tokio::join!(change_epoch, request.send());
+        let response = response.unwrap();
+        let (status, reply) = (response.status(), response.json::<Value>().await.unwrap());
+        if status == 503 && change_duration >= MAX_HOLD_DURATION {
+            return false;
+        }
+        assert_eq!(status, 200, "after an epoch change of {change_duration:?}: {reply}");
+        assert_eq!(reply["choices"].as_array().unwrap().len(), choice_count);
+    }
+    let ids = list_members(&server, "id").await;
+    assert_eq!(ids.len(), choice_count);
+    fetch_json(server.build_request(Method::DELETE, &format!("/v1/requests/{}", ids[0])), 200).await;
+    assert!(list_members(&server, "id").await.is_empty());
+    true
+}
+
 #[tokio::test]
 async fn call_in_flight_at_a_planned_epoch_change_is_saved_once() {
+    let mut slow_change_count = 0;
     for (choice_count, has_key) in [(1, false), (1, true), (3, false), (3, true)].repeat(2) {
-        let mut server = start_server().await;
-        // The second call with the key joins the choices under their new IDs.
-        for _ in 0..=usize::from(has_key) {
-            let request = server.post(COMPLETIONS, json!({"n": choice_count}));
-            let request = if has_key { request.header("Idempotency-Key", "1") } else { request };
-            let ((), reply) = tokio::join!(server.change_epoch_at_next_call(), fetch_json(request, 200));
-            assert_eq!(reply["choices"].as_array().unwrap().len(), choice_count);
+        while !check_call_at_epoch_change(choice_count, has_key).await {
+            slow_change_count += 1;
+            assert!(slow_change_count < 10, "the epoch changes keep exceeding {MAX_HOLD_DURATION:?}");
         }
-        let ids = list_members(&server, "id").await;
-        assert_eq!(ids.len(), choice_count);
-        fetch_json(server.build_request(Method::DELETE, &format!("/v1/requests/{}", ids[0])), 200).await;
-        assert!(list_members(&server, "id").await.is_empty());
     }
 }
 
