@@ -167,7 +167,8 @@ def gateway(
         "--host=127.0.0.1",
         f"--port={port}",
     ]
-    environment = os.environ | {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_MASTER_KEY": master_key}
+    download_settings = {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_LOCAL_ANTHROPIC_BETA_HEADERS": "True"}
+    environment = os.environ | download_settings | {"LITELLM_MASTER_KEY": master_key}
     with run_process(command, env=environment):
         url = f"http://127.0.0.1:{port}"
         wait_until(lambda: fetch_status_code(f"{url}/health/liveliness") == 200, "LiteLLM serves")
