@@ -9,6 +9,9 @@ had no bound, and the listener closes only idle connections.
 **Fix.** Each call that needs a group takes one unit of its owner's share until its response ends. The shares are those of the buffers: three quarters of what the other
 owners leave, and for a key seven eighths. Beyond it, a call gets 429 `too_many_connections`. Status routes take no unit.
 
-**Cost.** Two locks for each call. One owner can use at most about 3,070 of a node's 4,096 connections, and 384 of 512.
+**Regression.** A model that reviewed the fix found that an owner with a full share also got 429 for the cancellations and deletions that would end its calls.
+One connection in 16 is now reserved for those, and is divided in the same way.
 
-**Test.** `open_calls_of_one_owner_leave_connections_to_health_checks`.
+**Cost.** Two locks for each call. One owner's other calls can use at most 2,880 of a node's 4,096 connections, and 360 of 512.
+
+**Test.** `open_calls_of_one_owner_leave_connections_to_health_checks_cancellations_and_deletions`.

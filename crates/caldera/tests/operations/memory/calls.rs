@@ -292,9 +292,10 @@ fn stalled_connections_stay_within_the_memory_limit() {
 }
 
 #[test]
-fn open_calls_of_one_owner_leave_connections_to_health_checks() {
+fn open_calls_of_one_owner_leave_connections_to_health_checks_cancellations_and_deletions() {
     raise_descriptor_limit();
     let site = start_small_site();
+    let url = site.get_url(0, &save_large_response(&site, 32 << 10));
     let address = site.load_config(0).nodes[0].api;
     let start_call = |_| {
         let mut socket = TcpStream::connect(address).unwrap();
@@ -309,6 +310,9 @@ fn open_calls_of_one_owner_leave_connections_to_health_checks() {
     let sockets = Vec::from_iter((0..520).filter_map(start_call));
     assert!(sockets.len() >= 256, "{} calls were accepted", sockets.len());
     assert!(site.is_healthy(0));
+    assert_eq!(site.http.get(&url).send().unwrap().status(), 429);
+    assert_eq!(fetch_json(site.http.post(format!("{url}/cancel")))["status"], "incomplete");
+    assert_eq!(fetch_json(site.http.delete(&url))["deleted"], true);
 }
 
 /// Returns a call whose result has 21 log-probabilities for each of the `token_count` tokens of each choice.
