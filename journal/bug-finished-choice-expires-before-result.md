@@ -16,3 +16,7 @@ owner's share, but that is a fraction of what the others leave. They now also le
 **Cost.** One more read for each such choice. The call still fails if the node has no room for it during a whole retention.
 
 **Tests.** `result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_last_one_ended` and `optional_charges_of_many_owners_leave_half_of_the_budget`.
+
+**Open.** A model that tested the API showed that cost: with `memory_limit` at 200 MiB, a retry beside its open first attempt got 410, since that attempt held the
+only charge that may exceed a share. No fix was built. The tokens must stay somewhere: in memory, they let one key exceed `memory_limit` with each further call, and on disk, they
+outlive their retention. A retryable status would not help, since the retry finds the choice expired. `known_issue_second_oversized_result_has_its_expired_choice` shows it.

@@ -108,8 +108,8 @@ async fn each_choice_with_logprobs_has_its_role_once() {
     assert_eq!(role_count, 1, "OpenAI's stream helper joins the roles");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_last_one_ended() {
+/// Runs `call_count` concurrent calls without `stream`, whose first choice expires before the second one ends.
+async fn check_results_with_expired_choice(call_count: usize) {
     /// With their log-probabilities, these exceed what a call may collect under the least limit.
     const TOKEN_COUNT: usize = 25_000;
     let setup = Setup { retention: Duration::from_secs(8), request_memory: Some(0), ..Setup::new(&["a"]) };
@@ -120,10 +120,15 @@ async fn result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_las
     // The context ends the first choice.
     let prompts = [vec![token_id; CONTEXT_LENGTH - TOKEN_COUNT], vec![token_id]];
     let members = json!({"prompt": prompts, "max_tokens": null, "logprobs": 20});
-    let call = tokio::spawn(fetch_json(server.post(COMPLETIONS, members).timeout(5 * TIMEOUT), 200));
-    wait_until(|| server.lock_script().started.len() == 2).await;
+    let mut calls = Vec::new();
+    // Their parsed bodies would exceed the owner's share together.
+    while calls.len() < call_count {
+        let request = server.post(COMPLETIONS, members.clone()).timeout(5 * TIMEOUT);
+        calls.push(tokio::spawn(async { request.send().await.unwrap().text().await.unwrap() }));
+        wait_until(|| server.lock_script().started.len() == 2 * calls.len()).await;
+    }
     let wait_for_expiry = async {
-        while count_requests(&server).await > 1 {
+        while count_requests(&server).await > call_count {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
@@ -131,7 +136,23 @@ async fn result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_las
     server.lock_script().stall_index = None;
     server.end_epoch().await;
     server.start_epoch().await;
-    let completion = call.await.unwrap();
-    let lengths = [0, 1].map(|index| completion["choices"][index]["text"].as_str().map(str::len));
-    assert_eq!(lengths, [Some(TOKEN_COUNT), Some(TOKEN_COUNT + 1)], "{}", completion["error"]);
+    let bodies = futures_util::future::try_join_all(calls).await.unwrap();
+    assert!(!bodies.iter().any(|body| body.contains("request_not_found")), "a call has lost its expired choice");
+    for body in bodies {
+        let completion: Value = body.parse().unwrap();
+        let lengths = [0, 1].map(|index| completion["choices"][index]["text"].as_str().map(str::len));
+        assert_eq!(lengths, [Some(TOKEN_COUNT), Some(TOKEN_COUNT + 1)], "{}", completion["error"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_last_one_ended() {
+    check_results_with_expired_choice(1).await;
+}
+
+/// One call fits the owner's share, and one may exceed it. See journal/bug-finished-choice-expires-before-result.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a call has lost its expired choice")]
+async fn known_issue_second_oversized_result_has_its_expired_choice() {
+    check_results_with_expired_choice(3).await;
 }
