@@ -261,6 +261,8 @@ pub struct RequestSnapshot {
     pub cached_token_count: u32,
     /// The request has ended without generating again the tokens that a crash may have lost after their delivery.
     pub may_have_lost_tokens: bool,
+    /// The request is choice 0 of a call with several, or is from store format 3 or earlier, which did not save that.
+    pub may_have_later_choices: bool,
 }
 
 /// The messages hold no client data.
@@ -342,6 +344,9 @@ pub enum Admission {
     Granted,
 }
 
+/// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// A call can meet both the epoch in which a paused leader hands over, and the one in which it returns.
 pub(crate) const MAX_REPETITION_COUNT: usize = 2;
 
@@ -408,8 +413,12 @@ pub trait RequestBackend: Send + Sync {
 
     async fn get_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
 
+    /// Returns that field of `RequestSnapshot`. It transfers no text or token, so it does not wait for other reads.
+    async fn may_have_later_choices(&self, owner: Owner, id: RequestId) -> Result<bool, RequestError>;
+
     /// Returns the state after the cancellation. A request that has already ended keeps its state.
     /// The state is `Cancelling` if tokens that a crash lost are still missing after 2 s.
+    /// The texts of its `RequestInfo` may be empty if they exceed 16 KiB.
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
 
     /// Interrupts a running request that has no open stream, even a background one. A resume continues it.

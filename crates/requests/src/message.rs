@@ -68,6 +68,8 @@ pub(crate) enum Operation {
     /// Caches these tokens in spare time, as part of the request.
     Prefill(Vec<u32>),
     Get,
+    /// Answered with a snapshot without text and tokens, for its `may_have_later_choices`.
+    CheckLaterChoices,
     Cancel,
     /// See `RequestBackend::interrupt_request`.
     Interrupt,

@@ -244,7 +244,10 @@ impl Leader {
         let is_first_retry =
             operation.get_idempotency().is_some_and(|key| Some(key) == entry.body.request.idempotency.as_ref())
                 && entry.body.get_binding_counter(&entry.state) < counter;
-        let reads_state = !matches!(operation, Operation::Delete | Operation::Expire { .. } | Operation::Close { .. });
+        let reads_state = !matches!(
+            operation,
+            Operation::Delete | Operation::CheckLaterChoices | Operation::Expire { .. } | Operation::Close { .. }
+        );
         if is_first_retry {
             entry.state.retry_epoch_counter = counter;
         } else if matches!(operation, Operation::RunInBackground) && !entry.is_background() && entry.state.is_running()
@@ -299,6 +302,7 @@ impl Leader {
             }
             &Operation::Expire { age_ms, .. } => self.expire_request(id, age_ms),
             Operation::Delete => self.erase_request(id, Erasure::Deletion),
+            Operation::CheckLaterChoices => self.send_empty_snapshot(id, *rank, call.call_id),
             Operation::Cancel if entry.state.is_running() && entry.state.is_cancelling => {
                 self.delay_cancel_reply(id, *rank, call.call_id);
             }
@@ -322,8 +326,9 @@ impl Leader {
                 self.prefill_tokens(id, token_ids);
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
             }
-            Operation::Get => self.send_snapshot(id, *rank, call.call_id),
-            Operation::RunInBackground | Operation::Cancel => self.queue_snapshot(id, *rank, call.call_id),
+            Operation::Get => self.send_snapshot(id, *rank, call.call_id, false),
+            Operation::RunInBackground => self.queue_snapshot(id, *rank, call.call_id),
+            Operation::Cancel => self.confirm_cancellation(id, *rank, call.call_id),
             Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_)
                 if is_resumable && is_drained =>
             {

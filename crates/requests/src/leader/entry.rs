@@ -181,9 +181,9 @@ impl Entry {
     }
 
     /// A stream that `is_reattached` already has the options and the presentation, so they are left empty.
-    pub fn create_snapshot(&self, settings: &ServiceSettings, is_reattached: bool) -> RequestSnapshot {
+    pub fn create_snapshot(&self, settings: &ServiceSettings, omits_text: bool) -> RequestSnapshot {
         let request = &self.body.request;
-        let (output_options_json, presentation) = match is_reattached {
+        let (output_options_json, presentation) = match omits_text {
             true => Default::default(),
             false => (settings.get_output_options_json(&self.body).into_owned(), request.presentation.clone()),
         };
@@ -195,7 +195,14 @@ impl Entry {
             tokens: Vec::new(),
             cached_token_count: self.state.cached_token_count.unwrap_or(0),
             may_have_lost_tokens: self.may_have_lost_tokens(),
+            may_have_later_choices: self.state.released_count.is_none()
+                || request.metadata.choice_count > 1 && request.metadata.get_first_choice_id().is_none(),
         }
+    }
+
+    /// Returns the size of the texts in a snapshot's `RequestInfo`.
+    pub fn count_text_bytes(&self) -> usize {
+        self.body.request.presentation.len() + self.body.request.output_options_json.len()
     }
 
     pub fn list_token_ids(&self) -> Vec<u32> {

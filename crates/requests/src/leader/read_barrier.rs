@@ -4,9 +4,10 @@
 //! ended epoch could answer 404 for a request that the others have confirmed since.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::{Leader, RankCall};
-use crate::api::RequestId;
+use crate::api::{REPLY_TIMEOUT, RequestError, RequestId};
 use crate::message::{CallId, Message, ProtocolError};
 
 /// Once the replies since the last barrier have this size, further reads wait for the next one. Its message follows those
@@ -14,7 +15,7 @@ use crate::message::{CallId, Message, ProtocolError};
 const MAX_REPLY_BYTE_COUNT: usize = 4 << 20;
 
 /// Replies of at most this size have a limit of their own, so they do not wait for large ones.
-const MAX_SMALL_REPLY_BYTE_COUNT: usize = 16 << 10;
+pub(super) const MAX_SMALL_REPLY_BYTE_COUNT: usize = 16 << 10;
 /// An owner's turn ends with the reply that reaches this size.
 const TURN_BYTE_COUNT: usize = 1 << 20;
 
@@ -23,6 +24,8 @@ struct WaitingRead {
     call: RankCall,
     id: RequestId,
     reply_byte_count: usize,
+    /// By this time, the caller's `REPLY_TIMEOUT` has elapsed.
+    deadline: Duration,
 }
 
 /// One message is outstanding at a time, so a burst of calls needs two round trips in all.
@@ -50,7 +53,7 @@ impl ReadBarrier {
         {
             let turn_end = MAX_REPLY_BYTE_COUNT.min(byte_count + TURN_BYTE_COUNT);
             while byte_count < turn_end
-                && let Some(WaitingRead { call, id, reply_byte_count }) = queue.pop_front()
+                && let Some(WaitingRead { call, id, reply_byte_count, .. }) = queue.pop_front()
             {
                 byte_count += reply_byte_count;
                 self.admitted_reads.insert(call.get_key(), id);
@@ -81,20 +84,36 @@ impl Leader {
         {
             return Some(call);
         }
-        let request = &self.entries[&id].body.request;
-        let (owner, reply_byte_count) =
-            (call.call.owner, request.presentation.len() + request.output_options_json.len());
+        let (owner, reply_byte_count) = (call.call.owner, self.entries[&id].count_text_bytes());
         if reply_byte_count <= MAX_SMALL_REPLY_BYTE_COUNT && barrier.small_reply_byte_count < MAX_REPLY_BYTE_COUNT {
             barrier.small_reply_byte_count += reply_byte_count;
             return Some(call);
         }
-        let read = WaitingRead { call, id, reply_byte_count };
+        let read = WaitingRead { call, id, reply_byte_count, deadline: self.now + REPLY_TIMEOUT };
         match barrier.waiting_reads.iter_mut().find(|queue| queue[0].call.call.owner == owner) {
             Some(queue) => queue.push_back(read),
             None => barrier.waiting_reads.push_back([read].into()),
         }
         self.send_barrier();
         None
+    }
+
+    /// Under overload, replies that no caller awaits would otherwise take every turn. A call that may have resumed its
+    /// request stays, since only the close of its stream interrupts that again.
+    fn refuse_expired_reads(&mut self) {
+        let mut queues = std::mem::take(&mut self.barrier.waiting_reads);
+        queues.retain_mut(|queue| {
+            queue.retain(|read| {
+                let is_running = || self.entries.get(&read.id).is_some_and(|entry| entry.state.is_running());
+                let is_kept = self.now < read.deadline || is_running();
+                if !is_kept {
+                    self.send_reply(&read.call, Err(RequestError::Unavailable));
+                }
+                is_kept
+            });
+            !queue.is_empty()
+        });
+        self.barrier.waiting_reads = queues;
     }
 
     pub fn handle_barrier_reply(&mut self) -> Result<(), ProtocolError> {
@@ -105,6 +124,7 @@ impl Leader {
             self.barrier.admitted_reads.retain(|_, id| self.loading_calls.contains_key(id));
             let covered_calls = std::mem::take(&mut self.barrier.covered_calls);
             if self.barrier.admitted_reads.is_empty() {
+                self.refuse_expired_reads();
                 self.barrier.admit_waiting_reads().into_iter().for_each(|(id, call)| self.route_call_to(id, call));
             }
             covered_calls.into_iter().for_each(|call| self.start_call(call));

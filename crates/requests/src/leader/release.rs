@@ -152,7 +152,7 @@ impl Leader {
             if self.entries[&id].get_status() == RequestStatus::Failed(RequestError::Deleted) {
                 self.outbox.push((rank, Message::Reply { call_id, reply: Err(RequestError::NotFound) }));
             } else {
-                self.queue_snapshot(id, rank, call_id);
+                self.confirm_cancellation(id, rank, call_id);
             }
         }
     }

@@ -4,8 +4,9 @@
 //! length of the output, and a reader that stops holds at most one window on its node.
 
 use super::entry::Entry;
+use super::read_barrier::MAX_SMALL_REPLY_BYTE_COUNT;
 use super::{Leader, RankCall};
-use crate::api::{Admission, RequestError, RequestId, RequestStatus};
+use crate::api::{Admission, RequestError, RequestId, RequestSnapshot, RequestStatus};
 use crate::message::{Call, CallId, Event, Message, Operation, SessionIndex, TokenWindow, split_call_id};
 use crate::record::Phase;
 
@@ -30,15 +31,30 @@ impl Leader {
         let owner = self.entries[&id].body.request.owner;
         let call = Call { call_id, request_id: id, owner, operation: Operation::Get, admission: Admission::Open };
         if self.admit_read(id, RankCall { rank, call }).is_some() {
-            self.send_snapshot(id, rank, call_id);
+            self.send_snapshot(id, rank, call_id, false);
         }
     }
 
+    /// Omits a large text, for which the reply would wait behind other reads.
+    pub(super) fn confirm_cancellation(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+        if self.entries[&id].count_text_bytes() > MAX_SMALL_REPLY_BYTE_COUNT {
+            self.send_snapshot(id, rank, call_id, true);
+        } else {
+            self.queue_snapshot(id, rank, call_id);
+        }
+    }
+
+    /// Replies with a snapshot without text and tokens.
+    pub(super) fn send_empty_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+        let snapshot = RequestSnapshot { token_count: 0, ..self.entries[&id].create_snapshot(&self.settings, true) };
+        self.outbox.push((rank, Message::Reply { call_id, reply: Ok(Some(snapshot)) }));
+    }
+
     /// Replies with the confirmed state. The tokens up to now follow as events.
-    pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+    pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId, omits_text: bool) {
         let snapshot_token_count = Some(self.entries[&id].get_visible_count() as u32);
         let window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
-        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, false);
+        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, omits_text);
     }
 
     /// Replies with the confirmed state. The tokens and the final state follow as events.
@@ -59,9 +75,9 @@ impl Leader {
         );
     }
 
-    fn add_subscriber(&mut self, id: RequestId, mut subscriber: Subscriber, is_reattached: bool) {
+    fn add_subscriber(&mut self, id: RequestId, mut subscriber: Subscriber, omits_text: bool) {
         let entry = self.entries.get_mut(&id).expect("the caller has the entry");
-        let snapshot = entry.create_snapshot(&self.settings, is_reattached);
+        let snapshot = entry.create_snapshot(&self.settings, omits_text);
         self.barrier.reply_byte_count += snapshot.info.presentation.len() + snapshot.info.output_options_json.len();
         let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(snapshot)) };
         self.outbox.push((subscriber.rank, reply));

@@ -18,8 +18,6 @@ use crate::message::Operation;
 use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
 
-/// A call waits this long for a disk that is slow, but makes enough progress to stay in the epoch.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -149,6 +147,10 @@ impl RequestBackend for RequestService {
         self.call_for_snapshot(id, owner, Operation::Get).await
     }
 
+    async fn may_have_later_choices(&self, owner: Owner, id: RequestId) -> Result<bool, RequestError> {
+        Ok(self.call_for_snapshot(id, owner, Operation::CheckLaterChoices).await?.may_have_later_choices)
+    }
+
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError> {
         // Each leader that gets a repetition of the call starts its own timeout.
         let read_pending_cancellation = async {
@@ -263,7 +265,7 @@ impl RequestBackend for RequestService {
         for attempt_index in 0..=MAX_REPETITION_COUNT {
             self.shared.router.wait_for_route().await?;
             // The store of a node that relays may lack the request.
-            has_existed = has_existed || !self.is_serving() && self.get_request(owner, id).await.is_ok();
+            has_existed = has_existed || !self.is_serving() && self.may_have_later_choices(owner, id).await.is_ok();
             match self.call_leader(id, owner, Operation::Delete, None, Admission::Open).await {
                 Err(RequestError::Unavailable) if self.shared.router.has_planned_change_failed_call().await => {}
                 Err(RequestError::NotFound) if attempt_index > 0 && has_existed => return confirm_again().await,

@@ -7,10 +7,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::engine::{OWNER, compute_reference, create_request};
-use super::group::Group;
+use super::group::{CallHandle, Group};
 use super::service::{RunningEpoch, create_directories, open_services, read_tokens};
 use super::{create_id, create_record};
-use crate::api::{Admission, NewRequest, Owner, RequestBackend, RequestError, RequestStatus, StreamEvent};
+use crate::api::{
+    Admission, NewRequest, Owner, REPLY_TIMEOUT, RequestBackend, RequestError, RequestId, RequestStatus, StreamEvent,
+};
 use crate::message::Operation;
 use crate::options::{RequestOptions, WINDOW_TOKEN_COUNT};
 use crate::record::Phase;
@@ -115,4 +117,83 @@ async fn reads_of_a_large_request_take_turns_with_those_of_another_owner() {
         let count = count_preceding_reads(read_count, byte_count).await;
         assert!(count < 10, "{count} large reads preceded {read_count} of {byte_count} bytes");
     }
+}
+
+const OTHER_OWNER: Owner = Owner([9; 32]);
+
+/// Starts 30 reads of a running request of 4 MiB. Also returns the ID of a completed request of `OTHER_OWNER` with
+/// `byte_count`, which the leader must load.
+fn start_large_reads(byte_count: usize) -> (Group, Vec<CallHandle>, RequestId) {
+    let mut group = Group::start(2);
+    let request = NewRequest { owner: OTHER_OWNER, presentation: vec![1; byte_count], ..create_request(1, 1) };
+    let (other_id, _) = group.submit_request(0, request).unwrap();
+    group.run_steps(5);
+    let request = NewRequest { presentation: vec![1; 4 << 20], ..create_request(2, 100) };
+    let (id, _) = group.submit_request(0, request).unwrap();
+    let calls = (0..30).map(|_| group.start_call(1, id, OWNER, Operation::Get, None).unwrap()).collect();
+    (group, calls, other_id)
+}
+
+/// Returns how many of `calls` have a new reply.
+fn count_replies(group: &mut Group, calls: &[CallHandle]) -> usize {
+    calls.iter().filter_map(|&call| group.poll_reply(call)).filter(Result::is_ok).count()
+}
+
+#[test]
+fn read_keeps_its_turn_while_its_request_loads() {
+    let (mut group, large_calls, id) = start_large_reads(4 << 20);
+    let call = group.start_call(1, id, OTHER_OWNER, Operation::Get, None).unwrap();
+    let mut load_count = 0;
+    while count_replies(&mut group, &[call]) == 0 {
+        if group.list_queued_commands(0).any(|command| matches!(command, StoreCommand::Read(_))) {
+            load_count += 1;
+            // The first load gives the size of the reply. The second is in the read's turn, and outlasts all other work.
+            if load_count > 1 {
+                group.deliver_all_except(0);
+            }
+            group.commit_jobs(0, usize::MAX);
+        }
+        assert!(group.deliver_next_except(0), "the read has no reply");
+    }
+    let count = count_replies(&mut group, &large_calls);
+    assert!(count < 10, "{count} large reads preceded the other owner's");
+    assert_eq!(load_count, 2);
+    group.deliver_all();
+    assert_eq!(count + count_replies(&mut group, &large_calls), large_calls.len());
+}
+
+#[test]
+fn cancellation_and_check_for_later_choices_transfer_no_large_text_and_wait_for_no_read() {
+    for operation in [Operation::Cancel, Operation::CheckLaterChoices] {
+        let (mut group, large_calls, id) = start_large_reads(32 << 10);
+        let start_call = |_| group.start_call(1, id, OTHER_OWNER, operation.clone(), None).unwrap();
+        // Their texts would fill 7 turns.
+        for call in [(); 200].map(start_call) {
+            let snapshot = loop {
+                match group.poll_reply(call) {
+                    Some(reply) => break reply.unwrap().unwrap(),
+                    None => assert!(group.deliver_next_except(usize::MAX), "the call has no reply"),
+                }
+            };
+            assert!(snapshot.info.presentation.is_empty() && !snapshot.may_have_later_choices);
+        }
+        let count = count_replies(&mut group, &large_calls);
+        assert!(count < 4, "{count} large reads preceded the calls");
+    }
+}
+
+#[test]
+fn read_whose_timeout_has_elapsed_takes_no_turn_unless_its_request_runs() {
+    let (mut group, running_calls, id) = start_large_reads(4 << 20);
+    let start_read = |group: &mut Group| group.start_call(1, id, OTHER_OWNER, Operation::Get, None).unwrap();
+    let expired_calls = [(); 10].map(|()| start_read(&mut group));
+    while count_replies(&mut group, &expired_calls) == 0 {
+        assert!(group.deliver_next_except(usize::MAX), "no read has a reply");
+    }
+    group.advance_clock(REPLY_TIMEOUT);
+    let later_call = start_read(&mut group);
+    assert!(group.wait_for_reply(later_call).is_ok());
+    let errors = Vec::from_iter(expired_calls.iter().filter_map(|&call| group.poll_reply(call)?.err()));
+    assert_eq!(errors, vec![RequestError::Unavailable; expired_calls.len() - 1]);
+    assert_eq!(count_replies(&mut group, &running_calls), running_calls.len());
 }

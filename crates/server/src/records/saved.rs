@@ -19,7 +19,6 @@ use crate::Services;
 use crate::access::Caller;
 use crate::codec::{ResumePoint, create_codec, locate_event, render_request, render_result};
 use crate::delivery::output::Output;
-use crate::delivery::presentation::RequestView;
 use crate::delivery::resume::{Parameters, parse_index_resume, parse_response_resume};
 use crate::delivery::source::{OutputEvent, OutputSource};
 use crate::delivery::stream::{StreamOptions, respond_with_events};
@@ -126,21 +125,15 @@ impl RequestPath {
         self.open_stream(state, headers, StreamOptions { resume_point, has_event_ids: false }).await
     }
 
-    /// Returns the filter for all choices of the call that this ID names, unless `result` shows that it has no later one.
+    /// Returns the filter for all choices of the call that this ID names, unless `result` denies that it has a later one.
     /// Later choices can outlive choice 0, and must be found also when that cannot be read.
-    fn create_call_filter(
-        &self,
-        services: &Services,
-        result: &Result<RequestSnapshot, RequestError>,
-    ) -> Result<Option<RequestFilter>, RequestError> {
-        let has_no_later_choice = match result {
-            Ok(snapshot) => RequestView::new(&services.text, &snapshot.info)
-                .is_ok_and(|view| view.presentation.choice.is_none_or(|choice| choice.index > 0)),
-            Err(RequestError::ModelChanged | RequestError::NotFound) => false,
-            Err(error) => return Err(error.clone()),
+    fn create_call_filter(&self, result: Result<bool, RequestError>) -> Result<Option<RequestFilter>, RequestError> {
+        let may_have_later_choices = match result {
+            Err(RequestError::ModelChanged | RequestError::NotFound) => true,
+            result => result?,
         };
         let filter = RequestFilter { ids: vec![self.id], owner: Some(self.owner), ..RequestFilter::default() };
-        Ok((!has_no_later_choice).then_some(filter))
+        Ok(may_have_later_choices.then_some(filter))
     }
 }
 
@@ -185,10 +178,10 @@ pub async fn get_request(State(state): SharedState, target: RequestPath) -> Resu
 }
 
 pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> Result<Response, ApiError> {
-    let services = state.get_services()?;
-    let backend = &*services.backend;
+    let backend = &*state.get_services()?.backend;
     let mut result = backend.cancel_request(target.owner, target.id).await;
-    if let Some(filter) = target.create_call_filter(services, &result)? {
+    let may_have_later_choices = result.as_ref().map(|snapshot| snapshot.may_have_later_choices);
+    if let Some(filter) = target.create_call_filter(may_have_later_choices.map_err(Clone::clone))? {
         apply_action(backend, RequestAction::Cancel, filter.clone()).await?;
         // Without choice 0, the response describes the first choice that is still saved.
         if matches!(result, Err(RequestError::NotFound))
@@ -197,14 +190,20 @@ pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> R
             result = backend.get_request(target.owner, listing.id).await;
         }
     }
-    let (snapshot, _permit) = state.admit_snapshot(target.owner, result?, estimate_rendering_bytes).await?;
+    let snapshot = result?;
+    let (snapshot, _permit) = if snapshot.info.presentation.is_empty() {
+        let id = snapshot.info.id;
+        drop(snapshot);
+        state.load_snapshot(target.owner, id, estimate_rendering_bytes).await?
+    } else {
+        state.admit_snapshot(target.owner, snapshot, estimate_rendering_bytes).await?
+    };
     target.render_snapshot(&state, snapshot).await
 }
 
 pub async fn delete_request(State(state): SharedState, target: RequestPath) -> Result<Json<Value>, ApiError> {
-    let services = state.get_services()?;
-    let backend = &*services.backend;
-    let filter = target.create_call_filter(services, &backend.get_request(target.owner, target.id).await)?;
+    let backend = &*state.get_services()?.backend;
+    let filter = target.create_call_filter(backend.may_have_later_choices(target.owner, target.id).await)?;
     let absent_node_names = if let Some(filter) = filter {
         let result = execute_action(backend, RequestAction::Delete, filter).await?;
         result.listings.first().ok_or(RequestError::NotFound)?;

@@ -206,6 +206,7 @@ async fn submit_and_respond(
             tokens: Vec::new(),
             cached_token_count: 0,
             may_have_lost_tokens: false,
+            may_have_later_choices: false,
         },
         None => state.get_services()?.backend.run_in_background(owner, first_id).await?,
     };
