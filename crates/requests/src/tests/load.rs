@@ -149,6 +149,8 @@ fn read_keeps_its_turn_while_its_request_loads() {
             load_count += 1;
             // The first load gives the size of the reply. The second is in the read's turn, and outlasts all other work.
             if load_count > 1 {
+                // Any call causes a further barrier.
+                group.start_call(1, id, OTHER_OWNER, Operation::FindOrder, None).unwrap();
                 group.deliver_all_except(0);
             }
             group.commit_jobs(0, usize::MAX);
