@@ -125,7 +125,12 @@ impl Node {
         let slice_service = planner.start_slice_service(&membership, replacement.clone());
         let ((failure_sender, failure), (successor_sender, successors)) =
             (watch::channel(None), mpsc::unbounded_channel());
-        let succession = replace_memberships(Arc::clone(&membership), Arc::clone(&configurator), successor_sender);
+        let succession = replace_memberships(
+            Arc::clone(&membership),
+            Arc::clone(&configurator),
+            successor_sender,
+            replacement.clone(),
+        );
         let succession = spawn_essential_task(succession, Arc::clone(&membership), failure_sender.clone());
         Ok((Arc::clone(&membership), async move {
             let start_services = async {

@@ -1,5 +1,6 @@
 //! Moves a running node to the configuration that `caldera apply` has committed. The request service stays.
 
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result};
@@ -21,11 +22,12 @@ use crate::setup::Setup;
 pub type MembershipStart = (Arc<Membership>, mpsc::UnboundedReceiver<EpochSession>);
 
 /// Replaces `membership` after each adopted change, also while the node starts, since it may need its new peers to load.
-/// Returns `Ok` after a shutdown, and an error if the node is fenced or cannot listen.
+/// Returns `Ok` after a shutdown or after cancelling `restart`, and an error if the node is fenced or cannot listen.
 pub async fn replace_memberships(
     mut membership: Arc<Membership>,
     configurator: Arc<Configurator>,
     successors: mpsc::UnboundedSender<MembershipStart>,
+    restart: CancellationToken,
 ) -> Result<()> {
     loop {
         let adoption = async {
@@ -47,7 +49,17 @@ pub async fn replace_memberships(
             config.nodes[rank].api.set_port(membership.get_config().nodes[membership.get_rank()].api.port());
         }
         tracing::info!(version = config.applied_version, rank, "this node switches to a new configuration");
-        let (successor, sessions) = membership.start_successor(config, rank, credentials).await?;
+        let (successor, sessions) = match membership.start_successor(config, rank, credentials).await {
+            // After missed changes, this process's API listener may still have the address.
+            Err(error)
+                if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::AddrInUse) =>
+            {
+                tracing::warn!("this node cannot change its addresses while it runs: {error:#}");
+                restart.cancel();
+                return Ok(());
+            }
+            result => result?,
+        };
         membership = Arc::clone(&successor);
         // The receiver is closed only during shutdown.
         let _ = successors.send((successor, sessions));

@@ -473,6 +473,26 @@ fn every_control_port_changes_while_a_machine_is_absent() {
 }
 
 #[test]
+fn running_node_follows_missed_changes_that_give_its_api_port_to_the_control_listener() {
+    let mut site = start_site(3, 1);
+    site.send_signal(2, Signal::STOP);
+    wait_until_reduced(&site, 2);
+    let (api_port, reservation) =
+        (site.load_config(2).nodes[2].api.port(), caldera_cluster::PortReservation::new(0).unwrap());
+    edit_site_config(&site, |config| config.nodes[2].api.set_port(reservation.port));
+    assert_apply(&site, true, "serves with configuration 1");
+    edit_site_config(&site, |config| config.nodes[2].control.set_port(api_port));
+    assert_apply(&site, true, "serves with configuration 2");
+    site.send_signal(2, Signal::CONT);
+    let url = format!("http://{}/health", ClusterConfig::load(&site.get_path("site")).unwrap().nodes[2].api);
+    wait_until(TIMEOUT, "ws2 serves on its new API port", || {
+        assert_eq!(site.processes[2].as_mut().unwrap().try_wait().unwrap(), None, "ws2 has exited");
+        site.http.get(&url).send().is_ok_and(|response| response.status() == 200)
+    });
+    wait_until_full(&site, 0, 3);
+}
+
+#[test]
 fn drained_node_gets_the_certificates_of_a_rotation_also_after_a_later_change() {
     let mut site = start_site(4, 1);
     get_text(site.run_on_machine(0, "drain --node ws3"), true);

@@ -17,6 +17,20 @@ use crate::network::tls::{DialRoute, open_socket};
 /// One lost packet must not refuse a change.
 const PROBE_ATTEMPT_COUNT: usize = 3;
 
+fn are_overlapping(first: SocketAddr, second: SocketAddr) -> bool {
+    first.port() == second.port()
+        && (first.ip() == second.ip() || first.ip().is_unspecified() || second.ip().is_unspecified())
+}
+
+/// Fails if the node would have to restart for `new`, since its listener on `api_address` moves only after the successor
+/// membership has bound its addresses.
+pub(super) fn check_api_address_is_unused(api_address: SocketAddr, new: &ClusterConfig, rank: usize) -> Result<()> {
+    match new.list_listen_addresses(rank).into_iter().find(|&address| are_overlapping(address, api_address)) {
+        Some(address) => bail!("cannot listen on {address}, which the API uses; move the API in an earlier change"),
+        None => Ok(()),
+    }
+}
+
 /// Takes two (configuration, rank of this node). A cable's address may be absent while its other end is powered off.
 pub(super) fn check_new_addresses(
     (old, old_rank): (&ClusterConfig, usize),
@@ -25,16 +39,9 @@ pub(super) fn check_new_addresses(
     let (node, old_addresses) =
         (&new.nodes[rank], [old.list_listen_addresses(old_rank), vec![old.nodes[old_rank].api]].concat());
     for address in new.list_listen_addresses(rank).into_iter().chain([node.api]) {
-        let overlaps = |old: &SocketAddr| {
-            old.port() == address.port()
-                && (old.ip() == address.ip() || old.ip().is_unspecified() || address.ip().is_unspecified())
-        };
+        let overlaps = |other: &SocketAddr| are_overlapping(address, *other);
         match std::net::TcpListener::bind(address) {
             Err(error) if error.kind() == ErrorKind::AddrInUse && old_addresses.iter().any(overlaps) => {
-                // The API listener moves only after the successor membership has bound its addresses.
-                if address != node.api && overlaps(&old.nodes[old_rank].api) {
-                    bail!("cannot listen on {address}, which the API uses; move the API in an earlier change");
-                }
                 // The node's own listener hides any other one that the new address overlaps too.
                 let mut other_addresses =
                     list_tcp_listeners().into_iter().filter(|other| !old_addresses.contains(other));

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use super::address_check::check_new_addresses;
+use super::address_check::{check_api_address_is_unused, check_new_addresses};
 use super::messages::{AdoptedRecord, Compatibility, Preparation};
 use super::served_epoch::ServedEpochFile;
 use crate::certificates::CertificateUse;
@@ -264,6 +264,7 @@ impl Configurator {
             check_data_directory(&config, rank)?;
             check_no_earlier_authority((running, running_rank), (&config, rank))?;
             check_bundle_is_writable(running, running_rank, &config)?;
+            check_api_address_is_unused(running.nodes[running_rank].api, &config, rank)?;
             check_new_addresses((running, running_rank), (&config, rank))?;
             (self.validate_config)(&config, rank)?;
             staged_config = Some((config, authority_hash));
