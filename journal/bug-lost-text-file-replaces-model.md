@@ -9,11 +9,19 @@
 | After one start without the file, the source's complete new version was refused | The new revision succeeded only the damaged one | The damaged one is never saved. A node with unusable files keeps its modification times, and so remains a source |
 | Such a source followed another's new version. Restoring its file then reverted the group, and erased the new slices | It had kept the old files' modification times with the new revision, so the write counted as a replacement | It keeps them only with the revision of those files |
 | A new `model_sha256` or `quantize` let the damaged files serve | The check applied only to equal settings | It compares the name. Files that the node has not served count as new only with a new `model_sha256`, since the first fix still let `quantize` pass them (`files_that_lack_a_text_file_are_refused_with_another_quantization`) |
+| With a new `quantize`, a fresh copy of the same weights served without the file | The comparison of weights used the content hash, which includes `quantize` | It compares the files' digests (`rewritten_files_that_lack_a_text_file_are_refused_with_another_quantization`) |
+| If every node had the files and all lost one, the group served other tokens | No node saves a manifest then | Each node saves the model's name, a hash of its weight files and the names of its text files in `slices/source-files`. It refuses to start if the first two are equal and a text file is missing |
 | After `apply` had added a slash to `model`, no node found its slices | The command compared paths, and the manifests strings | Both compare paths |
 
 **Tests.** `repaired_files_of_a_source_do_not_succeed_the_version_that_it_has_followed_since`, `source_that_has_lost_a_text_file_is_refused_with_a_new_pinned_hash`,
 `source_that_has_lost_a_text_file_replaces_no_slices`, `sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_file`,
+`loss_of_a_text_file_on_all_sources_changes_no_model`, `node_without_slices_accepts_fewer_text_files_only_for_another_model_or_with_the_operators_consent`,
 `new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file` and `trailing_slash_of_the_model_selects_the_same_slices`.
 
-**Cost.** Removing a text file on purpose needs a new name for the model. If every node has the files, none saves a manifest, so a loss on all of
-them looks like an edit.
+**Rejected.** Serving a saved copy of the text files on a node without slices. An operator who removed a file on purpose would have that
+edit and all later ones ignored, and an emptied node would differ from its peers.
+
+**Cost.** Removing a text file on purpose needs a new name for the model, or on a node without slices the deletion of `slices/source-files`.
+Such a node stops for a lost file even if it affects no token.
+
+**Limit.** An empty data directory has no record, so a loss before a node's first start with this version looks like the model's content.

@@ -150,6 +150,17 @@ impl Checkpoint {
         Ok(manifest)
     }
 
+    /// Like [`Self::get_content_hash`], but depends only on the files, and not on the quantization option or the release.
+    pub fn hash_weight_files(&self, cache_directory: Option<&Path>) -> Result<[u8; 32]> {
+        Ok(blake3::hash(self.get_digests(cache_directory)?.1.as_flattened()).into())
+    }
+
+    /// The result is empty for a GGUF model.
+    pub fn list_text_file_names(&self) -> Vec<String> {
+        let TokenizerSource::Directory(text_files) = &self.model.tokenizer else { return Vec::new() };
+        text_files.contents.keys().cloned().collect()
+    }
+
     /// Returns the name of a text file that only `previous` has.
     pub fn find_lost_text_file<'a>(&self, previous: &'a Manifest) -> Option<&'a str> {
         let TokenizerSource::Directory(text_files) = &self.model.tokenizer else { return None };

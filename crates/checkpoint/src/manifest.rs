@@ -53,8 +53,9 @@ impl Manifest {
         hasher.finalize().into()
     }
 
+    /// Compares the files, since `content_hash` also depends on the quantization option.
     pub fn has_same_weights(&self, other: &Self) -> bool {
-        self.content_hash == other.content_hash
+        self.files.iter().map(|file| file.digest).eq(other.files.iter().map(|file| file.digest))
     }
 
     pub(crate) fn find_file(&self, path: &Path) -> Result<&FileExcerpt> {

@@ -44,10 +44,11 @@ pub fn create_share(config: &ClusterConfig, rank: usize) -> Share {
 }
 
 impl NodeModels {
-    /// Offers each model that this node has opened from its files to the peers.
+    /// Records each model that this node has opened from its files, and offers it to the peers.
     pub(crate) fn offer_files(&self, service: &SliceService) {
         for (checkpoint, provider) in [&self.model].into_iter().chain(&self.draft).zip(service.get_providers()) {
             if checkpoint.has_files() {
+                provider.record_files(checkpoint);
                 provider.offer_files(Arc::clone(checkpoint));
             }
         }

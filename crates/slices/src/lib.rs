@@ -18,6 +18,7 @@ mod revision;
 mod scan;
 mod service;
 mod share;
+mod source_files;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -119,12 +119,12 @@ impl ModelOptions {
         files.find_map(|(saved, manifest)| (saved.revision.digest == *digest).then_some(manifest))
     }
 
-    /// Replaces `path`, a file in the directory of the durable slices, atomically and durably.
-    fn write_file(&self, path: &Path, bytes: &[u8]) -> Result<()> {
-        let [directory, _] = self.list_directories();
+    /// Replaces `path`, a file in the data directory, atomically and durably.
+    pub(crate) fn write_file(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        let directory = path.parent().expect("path is in a directory");
         let write_file = || {
-            fs::create_dir_all(&directory)?;
-            fs::rename(write_temporary_file(&directory, &[bytes])?, path)?;
+            fs::create_dir_all(directory)?;
+            fs::rename(write_temporary_file(directory, &[bytes])?, path)?;
             let mut directories = directory.ancestors().take_while(|path| path.starts_with(&self.data_directory));
             directories.try_for_each(|directory| File::open(directory)?.sync_all())
         };
@@ -214,10 +214,10 @@ impl ModelOptions {
     }
 
     /// Fails if `checkpoint`, which reads the model's own files, lacks a text file of the revision that this node opened
-    /// last, unless the operator has written other weights since.
+    /// last, or without one of its last start, unless the operator has written other weights since.
     pub fn verify_text_files(&self, checkpoint: &Checkpoint) -> Result<()> {
         let Some(last) = self.list_saved_revisions().pop().filter(|last| last.has_name(&self.settings)) else {
-            return Ok(());
+            return self.verify_source_files(checkpoint);
         };
         let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
         let Some(name) = checkpoint.find_lost_text_file(&previous) else { return Ok(()) };

@@ -70,6 +70,14 @@ impl ModelProvider {
         self.update_state(|state| state.source = Some(checkpoint));
     }
 
+    /// Lets the next start detect a lost text file. Call it once the model is hashed and its tokenizer has loaded.
+    pub fn record_files(&self, checkpoint: &Checkpoint) {
+        // A full disk must not prevent a start with the model's files.
+        if let Err(error) = self.options.save_source_files(checkpoint) {
+            tracing::warn!("{error:#}");
+        }
+    }
+
     /// Records whether the model's path has files that this node cannot use. A source then remains one for its next start.
     pub fn set_unusable_files(&self, has_unusable_files: bool) {
         lock_mutex(&self.state).has_unusable_files = has_unusable_files;

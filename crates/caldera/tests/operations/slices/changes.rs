@@ -212,6 +212,14 @@ fn get_fingerprint(site: &Site) -> Value {
     wait_for_reply(site, &read_recording("safetensors")["body"])["system_fingerprint"].take()
 }
 
+fn change_weights(site: &Site) {
+    let path = get_model_path(site, 0).join("model.safetensors");
+    let mut bytes = fs::read(&path).unwrap();
+    let index = bytes.len() - 2;
+    bytes[index] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
 /// Restarts all nodes after the first `source_count` have lost a text file, and checks that the reply is unchanged.
 fn restart_without_text_file(site: &mut Site, source_count: usize) {
     restart_nodes(site, |site| {
@@ -226,16 +234,73 @@ fn sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_fil
     restart_without_text_file(&mut start_site(4, 3, "max_missing_nodes = 1"), 3);
 }
 
-/// Without a node that needs slices, none saves a manifest. See journal/bug-lost-text-file-replaces-model.md.
+/// Starts the nodes, and checks that each exits with an error that names `generation_config.json`.
+fn assert_refused_starts(site: &mut Site) {
+    for index in 0..site.processes.len() {
+        site.start_node(index);
+    }
+    for index in 0..site.processes.len() {
+        wait_until(TIMEOUT, "the node exits", || {
+            assert!(!site.is_healthy(index), "the loss has changed the model");
+            site.processes[index].as_mut().unwrap().try_wait().unwrap().is_some()
+        });
+        site.processes[index] = None;
+        let log = read_log(site, index);
+        assert!(log.lines().last().unwrap().contains("lack generation_config.json"), "{log}");
+    }
+}
+
+/// Without a node that needs slices, none saves a manifest.
 #[test]
-#[should_panic(expected = "the loss has changed the model")]
-fn known_issue_loss_of_a_text_file_on_all_sources_changes_no_model() {
+fn loss_of_a_text_file_on_all_sources_changes_no_model() {
     let mut site = start_site(2, 2, "");
     let fingerprint = get_fingerprint(&site);
-    restart_nodes(&mut site, |site| {
-        (0..2).for_each(|index| fs::remove_file(get_model_path(site, index).join("generation_config.json")).unwrap());
-    });
-    assert_eq!(get_fingerprint(&site), fingerprint, "the loss has changed the model");
+    let paths = [0, 1].map(|index| get_model_path(&site, index).join("generation_config.json"));
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_refused_starts(&mut site);
+    assert!(get_text(site.run_on_machine(0, "doctor --local"), false).contains("lack generation_config.json"));
+
+    for (index, path) in paths.iter().enumerate() {
+        copy_path(&get_fixture_path("llama/generation_config.json"), path);
+        site.start_node(index);
+    }
+    site.wait_until_serving();
+    assert_eq!(get_fingerprint(&site), fingerprint);
+}
+
+#[test]
+fn node_without_slices_accepts_fewer_text_files_only_for_another_model_or_with_the_operators_consent() {
+    let mut site = start_site(1, 1, "");
+    let (directory, fingerprint) = (get_model_path(&site, 0), get_fingerprint(&site));
+    let remove_text_file = || fs::remove_file(directory.join("generation_config.json")).unwrap();
+    let restore_files = |site: &mut Site| {
+        restart_nodes(site, |site| {
+            copy_path(&get_fixture_path("llama"), &directory);
+            site.edit_config(0, |config| config.settings.model = Some("model".into()));
+        });
+        assert_eq!(get_fingerprint(site), fingerprint);
+    };
+    let accepted_edits: [fn(&Site); 3] = [
+        |site| fs::remove_file(site.get_path("data/ws0/slices/source-files")).unwrap(),
+        |site| site.edit_config(0, |config| config.settings.model = Some(get_model_path(site, 0))),
+        change_weights,
+    ];
+    for edit in accepted_edits {
+        restart_nodes(&mut site, |site| {
+            remove_text_file();
+            edit(site);
+        });
+        assert_ne!(get_fingerprint(&site), fingerprint);
+        restore_files(&mut site);
+    }
+
+    // Neither new modification times nor another quantization make other weights.
+    site.stop_node(0, Signal::KILL);
+    copy_path(&get_fixture_path("llama"), &directory);
+    remove_text_file();
+    site.edit_config(0, |config| config.settings.quantize = Some("q8_0".into()));
+    assert_refused_starts(&mut site);
 }
 
 #[test]
@@ -263,17 +328,22 @@ fn files_that_lack_a_text_file_are_refused_with_another_quantization() {
 }
 
 #[test]
+fn rewritten_files_that_lack_a_text_file_are_refused_with_another_quantization() {
+    let mut site = start_site(2, 1, "");
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    copy_path(&get_fixture_path("llama"), &get_model_path(&site, 0));
+    fs::remove_file(get_model_path(&site, 0).join("generation_config.json")).unwrap();
+    site.edit_config(0, |config| config.settings.quantize = Some("q8_0".into()));
+    site.start_node(0);
+    wait_until(TIMEOUT, "the node names the file", || read_log(&site, 0).contains("lack generation_config.json"));
+}
+
+#[test]
 fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
     let mut site = start_site(2, 1, "");
     restart_without_text_file(&mut site, 1);
     let fingerprint = get_fingerprint(&site);
-    restart_nodes(&mut site, |site| {
-        let path = get_model_path(site, 0).join("model.safetensors");
-        let mut bytes = fs::read(&path).unwrap();
-        let index = bytes.len() - 2;
-        bytes[index] ^= 1;
-        fs::write(path, bytes).unwrap();
-    });
+    restart_nodes(&mut site, change_weights);
     let new_fingerprint = get_fingerprint(&site);
     assert!(new_fingerprint.is_string() && new_fingerprint != fingerprint, "{new_fingerprint}");
 }
