@@ -18,6 +18,8 @@ and at each boot if `/etc/machine-id` is transient.
 **Limit.** A clone is not recognized if it has a store that is at most one epoch behind, and also the original's installed or read-only bundle,
 or its `/etc/machine-id` and path. It has the inputs of the original after one of those changes, which must serve. A clone with both
 is the original in every file. `known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals` shows it.
+That argument compares only the contents of files. The inode of a copied bundle and the hardware addresses of a clone can differ. Using them was not
+tried, and would make a move of a quorum's files or disks to other machines need the command.
 Stores that were copied before their first epoch with this version know no machines.
 
 **Cost.** Moving a quorum's data directories to reinstalled machines at once needs the command. Announcements have one more field.

@@ -42,7 +42,7 @@ no step had a quorum of new machines, and the three predecessors served by thems
 **Cause.** The third predecessor had served with the successors of the other two, but knew that only in memory, and only of processes.
 
 **Fix.** Each node announces the hash of its marker. Before a merge, each store saves in `known-machines` which machine has each
-peer's name, and since which epoch. Another machine counts as replaced if it has merged no later epoch and is not new.
+peer's name, and since which epoch. Another machine counts as replaced if it [began to serve earlier](bug-restore-between-replacements.md) and is not new.
 The other members must be a quorum without the replaced ones, also in a full group, unless `caldera failover --accept-stale-stores` accepts them.
 
 Take a quorum of predecessors, and the first epoch that served with a successor of one. At most f other stores existed, too few

@@ -24,6 +24,19 @@ pub struct KnownMachine {
     id: MachineId,
     /// The first common epoch since another machine had that name.
     first_epoch_counter: u64,
+    /// Its `Announcement::machine_epoch_counter` before that epoch. It is the greater one after a restore from a backup.
+    marker_epoch_counter: u64,
+}
+
+impl KnownMachine {
+    /// Returns whether `peer`, another machine with this name, began to serve before this one. Its store may have merged
+    /// epochs that a restore from a backup has since undone, so that counts only without a marker.
+    fn is_preceded_by(&self, peer: &Announcement) -> bool {
+        match peer.machine_epoch_counter {
+            0 => peer.merged_epoch_counter < self.first_epoch_counter,
+            counter => counter < self.first_epoch_counter.max(self.marker_epoch_counter),
+        }
+    }
 }
 
 /// By peer.
@@ -53,20 +66,25 @@ impl Formation {
 
     pub(super) fn record_machines(&mut self, epoch: &Epoch) {
         for peer in epoch.members.without(self.node) {
-            if let Some(id) = self.get_announcement(peer).and_then(|peer| peer.machine_id)
+            if let Some(&Announcement { machine_id: Some(id), machine_epoch_counter, .. }) = self.get_announcement(peer)
                 && self.known_machines.get(&peer).is_none_or(|known| known.id != id)
             {
-                self.known_machines.insert(peer, KnownMachine { id, first_epoch_counter: epoch.counter });
+                let machine = KnownMachine {
+                    id,
+                    first_epoch_counter: epoch.counter,
+                    marker_epoch_counter: machine_epoch_counter,
+                };
+                self.known_machines.insert(peer, machine);
             }
         }
     }
 
-    /// Returns `Announcement::replaced_peers`. A later machine than the known one is new, or has served in a later epoch.
+    /// Returns `Announcement::replaced_peers`. A later machine than the known one is new, or began to serve later.
     pub(super) fn find_replaced_peers(&self) -> NodeSet {
         self.find_changed_peers(|peer, id, known| {
             let is_successor =
                 peer.is_new_machine && (peer.merged_epoch_counter == 0 || id.location_hash == known.id.location_hash);
-            peer.merged_epoch_counter.max(peer.machine_epoch_counter) < known.first_epoch_counter && !is_successor
+            known.is_preceded_by(peer) && !is_successor
         })
     }
 

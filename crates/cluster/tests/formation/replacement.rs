@@ -132,6 +132,28 @@ impl Installation {
         self.history.repair_cuts(false);
     }
 
+    /// Restarts the group `epoch_count` times.
+    fn run_epochs(&mut self, epoch_count: usize) -> &mut Self {
+        for _ in 0..epoch_count {
+            self.history.isolate_nodes(&Vec::from_iter(self.history.world.get_all_nodes())).repair_cuts(false);
+        }
+        self
+    }
+
+    /// Gives each machine the data directory of its entry in `backups`. Its ID and its marker stay.
+    fn restore_backups(&mut self, backups: &[Shared<Process>]) -> &mut Self {
+        self.history.isolate_nodes(&Vec::from_iter(self.history.world.get_all_nodes()));
+        for (rank, backup) in backups.iter().enumerate() {
+            let own = self.history.world.processes[rank].formation.get_own_announcement().clone();
+            self.restart_machine(rank, backup, false);
+            self.history.world.run_handler(rank, |formation, now_ns| {
+                let machines = formation.get_known_machines().clone();
+                formation.handle_machines(own.machine_id.unwrap(), own.machine_epoch_counter, machines, now_ns)
+            });
+        }
+        self
+    }
+
     /// Returns the members of the group that forms if the predecessors restart, and `cut_ranks` are cut off.
     fn find_group_of_predecessors(&self, cut_ranks: &[usize]) -> Option<NodeSet> {
         let mut side = self.clone();
@@ -189,7 +211,51 @@ fn markers_from_before_a_restored_backup_let_no_predecessors_serve() {
     assert_eq!(installation.find_group_of_predecessors(&[0]), None);
 }
 
-/// They have the IDs of machines that were replaced by others with an equal `/etc/machine-id`.
+/// Replaces three machines of four in two steps, with a restore of all backups before or after the first step. Returns the
+/// group of the predecessors.
+fn replace_machines_around_restore(is_restore_first: bool, are_predecessors_in_backup: bool) -> Option<NodeSet> {
+    let mut installation = Installation::start(4, 1);
+    let backups = installation.history.world.processes.clone();
+    installation.run_epochs(8);
+    if !are_predecessors_in_backup {
+        installation.replace_machines(&[2, 3]).run_epochs(1);
+    }
+    let processes = installation.history.world.processes.clone();
+    if is_restore_first {
+        installation.restore_backups(&backups).replace_machines(&[2, 3]);
+    } else {
+        installation.replace_machines(&[2, 3]).restore_backups(&backups).run_epochs(1);
+    }
+    assert!(installation.replace_machines(&[1]).history.world.is_group_serving());
+    installation.predecessors.retain(|&(rank, _)| rank == 1);
+    installation.predecessors.extend([2, 3].map(|rank| (rank, processes[rank].clone())));
+    installation.find_group_of_predecessors(&[0])
+}
+
+#[test]
+fn predecessors_from_before_a_restored_backup_do_not_serve() {
+    let groups = [(false, true), (true, true), (false, false)]
+        .map(|(is_restore_first, are_in_backup)| replace_machines_around_restore(is_restore_first, are_in_backup));
+    assert_eq!(groups, [None; 3]);
+}
+
+/// See journal/bug-restore-between-replacements.md.
+#[test]
+#[should_panic(expected = "the predecessors serve")]
+fn known_issue_predecessors_that_are_newer_than_a_backup_and_miss_its_restore_do_not_serve() {
+    assert_eq!(replace_machines_around_restore(true, false), None, "the predecessors serve");
+}
+
+#[test]
+fn predecessors_do_not_serve_beside_successors_with_their_stores_and_locations() {
+    let mut installation = Installation::start(3, 1);
+    let processes = installation.history.world.processes.clone();
+    installation.move_stores(&[1, 2], &processes, |id| id.bundle_id = id.bundle_id.map(|number| number + 50));
+    assert_eq!(installation.clone().history.isolate_node(0).list_serving_nodes(), [1, 2]);
+    assert_eq!(installation.find_group_of_predecessors(&[]), None);
+}
+
+/// They have the inputs of the predecessors in the previous test. See journal/bug-marker-outlasts-restored-epochs.md.
 #[test]
 #[should_panic(expected = "the restored machines count as replaced")]
 fn known_issue_disk_images_from_before_a_fresh_bundle_form_a_group() {
@@ -298,9 +364,7 @@ fn quorum_with_partly_changed_ids_serves_on_current_stores_and_waits_on_backups(
     for change_id in PARTIAL_ID_CHANGES {
         let mut installation = Installation::start(4, 1);
         let backups = installation.history.world.processes.clone();
-        for _ in 0..2 {
-            installation.history.isolate_nodes(&[0, 1, 2, 3]).repair_cuts(false);
-        }
+        installation.run_epochs(2);
         let mut restored = installation.clone();
         restored.move_stores(&[1, 2, 3], &backups, change_id);
         assert_eq!(restored.history.world.find_serving_members(), None);

@@ -1,0 +1,25 @@
+# Replaced machines formed a second group after a restore between the steps
+
+**Found by** two models, which tested the record of requests and the operator's tools. No release had the recognition that failed.
+
+**Symptom.** Two machines of four were replaced, all nodes restored an older backup, and a third was replaced. The three predecessors then served
+without consent, and the successors answered 404 for their requests.
+
+**Cause.** After the restore, the third machine [recorded the successors](bug-emptied-machines-form-second-group.md#machines-that-were-replaced-in-several-steps)
+again, with a low epoch counter. The predecessors' stores had merged higher epochs of the undone history, so they counted as the later machines.
+The [earlier fix](bug-marker-outlasts-restored-epochs.md) lowers only the markers of machines that join after the restore.
+
+**Fix.** A machine with a marker proves that it is the later one only by its first epoch. That must reach both the recorded epoch and the
+marker that the known machine had before it. The rule only adds to the machines that count as replaced, so it permits no new group.
+
+**Rejected.** Saving the ID that a record overwrites. A backup knows no machine that joined after it, and an emptied node knows none.
+
+**Cost.** A node that has missed the return of a machine that was put back, or a replacement soon after a restore, counts that machine as replaced
+until they have shared an epoch. The same can follow if only the bundle returns to a copy from before its fresh installation.
+More than `max_missing_nodes` such machines need `caldera failover --accept-stale-stores`.
+
+**Open.** A predecessor that first served after the backup can still count as the later machine, if its successor first serves after the restore.
+Both markers then belong to different histories. Keeping the predecessors' IDs in the bundle could close that, and was not tried.
+
+**Tests.** `predecessors_from_before_a_restored_backup_do_not_serve`, and the expected failure
+`known_issue_predecessors_that_are_newer_than_a_backup_and_miss_its_restore_do_not_serve`.
