@@ -11,6 +11,18 @@ address, which the client's earlier `api-ca.crt` does not permit.
 directly, and needs a certificate without the address that the other needs. Only an authority that permits unknown addresses
 would serve both, and its key could then sign for other machines of the office. A DNS name avoids the problem.
 
+**Failed attempt.** One certificate for both clients, with the machine's address in a field that the earlier constraints might not cover. A test
+server sent each variant to Python's `ssl`, curl and Node.js, which all gave the same results:
+
+| The machine's address is | Earlier authority, shared address | New authority, machine's address |
+|---|---|---|
+| An IP address, as today | Refused | Accepted |
+| Absent, or in a URI | Accepted | Refused |
+| The common name, a DNS name or an IPv4-mapped IPv6 address | Refused | Refused |
+
+The direct client accepts only the first form, which the earlier authority forbids, and a handshake has one server certificate. So no
+change on the node serves both with an `api-ca.crt` that clients already have.
+
 **Rejected by reading.** Selecting by the connection's source address. It fails for address translation, and a client on the
 forwarder's machine that dials the node directly would get a certificate without the node's address.
 
