@@ -475,6 +475,34 @@ fn node_that_missed_a_change_runs_an_edit_of_the_shown_configuration() {
 }
 
 #[test]
+fn shown_configuration_has_the_directories_and_edits_of_the_local_node() {
+    let mut site = start_site(3, 1);
+    let (data_directory, cache_directory) = (Some(site.get_path("disk/ws2")), Some(site.get_path("cache")));
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    site.edit_config(0, |config| config.settings.cache_directory = cache_directory);
+    site.edit_config(2, |config| {
+        config.nodes[2].settings.data_directory.clone_from(&data_directory);
+        config.settings.request_retention_s = Some(999_999);
+    });
+    copy_directory(&site, "data/ws2", "disk/ws2");
+    restart_nodes(&mut site, 3);
+    let read_shown_settings = |site: &Site| {
+        let config = ClusterConfig::parse(&get_text(site.run_on_machine(2, "apply --show"), true)).unwrap();
+        assert_eq!(
+            (&config.nodes[2].settings.data_directory, &config.settings.cache_directory),
+            (&data_directory, &None)
+        );
+        config.settings
+    };
+    // Any node may answer first.
+    (0..10).for_each(|_| assert_eq!(read_shown_settings(&site).request_retention_s, Some(999_999)));
+    wait_until_covered(&site);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    read_shown_settings(&site);
+}
+
+#[test]
 fn missed_change_replaces_an_edit_with_which_the_node_had_served() {
     let (mut site, _) = miss_second_change(|config| config.settings.request_retention_s = Some(600));
     site.start_node(2);

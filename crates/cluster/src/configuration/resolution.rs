@@ -21,7 +21,7 @@ pub fn format_applied_header(version: u64) -> String {
 }
 
 /// Returns `config` with everything that only `file` determines.
-pub(super) fn adapt_config(config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
+pub fn adapt_config(config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
     keep_model_settings(keep_local_settings(config, file), file)
 }
 

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_cluster::configuration::{ConfigurationRecord, format_applied_header, load_applied_config};
+use caldera_cluster::configuration::{ConfigurationRecord, adapt_config, format_applied_header, load_applied_config};
 use caldera_cluster::network::{CommitReply, ConfigurationState, Credentials};
 use caldera_cluster::{CertificateUse, ClusterConfig, remove_optional_file};
 use caldera_server::ServerOptions;
@@ -63,7 +63,11 @@ pub async fn run(
     let connector = Connector::new(&new, &Vec::from_iter(local_paths.flat_map(load_applied_config)))?;
     let (credentials, state) = wait_for_group(&connector).await?;
     if show {
-        print!("{}\n{}", format_applied_header(state.record.version), state.running_text);
+        print!(
+            "{}\n{}",
+            format_applied_header(state.record.version),
+            format_local_config(credentials, &state, &new).await?
+        );
         return Ok(());
     }
     if file.is_none() {
@@ -106,6 +110,26 @@ pub async fn run(
         println!("warning: {} has not joined yet; see `caldera status`", new.join_names(expected_members - members));
     }
     Ok(())
+}
+
+/// Returns the configuration in effect, as the node on this machine needs it. `state` is that of any member, whose
+/// directories, model path and own edits can differ.
+async fn format_local_config(
+    credentials: &Credentials,
+    state: &ConfigurationState,
+    file: &ClusterConfig,
+) -> Result<String> {
+    let running = ClusterConfig::parse(&state.running_text)?;
+    let mut local_ranks = (0..file.nodes.len()).filter(|&rank| file.has_node_key(rank));
+    let Some(rank) = local_ranks.find_map(|rank| running.find_node(&(&file.nodes[rank]).into())) else {
+        return Ok(state.running_text.clone());
+    };
+    match open_session(credentials, &running.nodes[rank]).await {
+        Ok((_, own)) if own.running_version == state.running_version && own.record == state.record => {
+            Ok(own.running_text)
+        }
+        _ => adapt_config(running, file).format_text(),
+    }
 }
 
 /// Takes the result of `Change::find_min_kv_capacity`, and the greatest `length` that a running request can reach.
