@@ -10,6 +10,7 @@
 | Such a source followed another's new version. Restoring its file then reverted the group, and erased the new slices | It had kept the old files' modification times with the new revision, so the write counted as a replacement | It keeps them only with the revision of those files |
 | A new `model_sha256` or `quantize` let the damaged files serve | The check applied only to equal settings | It compares the name. Files that the node has not served count as new only with a new `model_sha256`, since the first fix still let `quantize` pass them (`files_that_lack_a_text_file_are_refused_with_another_quantization`) |
 | With a new `quantize`, a fresh copy of the same weights served without the file | The comparison of weights used the content hash, which includes `quantize` | It compares the files' digests (`rewritten_files_that_lack_a_text_file_are_refused_with_another_quantization`) |
+| With a new `quantize`, a complete older version on any node replaced the model, and the newer one's slices were erased | No node compared revisions with different quantizations | A node that was no source compares the files with its last manifest, unless `model_sha256` is new (`another_quantization_accepts_only_the_version_of_the_slices_from_a_node_that_was_no_source`) |
 | If every node had the files and all lost one, the group served other tokens | No node saves a manifest then | Each node saves the model's name, a hash of its weight files and the names of its text files in `slices/source-files`. It refuses to start if the first two are equal and a text file is missing |
 | After `apply` had added a slash to `model`, no node found its slices | The command compared paths, and the manifests strings | Both compare paths |
 
@@ -25,3 +26,4 @@ edit and all later ones ignored, and an emptied node would differ from its peers
 Such a node stops for a lost file even if it affects no token.
 
 **Limit.** An empty data directory has no record, so a loss before a node's first start with this version looks like the model's content.
+An emptied node's files also pass with a new `quantize`.

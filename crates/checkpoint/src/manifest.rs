@@ -58,6 +58,10 @@ impl Manifest {
         self.files.iter().map(|file| file.digest).eq(other.files.iter().map(|file| file.digest))
     }
 
+    pub fn has_same_files(&self, other: &Self) -> bool {
+        self.has_same_weights(other) && self.text_files == other.text_files
+    }
+
     pub(crate) fn find_file(&self, path: &Path) -> Result<&FileExcerpt> {
         let file = self.files.iter().find(|file| path.ends_with(&file.name));
         file.ok_or_else(|| refusal!("{}: the model's manifest has no such file", path.display()))

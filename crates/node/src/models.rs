@@ -213,7 +213,7 @@ impl ModelEntry {
             true => checkpoint.with_context(|| describe_draft_failure(path))?,
             false => checkpoint?,
         };
-        self.options.verify_text_files(&checkpoint)?;
+        self.options.verify_files(&checkpoint)?;
         Ok(checkpoint)
     }
 

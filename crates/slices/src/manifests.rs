@@ -214,19 +214,31 @@ impl ModelOptions {
     }
 
     /// Fails if `checkpoint`, which reads the model's own files, lacks a text file of the revision that this node opened
-    /// last, or without one of its last start, unless the operator has written other weights since.
-    pub fn verify_text_files(&self, checkpoint: &Checkpoint) -> Result<()> {
+    /// last, or without one of its last start, unless the operator has written other weights since. Also fails if a
+    /// change of `quantize` would let other files replace that revision on a node that was not its source.
+    pub fn verify_files(&self, checkpoint: &Checkpoint) -> Result<()> {
         let Some(last) = self.list_saved_revisions().pop().filter(|last| last.has_name(&self.settings)) else {
             return self.verify_source_files(checkpoint);
         };
         let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
-        let Some(name) = checkpoint.find_lost_text_file(&previous) else { return Ok(()) };
-        let [weight_stamp, _] = checkpoint.hash_modification_times();
         // Without a stamp, the files may be older than that revision, and only a pinned hash shows that they are meant.
         let has_new_hashes = self.settings.sha256.is_some() && self.settings.sha256 != last.revision.settings.sha256;
+        let create_manifest = || checkpoint.create_manifest(Some(&self.cache_directory));
+        let Some(name) = checkpoint.find_lost_text_file(&previous) else {
+            // `select_revisions` compares no revisions with different quantizations.
+            let is_unchecked = self.settings.quantize != last.revision.settings.quantize
+                && last.source_stamp.is_none()
+                && !has_new_hashes;
+            ensure!(
+                !is_unchecked || create_manifest()?.has_same_files(&previous),
+                "the files of {} are another version than the slices (copy that version, or give the model a new name)",
+                self.settings.name.display()
+            );
+            return Ok(());
+        };
+        let [weight_stamp, _] = checkpoint.hash_modification_times();
         let may_be_new = last.source_stamp.map_or(has_new_hashes, |[stamp, _]| stamp != weight_stamp);
-        let has_new_weights =
-            may_be_new && !checkpoint.create_manifest(Some(&self.cache_directory))?.has_same_weights(&previous);
+        let has_new_weights = may_be_new && !create_manifest()?.has_same_weights(&previous);
         ensure!(
             has_new_weights,
             "the files of {} lack {name} (restore that file, or give the model a new name)",

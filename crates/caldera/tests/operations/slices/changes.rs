@@ -339,6 +339,24 @@ fn rewritten_files_that_lack_a_text_file_are_refused_with_another_quantization()
 }
 
 #[test]
+fn another_quantization_accepts_only_the_version_of_the_slices_from_a_node_that_was_no_source() {
+    let mut site = start_site(2, 1, "");
+    restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    (0..2).for_each(|index| site.edit_config(index, |config| config.settings.quantize = Some("q8_0".into())));
+    copy_path(&get_fixture_path("llama"), &get_model_path(&site, 1));
+    fs::write(get_model_path(&site, 1).join("generation_config.json"), r#"{"temperature": 0.3}"#).unwrap();
+    site.start_node(1);
+    wait_until(TIMEOUT, "the node refuses the files", || {
+        read_log(&site, 1).contains("another version than the slices")
+    });
+    site.stop_node(1, Signal::KILL);
+    copy_path(&get_fixture_path("llama"), &get_model_path(&site, 1));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+}
+
+#[test]
 fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
     let mut site = start_site(2, 1, "");
     restart_without_text_file(&mut site, 1);
