@@ -16,6 +16,7 @@ Those entries have since been corrected. Another model made [a second check](#th
 | Two of three machines are replaced at once without `apply`, and the old pair still serves | Fixed | `two_new_machines_do_not_serve_beside_their_predecessors` |
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
+| The same, if some are replaced during the restore of a backup that is older than they are | Open | [Their markers belong to different histories](bug-restore-between-replacements.md) |
 | The same, for clones of a quorum's machines with other hardware, or with copied files | Proof fails | [The argument](bug-copied-stores-form-second-group.md) compares only the contents of files. Their hardware addresses or inodes differ, and using those was not tried |
 | The same, for copies of whole disks on equal virtual hardware | Impossible | On a separate network, they have every input of the originals after a power failure, which must serve |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
