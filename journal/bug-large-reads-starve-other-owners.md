@@ -16,8 +16,7 @@ eight owners. A turn now has 1 MiB, and replies of at most 16 KiB have a limit o
 
 **Cost.** Up to 8 MiB of replies, and one more, can precede a barrier.
 
-**Tests.** `reads_of_a_large_request_take_turns_with_those_of_another_owner` and `concurrent_cancellations_of_one_large_response_stay_within_the_memory_limit`.
+**Tests.** `reads_of_a_large_request_take_turns_with_those_of_another_owner`, `read_keeps_its_turn_while_its_request_loads` and
+`concurrent_cancellations_of_one_large_response_stay_within_the_memory_limit`.
 
-**Open.** In a run of all the actions that had exceeded `memory_limit`, by 140 keys, two nodes peaked at 255 MiB of 400, but 1,764 of 5,420 calls got 503 after 30 s, on a
-machine with a load of about 75. Of 2,000 deletions, 43 succeeded, against 961 before the turns. By reading, a deletion first reads its whole request, only to learn whether the
-call has later choices, and one owner's share of the turns is small beside 40 owners that read 8 MiB each. A deletion that reads no body was not built.
+**Open.** Beside 40 owners that read 8 MiB each, reads above 16 KiB [still time out](bug-deletions-wait-for-large-reads.md).

@@ -68,7 +68,7 @@ Another model that had not written these changes compared each test with its ear
 | 92cd377b: the expected failure of an oversized result makes a smaller call | Stricter. The call must now succeed, and the limit is the same |
 | 3c3e622d, d3bbb7ed, f48753f5, 5438d502 | As strict or stricter. They add cases, and `maxLength` alone has a test of its new result |
 | b1dff82a: up to 14 large reads of 30 may precede another owner's, instead of 9 | **Weaker, and not restored.** The setup changed too, and small reads are new cases. With 6 copies at once on 3 cores, the earlier limit failed in 6 of 60 runs, and the highest count was 13. See the next row |
-| 6cc29555: that limit is 9 again, with both requests in the leader's memory | The limit is restored, but **no test covers a turn that waits for a load** |
+| 6cc29555: that limit is 9 again, with both requests in the leader's memory | The limit is restored. `read_keeps_its_turn_while_its_request_loads` restores the turn that waits for a load, with the same limit, in the simulated group. When a barrier ended that turn, all 30 large reads came first and it failed |
 | bf291934: the rollback tests no longer read the request that a rollback loses | Weaker: its expected failure covered only a plain mesh. [Restored](#restored-tests) |
 | b41ab3f5: the comparison of a running node's files omits its marker, and every file without an extension | Weaker: `init` or `up` could have removed the marker. Restored: the test waits for the marker, and then compares every file. It passed 100 runs on one busy core |
 | b41ab3f5: `cp` of a running node's bundle is repeated until it succeeds | As strict. Only the test's own setup is repeated |

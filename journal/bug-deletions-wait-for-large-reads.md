@@ -1,0 +1,28 @@
+# Deletions timed out beside other owners' large reads
+
+**Found by** a model that tested [the turns of reads](bug-large-reads-starve-other-owners.md), which had made it worse. **Symptom:** in a run of all the actions that had exceeded
+`memory_limit`, by 140 keys, 43 of 2,000 deletions succeeded, against 961 before the turns.
+
+**Cause.** A deletion first read its whole request, only to learn whether the call has later choices. That read took turns with those of 40 owners that read 8 MiB each.
+A cancellation waited in the same way before it reached the later choices. The leader also served reads whose callers had timed out.
+
+**Fix.** The leader answers that question from the request's metadata, without text or tokens. It confirms a cancellation without a text above 16 KiB, and only the HTTP response
+then waits for a read. It drops a read that has waited for 30 s, unless the request is running.
+
+Each column is one run of 5,420 calls on two nodes and 4 cores, which also ran tests or compilers. The machine's load was about 150 before, and between 45 and 130 after.
+
+| | Before | After |
+|---|---|---|
+| Deletions with 200 | 3 | 1,588 |
+| Deletions with 503 | 1,583 | 0 |
+| Deletions with 429 `too_many_connections` | 414 | 412 |
+| Streams of 8 MiB with 503 `group_unavailable`, of 400 | 263 | 244 |
+| Follow-ups with that 503, of 1,200 | 16 | 16 |
+| Peak memory of the nodes during the calls, of 400 MiB | 256 and 237 MiB | 242 and 238 MiB |
+
+**Cost.** Store format 3 and earlier did not save the number of choices, so the deletion or cancellation of such a request waits for the first listing of an epoch.
+
+**Tests.** `cancellation_and_check_for_later_choices_transfer_no_large_text_and_wait_for_no_read` and `read_whose_timeout_has_elapsed_takes_no_turn_unless_its_request_runs`.
+
+**Open.** Dropping the expired reads did not reduce the other 503s of this run. By reading, each turn of 8 MiB waits for its load behind those of all other calls, and most of those
+streams would get 503 `too_many_results` in any case, since only one fits at a time. Opening streams within the node's slots for snapshots was not built: small resumes would wait behind large reads.
