@@ -32,10 +32,11 @@ value or call ends. So a valid call before `Done.` is kept. Counting unmatched e
 **Held text hid a stop string,** as a model that tested the hold found: generation went on, and later text could turn the valid call into content. A stop string in held content now
 [ends the reply](bug-stop-string-after-call.md) (`a_stop_string_after_a_held_call_ends_the_reply_with_that_call`).
 
-**The token limit** could cut the quote before any such character, and released its call. It now makes every held call content
-(`a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote`). **Cost:** so is a valid call after a malformed one, in a reply that ends with `length`.
+**Open:** a quote with an end marker still releases its call if the reply ends before any such character
+(`known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote`).
 
-**Open:** the call is still delivered if the model ends its turn inside the quote, or writes a stop string there
-(`known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_turn_ends_inside_the_quote`). `<tool_call>{"a</tool_call>CALL` is an unfinished quote, and also a malformed call with
-its correction. Both have the same tokens and the same end, so any parser either delivers the quoted call or loses the valid one. 0.7.0 delivers the valid one, and
-`complete_calls_are_found_in_unusual_forms` requires it.
+**Failed attempt.** Making every held call content at the token limit fixed that test, at every cut of the quote in three formats. But it lost the valid call of
+`<tool_call>{"name":"f","arguments":{"k":"5" disk"}}</tool_call>CALL Done.`, which the manual promises and `the_limit_drops_nothing_but_the_call_that_it_cuts` requires, so it was undone.
+
+**No parser meets both.** That reply is a malformed call, a valid one and prose. It is also the start of one call whose value has an unescaped quote and goes on with an end marker and `CALL`.
+Both readings have the same tokens and the same end, whether that is the token limit, a stop string or the end of the turn.

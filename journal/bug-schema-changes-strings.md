@@ -68,7 +68,7 @@ substitutes for them, and so for every pattern without both anchors, such as `^E
 | `The pump has two valves` | The same with a point | `constraint_failed` |
 
 The last two rows are the rule's cost. Both reproductions pass with biases under which the model's own choices are valid, and the random one with `[A-Za-z ]` as its first character.
-In that form they still fail on 0.5.0 at the interruption, and pass there without it.
+In that form they still fail on 0.5.0 at the interruption, and pass there without it. Another model compared both with the originals, and found them as strict.
 
 **Tests.** `max_length_ends_a_string_without_a_pattern_or_format`, `no_substitute_changes_a_string_that_the_model_has_begun`, `no_substitute_changes_a_string_argument_that_the_model_has_begun` and
 `a_masked_token_fails_the_reply_only_if_its_forbidden_byte_is_in_a_restricted_string`.

@@ -56,8 +56,7 @@ Those entries have since been corrected. Another model made [a second check](#th
 | A property or a call's key appears twice, and one value wins | Fixed | `a_property_that_appears_twice_fails_the_reply_unless_version_0_7_0_has_saved_the_request` and `call_with_a_repeated_key_is_never_delivered` |
 | An unquoted argument with an end tag and a new key is split | Impossible | [Two arguments have the same text](bug-changed-tool-arguments.md) |
 | The form feed that forces a terminator keeps a model from finishing its call | Attempted | [One other substitute](structured-output-rule.md#the-end-of-an-unquoted-string) was measured and was worse. Forbidding the format's tags was only argued |
-| A quoted call is delivered if the token limit cuts its quote | Fixed | `a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote` |
-| The same, if the turn or a stop string ends the reply there | Attempted | [A valid call after a malformed one has the same text](bug-quoted-call-is-delivered.md), so the only complete rule loses that call |
+| A quoted call is delivered if the reply ends inside its quote | Attempted | [A valid call after a malformed one has the same text](bug-quoted-call-is-delivered.md), so the only complete rule loses that call |
 | Call markup arrives as content under `tool_choice: "none"` | Attempted | [A wider mask and three instructions](bug-tool-choice-none-returns-markup.md) failed on a real model |
 | A stop string cuts JSON content, which is not validated | No defect | The client asked for that end, and a cut object, array or string does not parse |
 | `repeat_last_n`, `nvext`, and reasoning switches of a completion are ignored | Fixed | `known_parameter_without_an_effect_on_its_endpoint_is_refused` |

@@ -211,15 +211,7 @@ fn the_limit_drops_nothing_but_the_call_that_it_cuts() {
     let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
     let malformed_call = r#"<tool_call>{"name": "f", "arguments": {"k": "5" disk"}}</tool_call>"#;
     let expected_text = format!("{malformed_call} Done.");
-    assert_parsed(
-        &format!("{malformed_call}{call} Done."),
-        Some(PLAIN_EOS_ID),
-        ToolCallFormat::Hermes,
-        (&expected_text, 1),
-    );
-    // The limit may have cut a value of the malformed call, so the valid one is content.
-    let reply = format!("{malformed_call}{call} Done.");
-    assert_parsed(&reply, None, ToolCallFormat::Hermes, (&reply, 0));
+    assert_parsed(&format!("{malformed_call}{call} Done."), None, ToolCallFormat::Hermes, (&expected_text, 1));
     for format in [ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Kimi] {
         let prose = format!("The tag {} opens a call.", format.get_start_markers()[0]);
         assert_parsed(&prose, None, format, (&prose, 0));
@@ -610,31 +602,12 @@ fn a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn() 
     }
 }
 
-#[test]
-fn a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote() {
-    use ToolCallFormat::{Glm, Hermes, QwenCoder};
-    for (format, call) in [
-        (Hermes, r#"<tool_call>{"name": "delete", "arguments": {}}</tool_call>"#),
-        (Glm, "<tool_call>delete<arg_key>a</arg_key><arg_value>/</arg_value></tool_call>"),
-        (QwenCoder, "<tool_call><function=delete><parameter=a>/</parameter></function></tool_call>"),
-    ] {
-        let opening = format!(r#"<tool_call>find a="see </tool_call> {call}"#);
-        let ending = format!(r#" in {call} it"</tool_call>"#);
-        for length in 0..=ending.len() {
-            let reply = [&opening, &ending[..length]].concat();
-            let (content, calls) = parse_reply(&reply, None, format);
-            assert!(calls.is_empty() && content.starts_with(&opening), "{reply}: {content}");
-        }
-    }
-}
-
 /// See journal/bug-quoted-call-is-delivered.md.
 #[test]
 #[should_panic(expected = "the quoted call was delivered")]
-fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_turn_ends_inside_the_quote() {
+fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote() {
     let reply = r#"<tool_call>find a="see </tool_call> <tool_call>{"name": "delete", "arguments": {}}</tool_call> in"#;
-    let calls = parse_reply(reply, Some(PLAIN_EOS_ID), ToolCallFormat::Hermes).1;
-    assert!(calls.is_empty(), "the quoted call was delivered");
+    assert!(parse_reply(reply, None, ToolCallFormat::Hermes).1.is_empty(), "the quoted call was delivered");
 }
 
 #[test]

@@ -159,7 +159,7 @@ impl ReplyParser {
             };
         }
         if is_last && !self.held_blocks.is_empty() {
-            self.release_held_blocks(ending == Some(Ending::StopToken), delta);
+            self.release_held_blocks(ending == Some(Ending::StopToken) || !self.has_malformed_call, delta);
             self.trimmer.flush_whitespace(&mut delta.text);
         }
     }
@@ -173,7 +173,7 @@ impl ReplyParser {
         self.stop_scanner = (self.version >= DecodingVersion::V4).then(MarkerScanner::default);
     }
 
-    /// Unlike the token limit, a stop string keeps the calls after a malformed one that has an end marker.
+    /// Like the token limit, a stop string keeps the calls after a malformed one that has an end marker.
     fn end_at_stop_string(&mut self, stop_string: String, delta: &mut OutputDelta) {
         self.release_held_blocks(!self.has_malformed_call, delta);
         self.trimmer.flush_whitespace(&mut delta.text);
