@@ -15,14 +15,23 @@ A quorum of them waits for `caldera failover --accept-stale-stores`, also if all
 **Rejected.** Counting every changed ID. A group would stop after a move of its data directories or an installation of new bundles,
 and at each boot if `/etc/machine-id` is transient.
 
-**Limit.** A clone is not recognized if it has a store that is at most one epoch behind, and also the original's installed or read-only bundle,
-or its `/etc/machine-id` and path. It has the inputs of the original after one of those changes, which must serve. A clone with both
-is the original in every file. `known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals` shows it.
-That argument compares only the contents of files. The inode of a copied bundle and the hardware addresses of a clone can differ. Using them was not
-tried, and would make a move of a quorum's files or disks to other machines need the command.
+**Copied bundles.** The argument that no clone can be recognized compared only the contents of files. A model that checked it noted that a copy has another
+inode. The file with the bundle's ID now also has hashes of `/etc/machine-id` and of its directory's inode and birth time. If both have changed, the node draws a new ID.
+One change alone keeps it, so that a restore on the same machine and a transient `/etc/machine-id` need no command.
+
+**Reduced groups.** With that fix, three copies of four still served beside their originals on real nodes, 10 s later. The check counted only the new machines among
+the members, so two of them formed a reduced group with the fourth machine, and then readmitted the third. Fresh bundles with current stores had the same gap,
+and the tests had never ended the start delay. The check now counts every connected machine. Nor does a reduced group start by itself if its new machines and
+the absent nodes together are a quorum.
+
+**Limit.** A clone is not recognized if it has a store that is at most one epoch behind, and also an image of the bundle's disk, a read-only bundle,
+or the original's `/etc/machine-id` and path. A clone with both is the original in every file.
+`known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals` shows it. Hardware addresses can differ there. Using them was not
+tried, and would make a move of a quorum's disks to other machines need the command.
 Stores that were copied before their first epoch with this version know no machines.
 
-**Cost.** Moving a quorum's data directories to reinstalled machines at once needs the command. Announcements have one more field.
+**Cost.** Moving a quorum's data directories to reinstalled machines at once, with fresh or copied bundles, needs the command. Announcements have one more field.
 
-**Tests.** `quorum_of_new_machines_with_copied_stores_waits_for_the_operator` and
+**Tests.** `quorum_of_new_machines_with_copied_stores_waits_for_the_operator`, `bundle_id_changes_only_in_a_copy_on_another_machine`,
+`copied_stores_form_no_reduced_group_beside_their_originals_and_the_absent_nodes`, `failover_forms_no_group_with_part_of_a_quorum_of_new_machines` and
 `quorum_with_partly_changed_ids_serves_on_current_stores_and_waits_on_backups`.

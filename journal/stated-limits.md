@@ -17,7 +17,8 @@ Those entries have since been corrected. Another model made [a second check](#th
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
 | The same, if some are replaced during the restore of a backup that is older than they are | Open | [Their markers belong to different histories](bug-restore-between-replacements.md) |
-| The same, for clones of a quorum's machines with other hardware, or with copied files | Proof fails | [The argument](bug-copied-stores-form-second-group.md) compares only the contents of files. Their hardware addresses or inodes differ, and using those was not tried |
+| The same, for a quorum's files that are copied to other machines | Fixed | `bundle_id_changes_only_in_a_copy_on_another_machine` and `copied_stores_form_no_reduced_group_beside_their_originals_and_the_absent_nodes` |
+| The same, for disk images, read-only bundles or an equal `/etc/machine-id` on other hardware | Open | [The hardware addresses differ](bug-copied-stores-form-second-group.md), and using those was not tried |
 | The same, for copies of whole disks on equal virtual hardware | Impossible | On a separate network, they have every input of the originals after a power failure, which must serve |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
 | The same, after more than 16 runs | Fixed | `expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore`. Runs that an earlier release saved have no ID, which nothing can recover |

@@ -1,7 +1,9 @@
 //! Distinguishes a machine whose data directory was emptied from another machine with its bundle. Only the second may have
 //! a predecessor that still runs. See `StoreQuorum::check_node_change`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use crate::config::ClusterConfig;
 use crate::durable_file::{remove_optional_file, replace_file};
@@ -12,6 +14,8 @@ pub struct MachineMarker {
     path: PathBuf,
     /// Identifies the machine and the data directory, since the file may be copied with the bundle.
     text: String,
+    /// Of `/etc/machine-id`.
+    machine_hash: u64,
 }
 
 impl MachineMarker {
@@ -34,19 +38,28 @@ impl MachineMarker {
                 .get_installed_certificate_directory(rank)
                 .join(format!("{}.{extension}", config.nodes[rank].name)),
             text: blake3::hash(format!("{machine_id}\n{}", data_directory.display()).as_bytes()).to_string(),
+            machine_hash: hash_bytes(machine_id.as_bytes()),
         }
     }
 
-    /// Returns `Announcement::machine_id`. The first call saves a random `MachineId::bundle_id` beside the marker.
+    /// Returns `Announcement::machine_id`. The first call saves a random `MachineId::bundle_id` beside the marker, and so
+    /// does the first call in a copy of that directory on another machine.
     pub(crate) fn load_or_create_id(&self) -> MachineId {
         let path = self.path.with_extension("bundle-id");
-        let saved_id = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
-        let bundle_id = saved_id.or_else(|| {
-            let id: u64 = rand::random();
-            let result = replace_file(&path, &id.to_string(), 0o644);
-            result.inspect_err(|error| tracing::info!("{error:#}")).ok().map(|()| id)
+        let saved_text = std::fs::read_to_string(&path).unwrap_or_default();
+        let inode_hash = std::fs::metadata(path.with_file_name(".")).map_or(0, |metadata| {
+            let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            hash_bytes(format!("{} {}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()).as_bytes())
         });
-        MachineId { location_hash: hash_bytes(self.text.as_bytes()), bundle_id }
+        let saved_id = match saved_text.split(' ').map(str::parse).collect::<Result<Vec<u64>, _>>().as_deref() {
+            Ok(&[id, machine, inode]) if machine == self.machine_hash || inode == inode_hash => Some(id),
+            _ => None,
+        };
+        let id = saved_id.unwrap_or_else(rand::random);
+        let text = format!("{id} {} {inode_hash}", self.machine_hash);
+        let is_saved = text == saved_text
+            || replace_file(&path, &text, 0o644).inspect_err(|error| tracing::info!("{error:#}")).is_ok();
+        MachineId { location_hash: hash_bytes(self.text.as_bytes()), bundle_id: saved_id.or(is_saved.then_some(id)) }
     }
 
     pub fn is_saved(&self) -> bool {
@@ -78,5 +91,33 @@ impl MachineMarker {
 
     pub fn remove_file(&self) {
         remove_optional_file(&self.path).unwrap_or_else(|error| tracing::info!("{error:#}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+
+    fn load_bundle_id(directory: &Path, machine_hash: u64) -> u64 {
+        let marker = MachineMarker { path: directory.join("ws0.machine"), text: String::new(), machine_hash };
+        marker.load_or_create_id().bundle_id.unwrap()
+    }
+
+    #[test]
+    fn bundle_id_changes_only_in_a_copy_on_another_machine() {
+        let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [original, restored, cloned] = directories.each_ref().map(|directory| directory.path());
+        let copy_id = |from: &Path, to: &Path| std::fs::copy(from.join("ws0.bundle-id"), to.join("ws0.bundle-id"));
+        let id = load_bundle_id(original, 1);
+        assert_eq!(load_bundle_id(original, 2), id, "another /etc/machine-id");
+        copy_id(original, restored).unwrap();
+        assert_eq!(load_bundle_id(restored, 2), id, "a copy on the same machine");
+        assert_eq!(load_bundle_id(restored, 3), id, "another /etc/machine-id after that copy");
+        copy_id(restored, cloned).unwrap();
+        let clone_id = load_bundle_id(cloned, 4);
+        assert_ne!(clone_id, id);
+        assert_eq!(load_bundle_id(cloned, 4), clone_id);
     }
 }

@@ -13,7 +13,7 @@ use super::{Announcement, Epoch, Formation};
 pub struct MachineId {
     /// Of `/etc/machine-id` and the data directory's path. Machines from one disk image can share it.
     pub location_hash: u64,
-    /// Random for each installation of the bundle. `None` if the bundle is read-only.
+    /// Random for each installation of the bundle, and for each copy of its files to another machine. `None` if the bundle is read-only.
     pub bundle_id: Option<u64>,
 }
 

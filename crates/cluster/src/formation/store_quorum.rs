@@ -52,6 +52,7 @@ impl StoreQuorum {
         let caught_up_count = stores.iter().filter(|store| store.is_caught_up).count();
         let merged_count = stores.iter().filter(|store| is_merged(store) && store.has_start_delay_ended).count();
         let change_result = self.check_node_change(members, announcements);
+        let new_machines = self.find_new_machines(members, announcements);
         match waiver {
             Some(waiver) if waiver.accepts_stale_stores => Ok(()),
             _ if change_result.is_err() => change_result,
@@ -60,6 +61,10 @@ impl StoreQuorum {
             _ if self.has_stale_stores(&stores) => Err(Obstacle::StaleStores),
             Some(_) => Ok(()),
             None if self.max_missing_count == 0 => Err(Obstacle::NotPermitted),
+            // Their stores are copies, and the originals could serve with the absent nodes.
+            None if self.check_member_count(new_machines | absent_nodes).is_ok() => {
+                Err(Obstacle::NewMachines(new_machines))
+            }
             // The additional store tolerates one restored disk.
             None if caught_up_count >= self.get_witness_count() || merged_count > self.get_witness_count() => Ok(()),
             None if stores.iter().filter(|store| is_merged(store)).count() > self.get_witness_count() => {
@@ -71,15 +76,11 @@ impl StoreQuorum {
 
     /// Fails if the newest stores last served with other nodes, unless `members` have all of those or enough of their
     /// merged stores. Otherwise the other previous nodes may have later writes, and may still be confirming more.
-    /// For the same reason, it fails if the predecessors of the members' new machines could form a group, or
+    /// For the same reason, it fails if the predecessors of the new machines could form a group, or
     /// if `members` are a quorum only with machines that have been replaced.
     pub fn check_node_change(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> Result<(), Obstacle> {
         let stores = self.list_stores(members, announcements);
-        let known_nodes = stores.iter().fold(NodeSet::EMPTY, |nodes, store| nodes | store.known_nodes);
-        let is_new =
-            |&node: &usize| announcements[node].is_some_and(|node| node.is_new_machine && node.last_epoch_counter == 0);
-        let empty_machines: NodeSet = (members & known_nodes).iter().filter(is_new).collect();
-        let new_machines = members & stores.iter().fold(empty_machines, |nodes, store| nodes | store.new_peers);
+        let new_machines = self.find_new_machines(members, announcements);
         if self.check_member_count(new_machines).is_ok() {
             return Err(Obstacle::NewMachines(new_machines));
         }
@@ -101,6 +102,16 @@ impl StoreQuorum {
         let newest_stores = stores.iter().filter(|store| Some(store.merged_epoch_counter) == max_counter);
         let change = newest_stores.filter_map(|store| store.previous_store).find(is_unproven);
         change.map_or(Ok(()), |previous| Err(Obstacle::UnprovenChange(previous)))
+    }
+
+    /// Returns the connected nodes, members or not, that a store of `members` has known as other machines.
+    fn find_new_machines(&self, members: NodeSet, announcements: &[Option<&Announcement>]) -> NodeSet {
+        let stores = self.list_stores(members, announcements);
+        let known_nodes = stores.iter().fold(NodeSet::EMPTY, |nodes, store| nodes | store.known_nodes);
+        let is_new =
+            |&node: &usize| announcements[node].is_some_and(|node| node.is_new_machine && node.last_epoch_counter == 0);
+        let empty_machines: NodeSet = (self.nodes & known_nodes).iter().filter(is_new).collect();
+        stores.iter().fold(empty_machines, |nodes, store| nodes | store.new_peers)
     }
 
     /// Returns `Epoch::may_lack_writes` for `members`. No store proves that it is current, since it may be a restored copy.

@@ -1,6 +1,6 @@
 //! Groups whose members may lack confirmed writes, because a machine or a disk was replaced.
 
-use caldera_cluster::formation::MachineId;
+use caldera_cluster::formation::{MachineId, Waiver};
 use caldera_system::NodeSet;
 
 use crate::histories::History;
@@ -115,8 +115,14 @@ impl Installation {
         });
     }
 
-    /// Starts the stores of `processes` with the ranks `ranks` without markers, and with IDs that `change_id` has edited.
+    /// `copy_stores`, after which all nodes connect.
     fn move_stores(&mut self, ranks: &[usize], processes: &[Shared<Process>], change_id: fn(&mut MachineId)) {
+        self.copy_stores(ranks, processes, change_id);
+        self.history.repair_cuts(false);
+    }
+
+    /// Starts the stores of `processes` with the ranks `ranks` without markers, and with IDs that `change_id` has edited.
+    fn copy_stores(&mut self, ranks: &[usize], processes: &[Shared<Process>], change_id: fn(&mut MachineId)) {
         self.history.isolate_nodes(&Vec::from_iter(self.history.world.get_all_nodes()));
         for &rank in ranks {
             self.predecessors.push((rank, self.history.world.processes[rank].clone()));
@@ -129,7 +135,6 @@ impl Installation {
                 formation.handle_machines(machine_id, 0, formation.get_known_machines().clone(), now_ns);
             });
         }
-        self.history.repair_cuts(false);
     }
 
     /// Restarts the group `epoch_count` times.
@@ -360,6 +365,39 @@ fn quorum_of_new_machines_with_copied_stores_waits_for_the_operator() {
 }
 
 #[test]
+fn copied_stores_form_no_reduced_group_beside_their_originals_and_the_absent_nodes() {
+    // (node count, max_missing_count, copied ranks, absent ranks, whether the other machines exclude a second quorum)
+    let cases: [(_, _, &[usize], &[usize], _); 6] = [
+        (4, 1, &[1, 2, 3], &[], false),
+        (4, 1, &[1, 2], &[3], false),
+        (5, 2, &[2, 3], &[4], false),
+        (4, 1, &[2], &[3], true),
+        (5, 1, &[2, 3], &[4], true),
+        (5, 2, &[3], &[4], true),
+    ];
+    for (node_count, max_missing_count, ranks, absent_ranks, expects_group) in cases {
+        let mut installation = Installation::start(node_count, max_missing_count);
+        let processes = installation.history.world.processes.clone();
+        installation.copy_stores(ranks, &processes, |id| *id = create_machine_id(100 + id.location_hash));
+        installation.history.world.apply_event(Event::EndStartDelay);
+        let members = installation.history.isolate_nodes(absent_ranks).world.find_serving_members();
+        assert_eq!(members.is_some(), expects_group, "{ranks:?} of {node_count} without {absent_ranks:?}");
+    }
+}
+
+#[test]
+fn failover_forms_no_group_with_part_of_a_quorum_of_new_machines() {
+    let mut installation = Installation::start(4, 1);
+    let processes = installation.history.world.processes.clone();
+    installation.move_stores(&[1, 2, 3], &processes, |id| *id = create_machine_id(100 + id.location_hash));
+    let waiver = Waiver { absent_nodes: NodeSet::from_node(3), id: 1, accepts_stale_stores: false };
+    for rank in 0..3 {
+        installation.history.world.run_handler(rank, |formation, now_ns| _ = formation.handle_waiver(waiver, now_ns));
+    }
+    assert_eq!(installation.history.repair_cuts(false).world.find_serving_members(), None);
+}
+
+#[test]
 fn quorum_with_partly_changed_ids_serves_on_current_stores_and_waits_on_backups() {
     for change_id in PARTIAL_ID_CHANGES {
         let mut installation = Installation::start(4, 1);
@@ -373,7 +411,7 @@ fn quorum_with_partly_changed_ids_serves_on_current_stores_and_waits_on_backups(
     }
 }
 
-/// The clones have the stores and either the bundles or `/etc/machine-id`. See journal/bug-copied-stores-form-second-group.md.
+/// The clones have the stores and either images of the bundles' disks or `/etc/machine-id`. See journal/bug-copied-stores-form-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
 fn known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals() {
