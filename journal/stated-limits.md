@@ -35,6 +35,7 @@ Those entries have since been corrected. Another model made [a second check](#th
 | The same, with two members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes`. One member has no second disk |
 | A node with a touched or damaged model file makes the others replace their slices | Fixed | `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` |
 | Overwriting the only source's file changes the model | Impossible | [That is also how an operator changes it](bug-returning-node-replaces-model.md), so only `model_sha256` identifies a bad copy |
+| The loss of a text file on every node changes the model | Fixed | `loss_of_a_text_file_on_all_sources_changes_no_model`. An empty data directory [has no record of the files](bug-lost-text-file-replaces-model.md) |
 | A failed commit after a repeated salvage erases logged tokens | Fixed | `failed_commit_after_a_repeated_salvage_loses_no_logged_token` |
 | A deletion's sync consumes the write error of a token run | Fixed | `sync_of_a_deletion_shares_no_file_description_with_appends`, which injects no write error |
 | A completion that 0.6.0 or earlier saved loses to a cancellation or failure on restored disks | Impossible | [It has the bytes of an unconfirmed one](run-counts.md#limits-without-a-fix). Its tokens stay |
@@ -107,13 +108,14 @@ wrong answers and lost data, added the missing rows, and confirmed that each nam
 
 | Argument | Result |
 |---|---|
-| Clones have the inputs of their originals | Fails, except for copies of whole disks on equal virtual hardware. A copied bundle has another inode and birth time, and another machine has other permanent hardware addresses |
+| Clones have the inputs of their originals | Fails, except for copies of whole disks on equal virtual hardware. A copied bundle has another inode and birth time, which a fix now uses, and another machine has other permanent hardware addresses |
 | New machines for all nodes look like a first start | Holds, if a first start needs no command. Other hardware shows nothing, since no file names the earlier one |
 | A failover for a cut-off node looks like one for a dead node | Holds |
 | Two replaced machines of three, with nothing outside the data directory | Holds, and the marker in the bundle ends its premise |
 | A retry with an unknown key looks like a new call | Holds |
 | An overwritten file looks like a change of the model | Holds without `model_sha256` |
 | Parts of two quantizations equal a mixed one | Holds |
+| A cut quote of a call has the text of a valid call after a malformed one | Holds, while the manual promises to deliver the second |
 | A linear checksum modulo 2^64 misses two top bits, and some flip escapes every check | Both hold. Neither excludes a fix of the open rows |
 | A dropped label leaves no trace | Holds for the server only |
 | A label cannot reach an expired request, or an imported one | Holds, given that no hash of a deleted label may stay |

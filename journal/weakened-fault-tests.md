@@ -74,6 +74,11 @@ Another model that had not written these changes compared each test with its ear
 | b41ab3f5: `cp` of a running node's bundle is repeated until it succeeds | As strict. Only the test's own setup is repeated |
 | 9fa54f41: the tests of a missed change wait for `served-epoch` before the kill | The assertions are the same, and the precondition is narrower. A node that dies between the start of serving and that sync takes its edit for a new one. It then refuses to start and names the differences, as the manual says for an edit that lacks an applied change. No test kills it in that interval |
 | 95a25057, 524b7ce7, bd999160, 73b99647 | They only add tests |
+| a8e96d9d: a call at a planned epoch change is repeated, up to 9 times in all, if it gets 503 after a change that outlasted `MAX_HOLD_DURATION` | The earlier assertion was wrong for a slow sync. Every faster change has the same assertions. Weaker in one respect: the test does not measure the disk, so it also excuses a node that stalls such a change only now and then |
+| 8db37143: a test ends the epoch at a deletion's third call instead of its second | As strict. The deletion has a new first call, so that is the same call |
+| e5579051, f5e5558b, 3b57c054: expected failures became tests | As strict or stricter. After the loss of a text file, the nodes must refuse to start, and then serve with the earlier fingerprint. Two cases of `multipleOf` keep their assertions for requests of 0.7.0 |
+| 7791bd8e: the expected failure of LiteLLM's late deletion states a read timeout | As strict. Only such a call still gets 55 minutes, and the other has a new test |
+| e5f7ce52: the test of an expired choice shares a helper | As strict. It no longer reads the status, but requires both whole choices |
 
 Four ordinary tests asserted a known issue: the second request of a retry, the request that a rollback loses, the undone cancellation, and call
 markup as text. Each such assertion is now an expected failure that uses the same helper, and the ordinary tests keep the others.
