@@ -14,3 +14,10 @@ since templates put it between text and the call.
 
 **Tests.** `a_stop_string_with_leading_whitespace_ends_the_reply_after_a_call`, `only_the_text_before_a_stop_string_decides_about_a_held_call` and
 `a_stop_string_beside_calls_changes_only_a_reply_that_it_ends`.
+
+**Regression.** A model that tested this fix found that a token with both a stop string and a start marker was never sent, since the decoder still counted as inside a call.
+`a_start_marker_in_the_token_of_a_stop_string_opens_no_call` failed without the correction.
+
+**Open.** That model also found that a call without an end marker, as in Granite and Llama 3, buffers all later text. A stop string there is found only when the turn or the token limit ends
+the reply, and the text behind it can make the call content. 0.7.0 does the same. Scanning the buffer after its last complete object should fix it, and was not attempted.
+`known_issue_a_stop_string_after_a_call_without_an_end_marker_ends_generation` shows it.

@@ -667,6 +667,26 @@ fn a_request_of_version_0_7_0_still_ignores_a_stop_string_in_the_whitespace_afte
     assert_eq!(parse_until_stop_string(reply, "\nObservation:", options), ("Observation: 3".into(), 1, false));
 }
 
+/// A stream delays the events of a token that is inside a call.
+#[test]
+fn a_start_marker_in_the_token_of_a_stop_string_opens_no_call() {
+    let model = TextModel::from_plain_vocabulary(&[b"<tool_call>find</tool_call>", b"Done. STOP<tool_call>"], None);
+    let options = create_chat_options(false, Some(ToolCallFormat::Glm));
+    let mut decoder = OutputDecoder::new(&model, &OutputOptions { stop_strings: vec!["STOP".into()], ..options });
+    decoder.push(PLAIN_FIRST_PIECE_ID, false);
+    assert!(decoder.push(PLAIN_FIRST_PIECE_ID + 1, false).is_stopped && !decoder.is_inside_call());
+}
+
+/// See journal/bug-stop-string-after-call.md.
+#[test]
+#[should_panic(expected = "generation goes on")]
+fn known_issue_a_stop_string_after_a_call_without_an_end_marker_ends_generation() {
+    let options = create_chat_options(false, Some(ToolCallFormat::Granite));
+    let options = OutputOptions { stop_strings: vec!["Observation:".into()], ..options };
+    let pieces = [r#"<|tool_call|>[{"name":"find","arguments":{}}]"#, "\nObservation:", " 3"];
+    assert!(decode_strings(&pieces, Some(PLAIN_EOS_ID), &options)[1].is_stopped, "generation goes on");
+}
+
 #[test]
 fn only_the_text_before_a_stop_string_decides_about_a_held_call() {
     let expand_calls = |text: &str| {

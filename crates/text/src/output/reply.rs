@@ -126,7 +126,8 @@ impl ReplyParser {
     }
 
     pub(super) fn is_inside_call(&self) -> bool {
-        matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. }) || !self.held_blocks.is_empty()
+        let is_in_call_section = matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. });
+        self.matched_stop_string.is_none() && (is_in_call_section || !self.held_blocks.is_empty())
     }
 
     pub(super) fn has_pending_call(&self) -> bool {
