@@ -23,7 +23,9 @@ that, and for a store of 0.6.0, a later epoch counter and an epoch in `requests.
 showed that. Such a file is now retried like any other, so the check misses a lost state beside a header that becomes readable later.
 A model that tested this found the same mistake for a damaged state: a power failure zeroed the first one, the header was unreadable for 3 s after the
 restart, and 10 of 10 requests got 404 permanently. Such a state now counts as unreadable until the header has been read. The test is
-`damaged_state_beside_an_unreadable_header_is_evaluated_when_the_header_is_readable`.
+`damaged_state_beside_an_unreadable_header_is_evaluated_when_the_header_is_readable`. The next model kept the header unreadable: the requests
+stayed lost, and each start now waited 60 s. The page with the metadata then shows the format:
+`damaged_state_beside_a_header_that_stays_unreadable_hides_no_record_and_gets_an_age`. Both effects remain if that page stays unreadable too, and the wait for a file of format 4.
 
 **Wrong guess.** That the two directories are equal. The overwritten frames of copied records differ too, but a file may have had none.
 

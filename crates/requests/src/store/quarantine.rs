@@ -26,9 +26,12 @@ use super::files::{
     BLOCK_BYTE_COUNT, StoreFiles, get_erasure_marker_path, get_partial_state_path, is_corrupt_database,
     open_private_file,
 };
+use super::frame::{FrameKind, scan_frames};
 use super::salvage::{SalvageReport, SourceFile, erase_frames, is_any_block_readable, salvage_records};
-use super::sqlite::{SqliteDatabase, read_format_versions};
+use super::sqlite::{PAGE_BYTE_COUNT, SqliteDatabase, read_format_versions};
+use super::stored::decode_metadata;
 use super::torn_commit::may_hold_torn_commits;
+use super::vfs::METADATA_PAGE_INDEX;
 use super::{Database, Store, StoreError, StoreResult};
 use crate::api::RequestId;
 use crate::record::Update;
@@ -68,7 +71,7 @@ struct PartialState {
 impl PartialState {
     /// Returns `None` if the state is in an unreadable block, or is damaged and depends on an unreadable header.
     fn load_file(database_path: &Path) -> io::Result<Option<Self>> {
-        let bytes = match read_first_block(&get_partial_state_path(database_path)) {
+        let bytes = match read_block(&get_partial_state_path(database_path), 0) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(Self::default())),
             Err(error) if is_unreadable_block(&error) => return Ok(None),
             result => result?,
@@ -91,20 +94,34 @@ impl PartialState {
     }
 }
 
-fn read_first_block(path: &Path) -> io::Result<Vec<u8>> {
+fn read_block(path: &Path, offset: u64) -> io::Result<Vec<u8>> {
     let file = SourceFile::from(File::open(path)?);
-    let mut bytes = vec![0; file.metadata()?.len().min(BLOCK_BYTE_COUNT) as usize];
-    file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    let mut bytes = vec![0; file.metadata()?.len().saturating_sub(offset).min(BLOCK_BYTE_COUNT) as usize];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }
 
-/// Returns false if the database's header proves that its state cannot have `skips_salvage`. An error shows nothing about
-/// the format, and the file may be the only copy, so no saved state may follow from one.
+/// Returns whether the database's metadata has a field that only formats after `MAX_SKIPPED_FORMAT_VERSION` set.
+fn has_later_metadata(database_path: &Path) -> io::Result<bool> {
+    let (page, mut is_later) = (read_block(database_path, (METADATA_PAGE_INDEX * PAGE_BYTE_COUNT) as u64)?, false);
+    scan_frames(&page[..], &|| {}, |frame, _| {
+        is_later |= frame.kind == FrameKind::Metadata
+            && decode_metadata(frame.payload)
+                .is_ok_and(|metadata| metadata.is_merged || metadata.row_checksum.is_some());
+    })?;
+    Ok(is_later)
+}
+
+/// Returns false if the database's header, or else its metadata, proves that its state cannot have `skips_salvage`. An error
+/// shows nothing about the format, and the file may be the only copy, so no saved state may follow from one.
 fn may_have_old_format(database_path: &Path) -> io::Result<bool> {
-    let versions = read_format_versions(&read_first_block(database_path)?[..]);
+    let versions = match read_block(database_path, 0) {
+        Ok(header) => read_format_versions(&header[..]),
+        Err(error) => return if has_later_metadata(database_path)? { Ok(false) } else { Err(error) },
+    };
     Ok(!versions.is_ok_and(|[version, other]| version == other && version > MAX_SKIPPED_FORMAT_VERSION))
 }
 
-/// `may_have_old_format`, and true while the header is unreadable.
+/// `may_have_old_format`, and true after an error.
 fn may_skip_salvage(database_path: &Path) -> bool {
     may_have_old_format(database_path).unwrap_or(true)
 }

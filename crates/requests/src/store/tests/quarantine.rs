@@ -537,11 +537,27 @@ fn damaged_state_beside_an_unreadable_header_is_evaluated_when_the_header_is_rea
         let path = get_files(directory.path()).quarantine_database(true).unwrap();
         is_old_format.then(|| set_format_4(&path));
         fs::write(files::get_partial_state_path(&path), [0; 160]).unwrap();
-        let fault = ReadFault::inject(&path, 0..1);
+        // The header and the metadata.
+        let fault = ReadFault::inject(&path, 0..8192);
         let mut worker = open_merged_worker(directory.path());
         drop(fault);
         wait_until("the header is read", || worker.execute_batch(&[StoreCommand::RequireReadableFiles]).is_ok());
         drop(worker);
         assert_eq!(read_one_record(&mut open_merged_worker(directory.path()), 1).unwrap().is_none(), is_old_format);
     }
+}
+
+#[test]
+fn damaged_state_beside_a_header_that_stays_unreadable_hides_no_record_and_gets_an_age() {
+    let directory = tempdir().unwrap();
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    let path = get_files(directory.path()).quarantine_database(true).unwrap();
+    fs::write(files::get_partial_state_path(&path), [0; 160]).unwrap();
+    let _fault = ReadFault::inject(&path, 0..1);
+    let mut worker = open_worker(directory.path());
+    assert!(read_one_record(&mut worker, 1).unwrap().is_some());
+    pass_read_timeout(&mut worker);
+    salvage::run_merge(&mut worker, Vec::new());
+    drop(worker);
+    execute_command(&mut open_worker(directory.path()), StoreCommand::RequireReadableFiles);
 }
