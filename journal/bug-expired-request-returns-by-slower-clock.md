@@ -12,7 +12,7 @@ may lack writes applies each local expiry that is due by every member's retentio
 with a raised retention restores it.
 
 **Wrong guess.** The age alone seemed to suffice, but leaves the second cause. The next version spared a copy with a later write, which an unconfirmed read leaves.
-Only a copy with the first write of a resume is now spared, since a newer disk may have acknowledged that run.
+Only a copy with the first write of a resume is now spared, since a newer disk may have acknowledged that run. That leaves [an open bug](bug-unacknowledged-resume-restores-expiry.md).
 
 **A second bug,** found by reading this change and shown in the simulation. A copy that outranks the local expiry of another history took that tombstone's age,
 so a request that a newer disk had completed was due at once. It now keeps its own age.

@@ -363,6 +363,39 @@ fn later_unconfirmed_write_of_the_same_run_restores_no_local_expiry_that_is_due(
     }
 }
 
+/// Only A has synced the first write of a resume. See journal/bug-unacknowledged-resume-restores-expiry.md.
+#[test]
+#[should_panic(expected = "the expired request gets Ok((Running, 0))")]
+fn known_issue_unconfirmed_resume_restores_no_local_expiry_that_is_due() {
+    let mut system = create_interrupted_request().sync_on_first_member(&[A, B], COMPLETE, State::is_running);
+    system.are_restored.fill(true);
+    let mut system = system.run_epoch(&[B, C], Action::Expire);
+    assert!(system.disks[B].bodies.is_empty());
+    let answer = system.read_request(&[B, A]);
+    assert!(answer == Err(RequestError::Unavailable), "the expired request gets {answer:?}");
+}
+
+/// The backup of B has only the first write of a resume, and that of C precedes it. A has both writes.
+#[test]
+fn local_expiry_beside_the_first_write_of_a_resume_erases_no_run_of_the_newer_disk() {
+    let backup = create_interrupted_request();
+    let later_backup = backup.sync_on_first_member(&[A, B], COMPLETE, State::is_running);
+    let mut system = backup.sync_run_count(&[A, B], COMPLETE).restore_disks(&later_backup, A);
+    system.disks[C] = backup.disks[C].clone();
+    let system = system.expire_locally(C).run_epoch(&[B, C], Action::Read);
+    system.assert_answer(&[A, B], Ok((RequestStatus::Running, 0)));
+}
+
+/// B has the first write of a formation, and its request has never stopped. The last group may lack writes.
+#[test]
+fn local_expiry_of_an_unconfirmed_interruption_erases_no_running_copy_with_a_later_write() {
+    let system = create_running_request().sync_on_first_member(&[A, B], INTERRUPT, is_interrupted);
+    let mut system = system.sync_first_write(&[B, C], Action::Read).expire_locally(A);
+    assert!(system.disks[A].bodies.is_empty());
+    system.are_restored.fill(true);
+    assert_eq!(system.read_request(&[A, B]), Ok((RequestStatus::Running, 0)));
+}
+
 /// Rule 14. The tombstone's age belongs to the run of the restored disks.
 #[test]
 fn run_of_the_newer_disk_inherits_no_age_from_an_expiry_on_restored_disks() {
