@@ -108,3 +108,20 @@ for each, which the four tests had asserted. It gave that message in 20 runs.
 request as 512 tokens. A probe saves at most 315, so it must go to a group with one request less, and the history's other clients decide which that is.
 `first_repetition_of_a_prompt_finds_its_pages_in_each_group` makes the earlier assertion on real nodes, with no other load and a prompt
 of 600 tokens in each group. It passed 30 runs, and failed in 3 of 3 with a leader that ignores cached prefixes.
+
+### The check of these tests
+
+Another model, which wrote neither 138a9e05 nor bdd7eb81, read both and ran their tests. Up to three tests shared two cores, at a load average of 74 to 116.
+It did not repeat the mutants above.
+
+| Test | Verdict | Runs that passed |
+|---|---|---|
+| The memory plan | As described. The model and the plan's bound equal those of 0.7.0. The model's bound admits the 3 to 5 MiB by which the executable has grown. The 80 peaks were at least 4 MiB below each bound | 10 of 10 |
+| The rollbacks | As strict. The expected message has all four statuses, and any other panic fails the test. Each setup now runs twice | 10 of 10 |
+| The cache probe | It requires the first hit in each group, but only without other load, so no history checks that. A prompt's 576 tokens in whole blocks outweigh one request that still counts as running | 20 of 20 |
+| A running node's files | As strict as before b41ab3f5. A node rewrites its marker only as a new machine or after a restore, so the restart cannot change it | 20 of 20 |
+| The cut store connection | The test of `doctor` has the same setup and assertions. The expected failure needs 200 from ws2 and exactly 503 from ws3 | 20 of 20 |
+
+The two tests that e5579051 added to `store/tests/formats.rs` use its new types, so each part of that fix was undone separately. Without the scan of
+unframed rows, `scan_finds_every_record_of_a_legacy_store_before_and_after_its_upgrade` found no record and failed. With 16 hashes and the earlier
+comparison, `store_of_an_absent_node_is_never_unrelated_to_that_of_its_peer` failed.
