@@ -26,3 +26,5 @@ Each column is one run of 5,420 calls on two nodes and 4 cores, which also ran t
 
 **Open.** Dropping the expired reads did not reduce the other 503s of this run. By reading, each turn of 8 MiB waits for its load behind those of all other calls, and most of those
 streams would get 503 `too_many_results` in any case, since only one fits at a time. Opening streams within the node's slots for snapshots was not built: small resumes would wait behind large reads.
+`known_issue_read_above_16_kib_succeeds_beside_the_large_reads_of_many_owners` shows the wait for one turn of every other owner, with a simulated time for each
+large reply. It covers neither slow loads nor the response to a cancellation.

@@ -23,5 +23,6 @@ can now cancel by chance like that of two words.
 
 **Tests.** `checksum_detects_flips_of_the_top_bit_of_two_words`, `fewer_than_one_in_a_million_pairs_of_flips_cancel` and
 `flips_of_the_top_bit_of_two_words_are_repaired`. Three tests used top bits to hide damage from the checksum, and now exchange two words.
+`known_issue_checksum_detects_two_exchanged_words` shows that limit.
 
 **Cost.** The first start rebuilds the weight cache, and discards the KV on disk. The [round's measurements](measurements-0.8.0.md) have the cost of a step.

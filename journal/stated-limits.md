@@ -83,6 +83,7 @@ Those entries have since been corrected. Another model made [a second check](#th
 | The same, if a store is empty, already upgraded, or has over 16,384 requests | Open | [An empty store proves nothing](bug-foreign-legacy-directory.md), and the other two would need a lookup of the peer's IDs in the store |
 | An old store whose header hides its origin is accepted beside another store's `requests.epoch` | Fixed | `legacy_store_without_its_header_is_refused_beside_a_foreign_epoch_file`. With its header, one that 0.6.0 opened [has the bytes of a merged one](upgrade-completion.md#stores-whose-header-hides-their-origin) |
 | A deletion by label misses an expired request that restored disks have run | Attempted | [The proof](bug-label-deletion-misses-revived-request.md) holds for requests that are already saved. For new ones, a fix with a key in each body passed the test, and was rejected: each deletion permanently added 193 bytes for every expired request |
+| An unacknowledged resume on one node brings an expired request back in a reduced group | Attempted | [Two fixes](bug-unacknowledged-resume-restores-expiry.md) each erased a running request |
 | A disk of 0.5.0 returns with an unacknowledged submission that a deletion by label or owner had selected | Fixed | `upgraded_group_refuses_a_data_directory_of_version_0_5_0_and_imports_only_its_requests`. While that node is merely absent, such a deletion gets 503 |
 | The same, if the operator imports that disk | Impossible for a label, open for an owner | [The proof](bug-old-disk-erases-requests.md) holds if no disk may confirm a guess of a deleted label. Saving the condition of a deletion by owner was not tried |
 | LiteLLM drops labels, so a deletion misses those requests | Impossible in the server | [The body equals that of a valid call](bug-litellm-labels.md#compactions-and-more-than-16-labels). A hook in LiteLLM that forwards them was tried, and one that refuses such calls was not |

@@ -170,6 +170,16 @@ fn checksum_detects_flips_of_the_top_bit_of_two_words() {
     }
 }
 
+/// Words 1 and 17 are in the same lane. See journal/bug-flips-cancel-in-checksum.md.
+#[test]
+#[should_panic(expected = "the exchange keeps the checksum")]
+fn known_issue_checksum_detects_two_exchanged_words() {
+    let mut words = Vec::from_iter(1..=32_u32);
+    let intact_checksum = compute_checksum(bytemuck::cast_slice(&words));
+    words.swap(1, 17);
+    assert_ne!(compute_checksum(bytemuck::cast_slice(&words)), intact_checksum, "the exchange keeps the checksum");
+}
+
 /// 4,096 bits form 8.4 million pairs.
 #[test]
 fn fewer_than_one_in_a_million_pairs_of_flips_cancel() {

@@ -184,6 +184,34 @@ fn cancellation_and_check_for_later_choices_transfer_no_large_text_and_wait_for_
     }
 }
 
+/// Each of 12 owners reads 4 MiB once, and 8 such replies take `REPLY_TIMEOUT`. The read of 8 KiB must succeed.
+#[test]
+#[should_panic(expected = "the read of 32 KiB gets Some(Unavailable)")]
+fn known_issue_read_above_16_kib_succeeds_beside_the_large_reads_of_many_owners() {
+    for kib_count in [8, 32] {
+        let mut group = Group::start(2);
+        let mut submit_request = |owner, byte_count, token_count| {
+            let request = NewRequest { owner, presentation: vec![1; byte_count], ..create_request(1, token_count) };
+            (group.submit_request(0, request).unwrap().0, owner)
+        };
+        let large_targets = Vec::from_iter((100..112).map(|index| submit_request(Owner([index; 32]), 4 << 20, 100)));
+        let target = submit_request(OTHER_OWNER, kib_count << 10, 1);
+        group.run_steps(5);
+        let mut start_read = |(id, owner)| group.start_call(1, id, owner, Operation::Get, None).unwrap();
+        let large_calls = Vec::from_iter(large_targets.into_iter().map(&mut start_read));
+        let call = start_read(target);
+        let error = loop {
+            if let Some(reply) = group.poll_reply(call) {
+                break reply.err();
+            }
+            assert!(group.deliver_next_except(usize::MAX), "the read has no reply");
+            let reply_count = count_replies(&mut group, &large_calls);
+            group.advance_clock(REPLY_TIMEOUT / 8 * reply_count as u32);
+        };
+        assert!(error.is_none(), "the read of {kib_count} KiB gets {error:?}");
+    }
+}
+
 #[test]
 fn read_whose_timeout_has_elapsed_takes_no_turn_unless_its_request_runs() {
     let (mut group, running_calls, id) = start_large_reads(4 << 20);
