@@ -10,7 +10,11 @@ requests, which needs no scan, came after both. The test of that pass calls the 
 
 **Fix.** The call deletes the running requests under one permit, waits for the directory without any, and deletes the rest under another.
 
-**Cost.** One more listing of the running requests for each deletion by label.
+A model that tested this saw a stream run for 33 s under a `memory_limit`, until the owner's earlier deletion of 6,400 requests had released its permit.
+The first pass now has a budget of its own: `deletion_by_label_stops_a_running_request_during_an_earlier_deletion`. Under a tight limit, it still waits for the
+first pass of the owner's earlier deletion.
+
+**Cost.** One more listing of the running requests for each deletion by label, and a second budget of the same size, which the memory plan does not count.
 
 **Tests.** `deletion_by_label_stops_a_running_request_during_the_first_scan` failed 8 of 8 runs without the fix. Its first versions failed with the fix
 too: one counted checks of the lease, which streams also make, and the scan of an empty store ends before a stream is read.

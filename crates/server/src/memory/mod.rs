@@ -65,6 +65,8 @@ pub struct CallMemory {
     pub work: WorkBudget,
     /// For deletions by label, which can take minutes. In `work`, they would block all calls behind a large one.
     pub deletions: WorkBudget,
+    /// For their first pass, over the running requests, which must not wait for the end of another deletion.
+    pub running_deletions: WorkBudget,
     connections: ConnectionShares,
     /// One owner gets half of them.
     snapshot_slots: WorkBudget,
@@ -73,11 +75,13 @@ pub struct CallMemory {
 impl CallMemory {
     pub fn new(limits: CallMemoryLimits) -> Self {
         let (buffers, work) = (BufferBudget::new(limits.buffer_byte_count), WorkBudget::new(limits.work_byte_count));
+        let deletion_byte_count = (limits.work_byte_count / 8).max(MIN_DELETION_BYTE_COUNT);
         Self {
             limits,
             buffers,
             work,
-            deletions: WorkBudget::new((limits.work_byte_count / 8).max(MIN_DELETION_BYTE_COUNT)),
+            deletions: WorkBudget::new(deletion_byte_count),
+            running_deletions: WorkBudget::new(deletion_byte_count),
             connections: ConnectionShares::new(limits.connection_count),
             snapshot_slots: WorkBudget::new(SNAPSHOT_SLOT_COUNT * SNAPSHOT_SLOT_BYTE_COUNT),
         }

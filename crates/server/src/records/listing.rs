@@ -153,12 +153,12 @@ pub async fn delete_requests(State(state): SharedState, selection: Selection) ->
         return Err(ApiError::invalid_parameter("query", "made of one or more `metadata[NAME]=VALUE`"));
     }
     let filter = RequestFilter { label_selection: LabelSelection::None, ..filter };
-    let (backend, budget) = (&*state.get_services()?.backend, &state.get_memory().deletions);
+    let (backend, memory) = (&*state.get_services()?.backend, state.get_memory());
     let running_listings = {
-        let _permit = budget.acquire_bytes(owner, SCAN_BYTE_COUNT).await;
+        let _permit = memory.running_deletions.acquire_bytes(owner, SCAN_BYTE_COUNT).await;
         apply_action_to_running_requests(backend, RequestAction::Delete, filter.clone()).await?
     };
-    let _permit = acquire_scan_permit(&state, budget, owner, SCAN_BYTE_COUNT).await?;
+    let _permit = acquire_scan_permit(&state, &memory.deletions, owner, SCAN_BYTE_COUNT).await?;
     let mut result = apply_action_to_all_matches(backend, RequestAction::Delete, filter).await?;
     result.add_earlier_listings(running_listings);
     let ActionResult { listings, absent_node_names } = result;

@@ -293,14 +293,49 @@ async fn deletion_by_label_that_waits_for_the_leader_delays_no_tokenization() {
     panic!("the tokenization always waited until the deletion had timed out");
 }
 
+/// `request_count` is a multiple of 200.
+async fn save_labeled_requests(server: &TestServer, matter: &str, request_count: usize) {
+    let mut request = create_saved_request(ANONYMOUS_OWNER);
+    request.metadata.labels.insert("matter".into(), matter.into());
+    for _ in 0..request_count / 200 {
+        let submit_request = |_| server.group.service.submit(request.clone(), Admission::Open);
+        futures_util::future::try_join_all((0..200).map(submit_request)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn deletion_by_label_stops_a_running_request_during_an_earlier_deletion() {
+    let setup = Setup { queue_limit: 4000, request_memory: Some(64 << 20), ..Setup::new(&["a", "b"]) };
+    let server = &TestServer::start(setup).await;
+    // On a busy machine, the earlier deletions can end before the stream was read.
+    for _ in 0..5 {
+        server.lock_script().stall_index = None;
+        save_labeled_requests(server, "earlier", 2000).await;
+        server.lock_script().stall_index = Some(1);
+        let stream = server.open_stream(CHAT, json!({"metadata": {"matter": "1"}})).await;
+        let start_deletion = |matter| {
+            let path = format!("/v1/requests?metadata[matter]={matter}");
+            tokio::spawn(fetch_json(server.build_request(Method::DELETE, &path), 200))
+        };
+        let count_requests = async || server.group.service.list_requests(RequestFilter::default()).await.unwrap().len();
+        let (saved_count, earlier_deletion) = (count_requests().await, start_deletion("earlier"));
+        while count_requests().await >= saved_count {}
+        let deletion = start_deletion("1");
+        stream.read_to_end().await;
+        let remaining_count = count_requests().await;
+        futures_util::future::try_join_all([earlier_deletion, deletion]).await.unwrap();
+        if remaining_count > 1 {
+            return;
+        }
+    }
+    panic!("the request always ran until the earlier deletion had ended");
+}
+
 #[tokio::test]
 async fn deletion_by_label_stops_a_running_request_during_the_first_scan() {
     let mut server = TestServer::start(Setup { queue_limit: 4000, ..Setup::new(&["a", "b"]) }).await;
     let service = server.group.service.clone();
-    for _ in 0..20 {
-        let submit_request = |_| service.submit(create_saved_request("other"), Admission::Open);
-        futures_util::future::try_join_all((0..200).map(submit_request)).await.unwrap();
-    }
+    save_labeled_requests(&server, "other", 4000).await;
     server.lock_script().stall_index = Some(1);
     // The scan takes over 600 store commands. On a busy machine, it can end before the stream was read.
     for _ in 0..10 {
