@@ -190,14 +190,14 @@ pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> R
             result = backend.get_request(target.owner, listing.id).await;
         }
     }
-    let snapshot = result?;
-    let (snapshot, _permit) = if snapshot.info.presentation.is_empty() {
+    let mut snapshot = result?;
+    if snapshot.info.presentation.is_empty() {
         let id = snapshot.info.id;
         drop(snapshot);
-        state.load_snapshot(target.owner, id, estimate_rendering_bytes).await?
-    } else {
-        state.admit_snapshot(target.owner, snapshot, estimate_rendering_bytes).await?
-    };
+        // `load_snapshot` would wait behind all of the owner's reads.
+        snapshot = backend.get_request(target.owner, id).await?;
+    }
+    let (snapshot, _permit) = state.admit_snapshot(target.owner, snapshot, estimate_rendering_bytes).await?;
     target.render_snapshot(&state, snapshot).await
 }
 

@@ -81,6 +81,29 @@ fn concurrent_cancellations_of_one_large_response_stay_within_the_memory_limit()
 }
 
 #[test]
+fn response_to_a_large_cancellation_overtakes_the_queued_reads_of_its_owner() {
+    const READ_COUNT: usize = 100;
+    let site = Site::start(2, "mesh", "");
+    let (read_path, cancel_path) =
+        (save_large_response(&site, 2 << 20), save_large_response(&site, 20_000) + "/cancel");
+    let is_cancellation_early = |_| {
+        let start_read = |_| {
+            let request = site.http.get(site.get_url(1, &read_path)).timeout(10 * TIMEOUT);
+            std::thread::spawn(|| request.send().unwrap().status())
+        };
+        let reads = Vec::from_iter((0..READ_COUNT).map(start_read));
+        let count_finished_reads = || reads.iter().filter(|read| read.is_finished()).count();
+        wait_until(TIMEOUT, "the reads have begun", || count_finished_reads() >= 10);
+        fetch_json(site.http.post(site.get_url(1, &cancel_path)).timeout(10 * TIMEOUT));
+        let finished_count = count_finished_reads();
+        reads.into_iter().for_each(|read| _ = read.join().unwrap());
+        finished_count < READ_COUNT * 2 / 3
+    };
+    // On a busy machine, the reads can end before the cancellation arrives.
+    assert!((0..5).any(is_cancellation_early), "the cancellation always waited for the reads");
+}
+
+#[test]
 fn small_bodies_with_many_values_are_refused_before_the_memory_limit() {
     let site = start_site(1, "");
     let properties = Value::from_iter((0..1000).map(|index| (format!("e{index}"), json!({"type": ["null"]}))));
