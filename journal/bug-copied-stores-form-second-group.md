@@ -22,7 +22,8 @@ One change alone keeps it, so that a restore on the same machine and a transient
 **Reduced groups.** With that fix, three copies of four still served beside their originals on real nodes, 10 s later. The check counted only the new machines among
 the members, so two of them formed a reduced group with the fourth machine, and then readmitted the third. Fresh bundles with current stores had the same gap,
 and the tests had never ended the start delay. The check now counts every connected machine. Nor does a reduced group start by itself if its new machines and
-the absent nodes together are a quorum.
+the absent nodes together are a quorum. The status first advised a command without `--without` there, which failed:
+`moved_stores_beside_an_absent_node_serve_after_the_command_that_the_status_names`.
 
 **Limit.** A clone is not recognized if it has a store that is at most one epoch behind, and also an image of the bundle's disk, a read-only bundle,
 or the original's `/etc/machine-id` and path. A clone with both is the original in every file.

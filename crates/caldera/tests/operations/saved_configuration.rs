@@ -275,6 +275,28 @@ fn two_emptied_machines_of_three_serve_and_two_new_ones_wait_for_the_operator() 
 }
 
 #[test]
+fn moved_stores_beside_an_absent_node_serve_after_the_command_that_the_status_names() {
+    let mut site = start_site(4, 1);
+    let id = site.open_stream(0, 5, 2).id;
+    (0..4).for_each(|index| wait_for_machine_marker(&site, index));
+    (0..4).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    site.start_node(0);
+    for index in 1..3 {
+        // Another path has the effect of another `/etc/machine-id`.
+        let [path, new_path] = ["", ".new"].map(|suffix| site.get_path(&format!("data/ws{index}{suffix}")));
+        fs::rename(&path, &new_path).unwrap();
+        std::os::unix::fs::symlink(new_path, path).unwrap();
+        fs::remove_dir_all(site.get_path(&format!("machines/ws{index}"))).unwrap();
+        install_machine(&mut site, index);
+    }
+    let command = "failover --without ws3 --accept-stale-stores";
+    site.wait_for_problem(0, TIMEOUT, &format!("run `caldera {command}`"));
+    get_text(site.run_on_machine(0, command), true);
+    wait_until_reduced(&site, 3);
+    assert_eq!(get_request_status(&site, 1, &id), 200);
+}
+
+#[test]
 fn machines_that_were_replaced_in_two_steps_serve_again_only_with_the_operators_consent() {
     let mut site = start_site(2, 0);
     let id = site.open_stream(0, 5, 2).id;

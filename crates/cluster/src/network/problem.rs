@@ -43,7 +43,7 @@ impl Membership {
         let Some(cause) = cause else {
             return match state.formation.check_group_without_nodes(NodeSet::EMPTY) {
                 Err(Obstacle::UnprovenChange(previous)) => self.describe_unproven_change(previous, NodeSet::EMPTY),
-                Err(Obstacle::NewMachines(nodes)) => self.describe_new_machines(nodes),
+                Err(Obstacle::NewMachines(nodes)) => self.describe_new_machines(nodes, NodeSet::EMPTY),
                 Err(Obstacle::ReplacedMachines(nodes)) => self.describe_replaced_machines(nodes, NodeSet::EMPTY),
                 Err(Obstacle::OnlyAddedMachines) => ONLY_ADDED_MACHINES_PROBLEM.to_owned(),
                 _ => joining(),
@@ -167,7 +167,7 @@ impl Membership {
             }
             Obstacle::StaleStores => self.describe_stale_stores(state, absent_nodes),
             Obstacle::UnprovenChange(previous) => self.describe_unproven_change(previous, absent_nodes),
-            Obstacle::NewMachines(nodes) => self.describe_new_machines(nodes),
+            Obstacle::NewMachines(nodes) => self.describe_new_machines(nodes, absent_nodes),
             Obstacle::ReplacedMachines(nodes) => self.describe_replaced_machines(nodes, absent_nodes),
             Obstacle::OnlyAddedMachines => ONLY_ADDED_MACHINES_PROBLEM.to_owned(),
         };
@@ -181,11 +181,16 @@ impl Membership {
         format!("caldera failover{}", group_option.into_iter().chain(options).collect::<String>())
     }
 
-    fn describe_new_machines(&self, nodes: NodeSet) -> String {
+    fn describe_new_machines(&self, nodes: NodeSet, absent_nodes: NodeSet) -> String {
+        let predicate = match nodes.len() {
+            1 => "is a new machine with the bundle of an earlier one",
+            _ => "are new machines with the bundles of earlier ones",
+        };
         format!(
-            "{} are new machines with the bundles of earlier ones, which may still serve as a group; power off or erase \
-             those, and run `caldera failover --accept-stale-stores`",
-            self.config.join_names(nodes)
+            "{} {predicate}, which may still serve in a group; power off or erase each earlier machine, and run \
+             `{} --accept-stale-stores`",
+            self.config.join_names(nodes),
+            self.describe_failover_command(absent_nodes)
         )
     }
 
