@@ -28,3 +28,6 @@ Each column is one run of 5,420 calls on two nodes and 4 cores, which also ran t
 streams would get 503 `too_many_results` in any case, since only one fits at a time. Opening streams within the node's slots for snapshots was not built: small resumes would wait behind large reads.
 `known_issue_read_above_16_kib_succeeds_beside_the_large_reads_of_many_owners` shows the wait for one turn of every other owner, with a simulated time for each
 large reply. It covers neither slow loads nor the response to a cancellation.
+
+**Regression.** A model that tested this saw the response to a cancellation of 20 kB wait 13 to 15 s, behind 500 reads of its owner. It now reads its text without one of the
+node's slots, so only the leader's turns delay it: `response_to_a_large_cancellation_overtakes_the_queued_reads_of_its_owner`.
