@@ -6,7 +6,7 @@
 **Cause.** A deletion first read its whole request, only to learn whether the call has later choices. That read took turns with those of 40 owners that read 8 MiB each.
 A cancellation waited in the same way before it reached the later choices. The leader also served reads whose callers had timed out.
 
-**Fix.** The leader answers that question from the request's metadata, without text or tokens. It confirms a cancellation without a text above 16 KiB, and only the HTTP response
+**Fix.** The leader answers that question from the request's metadata, without text or tokens. Under load, it confirms a cancellation without content above 16 KiB, and only the HTTP response
 then waits for a read. It drops a read that has waited for 30 s, unless the request is running.
 
 Each column is one run of 5,420 calls on two nodes and 4 cores, which also ran tests or compilers. The machine's load was about 150 before, and between 45 and 130 after.
@@ -29,5 +29,8 @@ streams would get 503 `too_many_results` in any case, since only one fits at a t
 `known_issue_read_above_16_kib_succeeds_beside_the_large_reads_of_many_owners` shows the wait for one turn of every other owner, with a simulated time for each
 large reply. It covers neither slow loads nor the response to a cancellation.
 
-**Regression.** A model that tested this saw the response to a cancellation of 20 kB wait 13 to 15 s, behind 500 reads of its owner. It now reads its text without one of the
-node's slots, so only the leader's turns delay it: `response_to_a_large_cancellation_overtakes_the_queued_reads_of_its_owner`.
+**Regressions.** A model that tested the fix found three in cancellations. The response to one of 20 kB waited 13 to 15 s, behind 500 reads of its owner. With
+`request_retention_s = 0`, 18 of 600 got 404 from their second read. And 350 at once took a node to 357 MiB of 250, since each confirmation still had all tokens,
+as it did for small texts in 0.7.0. A confirmation now has its content unless the leader's replies have filled a turn, and its tokens count towards that.
+The second read has slots of its own. It can still follow an expiry, but only beside other large replies. The tests are
+`response_to_a_large_cancellation_overtakes_the_queued_reads_of_its_owner` and `large_cancellations_have_their_content_only_until_the_replies_fill_a_turn`.

@@ -418,7 +418,7 @@ pub trait RequestBackend: Send + Sync {
 
     /// Returns the state after the cancellation. A request that has already ended keeps its state.
     /// The state is `Cancelling` if tokens that a crash lost are still missing after 2 s.
-    /// The texts of its `RequestInfo` may be empty if they exceed 16 KiB.
+    /// Beside other large replies, its tokens and the texts of its `RequestInfo` are empty if they exceed 16 KiB.
     async fn cancel_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, RequestError>;
 
     /// Interrupts a running request that has no open stream, even a background one. A resume continues it.

@@ -326,7 +326,7 @@ impl Leader {
                 self.prefill_tokens(id, token_ids);
                 self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
             }
-            Operation::Get => self.send_snapshot(id, *rank, call.call_id, false),
+            Operation::Get => self.send_snapshot(id, *rank, call.call_id),
             Operation::RunInBackground => self.queue_snapshot(id, *rank, call.call_id),
             Operation::Cancel => self.confirm_cancellation(id, *rank, call.call_id),
             Operation::Submit(..) | Operation::Join(_) | Operation::Open | Operation::Reattach(_)

@@ -205,6 +205,12 @@ impl Entry {
         self.body.request.presentation.len() + self.body.request.output_options_json.len()
     }
 
+    /// Returns the memory of a snapshot's tokens.
+    pub fn count_token_bytes(&self) -> usize {
+        let alternative_count = usize::from(self.body.request.sampling.top_logprob_count.unwrap_or(0));
+        (size_of::<Token>() + size_of::<(u32, f32)>() * alternative_count) * self.tokens.len()
+    }
+
     pub fn list_token_ids(&self) -> Vec<u32> {
         self.tokens.iter().map(|token| token.id).collect()
     }

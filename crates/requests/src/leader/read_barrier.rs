@@ -45,6 +45,11 @@ pub(super) struct ReadBarrier {
 }
 
 impl ReadBarrier {
+    /// Returns whether a reply of any size may be sent now.
+    pub fn has_room(&self) -> bool {
+        self.reply_byte_count < MAX_REPLY_BYTE_COUNT && self.waiting_reads.is_empty()
+    }
+
     /// Returns the next reads, whose replies reach `MAX_REPLY_BYTE_COUNT` only with the last.
     fn admit_waiting_reads(&mut self) -> Vec<(RequestId, RankCall)> {
         let (mut calls, mut byte_count) = (Vec::new(), 0);
@@ -79,9 +84,7 @@ impl Leader {
     /// Returns `call` if its reply, a snapshot of the entry of `id`, may be sent now. Otherwise it starts again in its turn.
     pub(super) fn admit_read(&mut self, id: RequestId, call: RankCall) -> Option<RankCall> {
         let barrier = &mut self.barrier;
-        if barrier.admitted_reads.remove(&call.get_key()).is_some()
-            || barrier.reply_byte_count < MAX_REPLY_BYTE_COUNT && barrier.waiting_reads.is_empty()
-        {
+        if barrier.admitted_reads.remove(&call.get_key()).is_some() || barrier.has_room() {
             return Some(call);
         }
         let (owner, reply_byte_count) = (call.call.owner, self.entries[&id].count_text_bytes());

@@ -31,16 +31,22 @@ impl Leader {
         let owner = self.entries[&id].body.request.owner;
         let call = Call { call_id, request_id: id, owner, operation: Operation::Get, admission: Admission::Open };
         if self.admit_read(id, RankCall { rank, call }).is_some() {
-            self.send_snapshot(id, rank, call_id, false);
+            self.send_snapshot(id, rank, call_id);
         }
     }
 
-    /// Omits a large text, for which the reply would wait behind other reads.
+    /// Omits the text and the tokens if they are large, and the reply would wait behind other reads.
     pub(super) fn confirm_cancellation(&mut self, id: RequestId, rank: usize, call_id: CallId) {
-        if self.entries[&id].count_text_bytes() > MAX_SMALL_REPLY_BYTE_COUNT {
-            self.send_snapshot(id, rank, call_id, true);
-        } else {
+        let (text_byte_count, token_byte_count) =
+            (self.entries[&id].count_text_bytes(), self.entries[&id].count_token_bytes());
+        if text_byte_count + token_byte_count <= MAX_SMALL_REPLY_BYTE_COUNT {
             self.queue_snapshot(id, rank, call_id);
+        } else if self.barrier.has_room() {
+            // The caller has no slot that bounds these, unlike that of a read.
+            self.barrier.reply_byte_count += token_byte_count;
+            self.send_snapshot(id, rank, call_id);
+        } else {
+            self.send_empty_snapshot(id, rank, call_id);
         }
     }
 
@@ -51,10 +57,10 @@ impl Leader {
     }
 
     /// Replies with the confirmed state. The tokens up to now follow as events.
-    pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId, omits_text: bool) {
+    pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
         let snapshot_token_count = Some(self.entries[&id].get_visible_count() as u32);
         let window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
-        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, omits_text);
+        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, false);
     }
 
     /// Replies with the confirmed state. The tokens and the final state follow as events.

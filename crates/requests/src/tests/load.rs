@@ -184,6 +184,23 @@ fn cancellation_and_check_for_later_choices_transfer_no_large_text_and_wait_for_
     }
 }
 
+#[test]
+fn large_cancellations_have_their_content_only_until_the_replies_fill_a_turn() {
+    // The tokens of the second request take over 1 MiB.
+    for (text_byte_count, token_count) in [(1 << 20, 1), (1, 6000)] {
+        let mut group = Group::start(2);
+        let mut request = NewRequest { presentation: vec![1; text_byte_count], ..create_request(1, token_count) };
+        request.sampling.top_logprob_count = Some(20);
+        let (id, _) = group.submit_request(0, request).unwrap();
+        group.run_steps(token_count + 5);
+        let calls = [(); 40].map(|()| group.start_call(1, id, OWNER, Operation::Cancel, None).unwrap());
+        group.deliver_all();
+        let has_content = calls.map(|call| group.poll_reply(call).unwrap().unwrap().unwrap().token_count > 0);
+        let count = has_content.iter().filter(|&&has_content| has_content).count();
+        assert!(has_content[0] && count <= 8, "{count} replies of {token_count} tokens have their content");
+    }
+}
+
 /// Each of 12 owners reads 4 MiB once, and 8 such replies take `REPLY_TIMEOUT`. The read of 8 KiB must succeed.
 #[test]
 #[should_panic(expected = "the read of 32 KiB gets Some(Unavailable)")]

@@ -70,6 +70,8 @@ pub struct CallMemory {
     connections: ConnectionShares,
     /// One owner gets half of them.
     snapshot_slots: WorkBudget,
+    /// The same for the responses to cancellations, which must not wait behind their owner's reads.
+    cancellation_slots: WorkBudget,
 }
 
 impl CallMemory {
@@ -84,6 +86,7 @@ impl CallMemory {
             running_deletions: WorkBudget::new(deletion_byte_count),
             connections: ConnectionShares::new(limits.connection_count),
             snapshot_slots: WorkBudget::new(SNAPSHOT_SLOT_COUNT * SNAPSHOT_SLOT_BYTE_COUNT),
+            cancellation_slots: WorkBudget::new(SNAPSHOT_SLOT_COUNT * SNAPSHOT_SLOT_BYTE_COUNT),
         }
     }
 
@@ -119,11 +122,23 @@ impl ServerState {
         id: RequestId,
         estimate_bytes: impl FnOnce(&RequestSnapshot) -> usize,
     ) -> Result<(RequestSnapshot, WorkPermit), ApiError> {
-        let memory = self.get_memory();
-        let slot = memory.snapshot_slots.acquire_bytes(owner, SNAPSHOT_SLOT_BYTE_COUNT).await;
-        let snapshot = self.get_services()?.backend.get_request(owner, id).await?;
-        drop(slot);
+        let snapshot = self.read_within_slot(&self.get_memory().snapshot_slots, owner, id).await?;
         self.admit_snapshot(owner, snapshot, estimate_bytes).await
+    }
+
+    /// Returns the content that the confirmation of a cancellation has omitted.
+    pub async fn read_cancelled_request(&self, owner: Owner, id: RequestId) -> Result<RequestSnapshot, ApiError> {
+        self.read_within_slot(&self.get_memory().cancellation_slots, owner, id).await
+    }
+
+    async fn read_within_slot(
+        &self,
+        slots: &WorkBudget,
+        owner: Owner,
+        id: RequestId,
+    ) -> Result<RequestSnapshot, ApiError> {
+        let _slot = slots.acquire_bytes(owner, SNAPSHOT_SLOT_BYTE_COUNT).await;
+        Ok(self.get_services()?.backend.get_request(owner, id).await?)
     }
 
     /// `load_snapshot` for a request that the caller has. After a wait, it returns a newer snapshot.

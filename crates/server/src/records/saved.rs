@@ -192,10 +192,7 @@ pub async fn cancel_request(State(state): SharedState, target: RequestPath) -> R
     }
     let mut snapshot = result?;
     if snapshot.info.presentation.is_empty() {
-        let id = snapshot.info.id;
-        drop(snapshot);
-        // `load_snapshot` would wait behind all of the owner's reads.
-        snapshot = backend.get_request(target.owner, id).await?;
+        snapshot = state.read_cancelled_request(target.owner, snapshot.info.id).await?;
     }
     let (snapshot, _permit) = state.admit_snapshot(target.owner, snapshot, estimate_rendering_bytes).await?;
     target.render_snapshot(&state, snapshot).await
