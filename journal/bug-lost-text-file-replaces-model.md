@@ -11,6 +11,8 @@
 | A new `model_sha256` or `quantize` let the damaged files serve | The check applied only to equal settings | It compares the name. Files that the node has not served count as new only with a new `model_sha256`, since the first fix still let `quantize` pass them (`files_that_lack_a_text_file_are_refused_with_another_quantization`) |
 | With a new `quantize`, a fresh copy of the same weights served without the file | The comparison of weights used the content hash, which includes `quantize` | It compares the files' digests (`rewritten_files_that_lack_a_text_file_are_refused_with_another_quantization`) |
 | With a new `quantize`, a complete older version on any node replaced the model, and the newer one's slices were erased | No node compared revisions with different quantizations | A node that was no source compares the files with its last manifest, unless `model_sha256` is new (`another_quantization_accepts_only_the_version_of_the_slices_from_a_node_that_was_no_source`) |
+| Files that the group had refused once passed that comparison | The refused start saved their manifest, so the node counted as a source | It compares with the last revision that it has opened without files (`refused_files_stay_refused_with_another_quantization`) |
+| That comparison stopped the source of 0.7.0 if the upgrade changed its files and `quantize` | A manifest of 0.7.0 does not say whether the node was a source | A node on which 0.7.0 has not copied the manifest's text files was one (`only_the_source_of_release_0_7_0_may_change_its_files_and_the_quantization_in_the_upgrade`) |
 | If every node had the files and all lost one, the group served other tokens | No node saves a manifest then | Each node saves the model's name, a hash of its weight files and the names of its text files in `slices/source-files`. It refuses to start if the first two are equal and a text file is missing |
 | After `apply` had added a slash to `model`, no node found its slices | The command compared paths, and the manifests strings | Both compare paths |
 
@@ -26,4 +28,9 @@ edit and all later ones ignored, and an emptied node would differ from its peers
 Such a node stops for a lost file even if it affects no token.
 
 **Limit.** An empty data directory has no record, so a loss before a node's first start with this version looks like the model's content.
-An emptied node's files also pass with a new `quantize`.
+A GGUF model has no text files, so its source of 0.7.0 looks like any other node. It must start once before both its file and `quantize` change.
+Counting every node of 0.7.0 as a source would let older files erase the slices.
+
+**Open.** An emptied node's files pass with a new `quantize`, also after the group has refused them, since that node has no other manifest
+(`known_issue_refused_files_of_an_emptied_node_stay_refused_with_another_quantization`). Its peers could compare the files, but would first have to know
+whether it was their source, which they do not save. That was not tried.

@@ -58,6 +58,10 @@ impl Manifest {
         self.files.iter().map(|file| file.digest).eq(other.files.iter().map(|file| file.digest))
     }
 
+    pub fn has_text_files(&self) -> bool {
+        !self.text_files.is_empty()
+    }
+
     pub fn has_same_files(&self, other: &Self) -> bool {
         self.has_same_weights(other) && self.text_files == other.text_files
     }

@@ -215,9 +215,10 @@ impl ModelOptions {
 
     /// Fails if `checkpoint`, which reads the model's own files, lacks a text file of the revision that this node opened
     /// last, or without one of its last start, unless the operator has written other weights since. Also fails if a
-    /// change of `quantize` would let other files replace that revision on a node that was not its source.
+    /// change of `quantize` would let other files replace a revision that this node has taken from its peers.
     pub fn verify_files(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let Some(last) = self.list_saved_revisions().pop().filter(|last| last.has_name(&self.settings)) else {
+        let saved = self.list_saved_revisions();
+        let Some(last) = saved.last().filter(|last| last.has_name(&self.settings)) else {
             return self.verify_source_files(checkpoint);
         };
         let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
@@ -226,14 +227,16 @@ impl ModelOptions {
         let create_manifest = || checkpoint.create_manifest(Some(&self.cache_directory));
         let Some(name) = checkpoint.find_lost_text_file(&previous) else {
             // `select_revisions` compares no revisions with different quantizations.
-            let is_unchecked = self.settings.quantize != last.revision.settings.quantize
-                && last.source_stamp.is_none()
-                && !has_new_hashes;
-            ensure!(
-                !is_unchecked || create_manifest()?.has_same_files(&previous),
-                "the files of {} are another version than the slices (copy that version, or give the model a new name)",
-                self.settings.name.display()
-            );
+            if self.settings.quantize != last.revision.settings.quantize
+                && !has_new_hashes
+                && let Some(received) = self.load_received_manifest(&saved, &last.revision.settings)
+            {
+                ensure!(
+                    create_manifest()?.has_same_files(&received),
+                    "the files of {} are another version than the slices (copy that version, or give the model a new name)",
+                    self.settings.name.display()
+                );
+            }
             return Ok(());
         };
         let [weight_stamp, _] = checkpoint.hash_modification_times();
@@ -245,6 +248,22 @@ impl ModelOptions {
             self.settings.name.display()
         );
         Ok(())
+    }
+
+    /// Returns the manifest of the last revision for `settings` that this node has opened without the files. Later entries
+    /// of `saved` are files that the group may have refused, because `delete_manifests` keeps only a revision that serves.
+    fn load_received_manifest(&self, saved: &[SavedRevision], settings: &ModelSettings) -> Option<Manifest> {
+        let received = saved.iter().rfind(|saved| {
+            saved.source_stamp.is_none()
+                && saved.has_name(&self.settings)
+                && saved.revision.find_conflict(settings).is_none()
+        })?;
+        let (manifest, path) = (self.load_manifest(&received.revision.digest)?, self.get_format_1_path());
+        // Release 0.7.0 saved no stamp, but copied the text files whenever it opened a model without its files.
+        let was_source = is_written_by_format_1_release(&path)
+            && manifest.has_text_files()
+            && matches!(path.with_file_name(FORMAT_1_TOKENIZER_DIRECTORY_NAME).try_exists(), Ok(false));
+        (!was_source).then_some(manifest)
     }
 
     /// Returns whether the node had this model's own files in its previous run, and had peers without them.

@@ -356,6 +356,67 @@ fn another_quantization_accepts_only_the_version_of_the_slices_from_a_node_that_
     site.wait_until_serving();
 }
 
+/// Starts the stopped node `index` with another version of the files and `quantize = "q8_0"`. Returns whether it refuses them.
+fn start_with_other_files_and_quantization(site: &mut Site, index: usize) -> bool {
+    let manifest_directory = site.get_path(&format!("data/ws{index}/slices/model"));
+    let count_manifests = || {
+        let entries = manifest_directory.read_dir().into_iter().flatten().flatten();
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("manifest-2-")).count()
+    };
+    let previous_count = count_manifests();
+    copy_other_version(site, index);
+    site.edit_config(index, |config| config.settings.quantize = Some("q8_0".into()));
+    site.start_node(index);
+    let is_refused = || read_log(site, index).contains("another version than the slices");
+    wait_until(TIMEOUT, "the node refuses or saves the version", || is_refused() || count_manifests() > previous_count);
+    is_refused()
+}
+
+fn copy_other_version(site: &Site, index: usize) {
+    copy_path(&get_fixture_path("llama"), &get_model_path(site, index));
+    fs::write(get_model_path(site, index).join("generation_config.json"), r#"{"temperature": 0.3}"#).unwrap();
+}
+
+/// Returns a stopped site without a source, whose ws1 has started with another version and has been refused.
+fn create_site_with_refused_files(has_empty_disk: bool) -> Site {
+    let mut site = start_site(2, 1, "");
+    restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
+    site.stop_node(1, Signal::KILL);
+    has_empty_disk.then(|| fs::remove_dir_all(site.get_path("data/ws1")).unwrap());
+    copy_other_version(&site, 1);
+    site.start_node(1);
+    wait_until(TIMEOUT, "ws0 has compared the versions", || read_log(&site, 0).contains("ws1 has another version"));
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    site
+}
+
+#[test]
+fn refused_files_stay_refused_with_another_quantization() {
+    let mut site = create_site_with_refused_files(false);
+    assert!(start_with_other_files_and_quantization(&mut site, 1));
+    site.stop_node(1, Signal::KILL);
+    copy_path(&get_fixture_path("llama"), &get_model_path(&site, 1));
+    site.edit_config(0, |config| config.settings.quantize = Some("q8_0".into()));
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
+}
+
+/// See journal/bug-lost-text-file-replaces-model.md.
+#[test]
+#[should_panic(expected = "the emptied node offers another version")]
+fn known_issue_refused_files_of_an_emptied_node_stay_refused_with_another_quantization() {
+    let mut site = create_site_with_refused_files(true);
+    assert!(start_with_other_files_and_quantization(&mut site, 1), "the emptied node offers another version");
+}
+
+#[test]
+fn only_the_source_of_release_0_7_0_may_change_its_files_and_the_quantization_in_the_upgrade() {
+    let mut site = install_site(3, "");
+    copy_path(&get_fixture_path("0.7.0/slices/safetensors"), &site.get_path("data"));
+    assert!(start_with_other_files_and_quantization(&mut site, 1));
+    assert!(!start_with_other_files_and_quantization(&mut site, 0));
+}
+
 #[test]
 fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
     let mut site = start_site(2, 1, "");
