@@ -625,3 +625,25 @@ fn applied_memory_limit_bounds_uploads() {
         "{buffered_count} bodies were buffered"
     );
 }
+
+#[test]
+fn shown_configuration_has_the_model_settings_of_the_group_on_a_node_that_lacks_them() {
+    let mut site = start_site(3, 1);
+    site.stop_node(2, Signal::KILL);
+    wait_until_reduced(&site, 2);
+    let (kv_type, model) = (site.load_config(0).settings.kv_type, site.load_config(0).settings.model);
+    site.edit_config(2, |config| {
+        config.settings.kv_type = Some("k8v8".into());
+        config.nodes[2].settings.model.clone_from(&model);
+    });
+    let check_output = |site: &Site| {
+        let output = site.run_on_machine(2, "apply --show");
+        let config = ClusterConfig::parse(str::from_utf8(&output.stdout).unwrap()).unwrap();
+        assert_eq!((&config.settings.kv_type, &config.nodes[2].settings.model), (&kv_type, &model));
+        assert!(get_text(output, true).contains("settings.kv_type: \"k8v8\" -> default"));
+    };
+    check_output(&site);
+    site.start_node(2);
+    site.wait_for_problem(2, TIMEOUT, "the KV type differs");
+    check_output(&site);
+}

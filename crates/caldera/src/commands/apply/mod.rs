@@ -8,7 +8,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use caldera_cluster::configuration::{ConfigurationRecord, adapt_config, format_applied_header, load_applied_config};
+use caldera_cluster::configuration::{
+    ConfigurationRecord, adapt_config, check_online_change, format_applied_header, keep_local_settings,
+    list_differences, load_applied_config,
+};
 use caldera_cluster::network::{CommitReply, ConfigurationState, Credentials};
 use caldera_cluster::{CertificateUse, ClusterConfig, remove_optional_file};
 use caldera_server::ServerOptions;
@@ -124,12 +127,26 @@ async fn format_local_config(
     let Some(rank) = local_ranks.find_map(|rank| running.find_node(&(&file.nodes[rank]).into())) else {
         return Ok(state.running_text.clone());
     };
-    match open_session(credentials, &running.nodes[rank]).await {
-        Ok((_, own)) if own.running_version == state.running_version && own.record == state.record => {
-            Ok(own.running_text)
-        }
-        _ => adapt_config(running, file).format_text(),
+    // An edit of the cluster files changes neither the version nor the record.
+    if let Ok((_, own)) = open_session(credentials, &running.nodes[rank]).await
+        && own.running_version == state.running_version
+        && own.record == state.record
+        && own.compatibility == state.compatibility
+    {
+        return Ok(own.running_text);
     }
+    let mut config = keep_local_settings(running, file);
+    let local = adapt_config(config.clone(), file);
+    // The node's own path belongs to the model that its file names.
+    if config.settings.model == local.settings.model {
+        let model = &mut config.nodes[rank].settings.model;
+        *model = model.take().or_else(|| local.nodes[rank].settings.model.clone());
+    }
+    if check_online_change(&local, &config, rank).is_err() {
+        let differences = list_differences(&local, &config)?.join("; ");
+        eprintln!("warning: the output has the group's model settings, which differ from this file's: {differences}");
+    }
+    config.format_text()
 }
 
 /// Takes the result of `Change::find_min_kv_capacity`, and the greatest `length` that a running request can reach.
