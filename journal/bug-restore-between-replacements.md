@@ -21,5 +21,14 @@ More than `max_missing_nodes` such machines need `caldera failover --accept-stal
 **Open.** A predecessor that first served after the backup can still count as the later machine, if its successor first serves after the restore.
 Both markers then belong to different histories. Keeping the predecessors' IDs in the bundle could close that, and was not tried.
 
+**Outage after a second restore.** A model that tested this fix installed fresh bundles and restored a backup, and then did both again with a backup from
+after the first restore. That backup still has the markers of the undone history, so every machine counts as replaced until `caldera failover --accept-stale-stores`.
+Nothing is lost. `known_issue_machines_with_fresh_bundles_serve_after_a_second_restore` shows it. Two attempts ended the outage in the simulation:
+
+- Lowering the recorded marker when the known machine announces a lower one.
+- Ignoring the recorded marker for a peer whose store is older than its own marker.
+
+Each formed a second group in `predecessors_that_restore_the_same_backup_as_their_successors_do_not_serve`, so neither was kept. Undoing the fix would bring back the symptom above.
+
 **Tests.** `predecessors_from_before_a_restored_backup_do_not_serve`, and the expected failure
 `known_issue_predecessors_that_are_newer_than_a_backup_and_miss_its_restore_do_not_serve`.

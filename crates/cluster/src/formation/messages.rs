@@ -275,7 +275,7 @@ pub struct Announcement {
     pub machine_id: Option<super::MachineId>,
     /// Of the first epoch in which this machine has served, or 0. It outlasts the data directory.
     pub machine_epoch_counter: u64,
-    /// The peers on a new machine, whose store may be a copy of that on the machine which this node knows.
+    /// The nodes, this one included, on a new machine, whose store may be a copy of that on the machine which this node knows.
     pub new_peers: NodeSet,
     /// The peers on a machine whose successor has been in an epoch with this node.
     pub replaced_peers: NodeSet,

@@ -17,7 +17,7 @@ pub struct MachineId {
     pub bundle_id: Option<u64>,
 }
 
-/// The machine that had a peer's name in the latest common epoch.
+/// The machine that had a node's name in the latest common epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KnownMachine {
     /// See `Announcement::machine_id`.
@@ -39,7 +39,7 @@ impl KnownMachine {
     }
 }
 
-/// By peer.
+/// By node. The entry of the node itself lets a copy of the only remaining store recognize its new machine.
 pub type KnownMachines = std::collections::BTreeMap<NodeId, KnownMachine>;
 
 impl Announcement {
@@ -65,7 +65,11 @@ impl Formation {
     }
 
     pub(super) fn record_machines(&mut self, epoch: &Epoch) {
-        for peer in epoch.members.without(self.node) {
+        // A cluster with one store moves to another machine without consent.
+        if self.rules.store_quorum.nodes.len() == 1 {
+            return self.known_machines.clear();
+        }
+        for peer in epoch.members {
             if let Some(&Announcement { machine_id: Some(id), machine_epoch_counter, .. }) = self.get_announcement(peer)
                 && self.known_machines.get(&peer).is_none_or(|known| known.id != id)
             {
@@ -81,11 +85,12 @@ impl Formation {
 
     /// Returns `Announcement::replaced_peers`. A later machine than the known one is new, or began to serve later.
     pub(super) fn find_replaced_peers(&self) -> NodeSet {
-        self.find_changed_peers(|peer, id, known| {
+        let nodes = self.find_changed_peers(|peer, id, known| {
             let is_successor =
                 peer.is_new_machine && (peer.merged_epoch_counter == 0 || id.location_hash == known.id.location_hash);
             known.is_preceded_by(peer) && !is_successor
-        })
+        });
+        nodes.without(self.node)
     }
 
     /// Returns `Announcement::new_peers`. A current store with one unchanged field of its ID is taken to be the original,
@@ -99,7 +104,7 @@ impl Formation {
         })
     }
 
-    /// Returns the peers that announce another ID than the known one, and for which `predicate` holds with that ID.
+    /// Returns the nodes that announce another ID than the known one, and for which `predicate` holds with that ID.
     fn find_changed_peers(&self, predicate: impl Fn(&Announcement, MachineId, &KnownMachine) -> bool) -> NodeSet {
         let is_match = |&(&peer, known): &(&NodeId, &KnownMachine)| {
             self.get_announcement(peer)

@@ -34,7 +34,7 @@ impl Membership {
             let text = text.inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten();
             let saved: SavedMachines = text.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
             let peers = saved.iter().filter_map(|(node, machine)| Some((config.find_node(node)?, *machine)));
-            let machines = KnownMachines::from_iter(peers.filter(|&(peer, _)| peer != rank));
+            let machines = KnownMachines::from_iter(peers);
             let marker = MachineMarker::new(config, rank);
             let (machine_id, epoch_counter) = (marker.load_or_create_id(), marker.load_epoch_counter());
             membership.saved_machines.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&machines);

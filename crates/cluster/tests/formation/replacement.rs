@@ -252,6 +252,56 @@ fn known_issue_predecessors_that_are_newer_than_a_backup_and_miss_its_restore_do
 }
 
 #[test]
+fn predecessors_that_restore_the_same_backup_as_their_successors_do_not_serve() {
+    let mut installation = Installation::start(4, 1);
+    let backups = installation.history.world.processes.clone();
+    let mut replaced_side = installation.run_epochs(8).replace_machines(&[2, 3]).run_epochs(1).clone();
+    installation.replace_machines(&[2, 3]).restore_backups(&backups).run_epochs(3);
+    assert!(installation.replace_machines(&[1]).replace_machines(&[0]).history.world.is_group_serving());
+    let processes = &replaced_side.restore_backups(&backups).history.world.processes;
+    installation.predecessors.retain(|&(rank, _)| rank < 2);
+    installation.predecessors.extend([2, 3].map(|rank| (rank, processes[rank].clone())));
+    assert_eq!(installation.find_group_of_predecessors(&[]), None);
+}
+
+/// See journal/bug-restore-between-replacements.md.
+#[test]
+#[should_panic(expected = "the machines count as replaced after the second restore")]
+fn known_issue_machines_with_fresh_bundles_serve_after_a_second_restore() {
+    let mut installation = Installation::start(3, 1);
+    let [first, second] = [8, 0].map(|epoch_count| {
+        let backups = installation.history.world.processes.clone();
+        let processes = installation.run_epochs(epoch_count).history.world.processes.clone();
+        installation.move_stores(&[0, 1, 2], &processes, |id| id.bundle_id = id.bundle_id.map(|number| number + 50));
+        assert!(installation.history.world.is_group_serving());
+        installation.restore_backups(&backups).run_epochs(2).history.world.is_group_serving()
+    });
+    assert!(first);
+    assert!(second, "the machines count as replaced after the second restore");
+}
+
+/// See journal/bug-restore-between-replacements.md.
+#[test]
+#[should_panic(expected = "the newer disk counts its peers as replaced")]
+fn known_issue_newer_disk_joins_restored_machines_with_fresh_bundles() {
+    let mut installation = Installation::start(4, 1);
+    let backups = installation.history.world.processes.clone();
+    // The emptied store records its peers in a late epoch.
+    installation.run_epochs(4).history.isolate_nodes(&[0, 1, 2, 3]);
+    installation.restart_machine(3, &installation.history.world.processes[3].clone(), true);
+    let newer_process = installation.run_epochs(1).history.world.processes[3].clone();
+    installation.restore_backups(&backups);
+    installation.move_stores(&[0, 1, 2], &backups, |id| id.bundle_id = id.bundle_id.map(|number| number + 50));
+    assert_eq!(installation.run_epochs(8).history.list_serving_nodes(), [0, 1, 2, 3]);
+    installation.history.isolate_nodes(&[0, 1, 2, 3]);
+    installation.restart_machine(3, &newer_process, false);
+    let world = &installation.history.repair_cuts(false).world;
+    let replaced_peers = world.processes[3].formation.get_own_announcement().replaced_peers;
+    assert!(replaced_peers.is_empty(), "the newer disk counts its peers as replaced");
+    assert!(world.is_group_serving());
+}
+
+#[test]
 fn predecessors_do_not_serve_beside_successors_with_their_stores_and_locations() {
     let mut installation = Installation::start(3, 1);
     let processes = installation.history.world.processes.clone();
@@ -361,6 +411,26 @@ fn quorum_of_new_machines_with_copied_stores_waits_for_the_operator() {
         let processes = installation.history.world.processes.clone();
         installation.move_stores(ranks, &processes, |id| *id = create_machine_id(100 + id.location_hash));
         assert_eq!(installation.history.world.find_serving_members(), None, "{ranks:?}");
+    }
+}
+
+#[test]
+fn new_machine_with_the_only_store_counts_as_new() {
+    // (node count, max_missing_count, new and empty machines, whether the old machines exclude a second quorum)
+    let cases: [(_, _, &[usize], _); 5] =
+        [(2, 0, &[1], false), (4, 1, &[1, 2], false), (2, 0, &[], true), (4, 1, &[1], true), (1, 0, &[], true)];
+    for (node_count, max_missing_count, new_ranks, expects_group) in cases {
+        let mut installation = Installation::start(node_count, max_missing_count);
+        let processes = installation.history.world.processes.clone();
+        installation.copy_stores(&[0], &processes, |id| *id = create_machine_id(100));
+        for (rank, process) in processes.iter().enumerate().skip(1) {
+            match new_ranks.contains(&rank) {
+                true => installation.install_machine(rank, create_machine_id(100 + rank as u64)),
+                false => installation.restart_machine(rank, process, true),
+            }
+        }
+        let members = installation.history.repair_cuts(false).world.find_serving_members();
+        assert_eq!(members.is_some(), expects_group, "{new_ranks:?} of {node_count}");
     }
 }
 
