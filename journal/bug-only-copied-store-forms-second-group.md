@@ -14,4 +14,8 @@ The rule only adds to the machines that count as new, so it permits no new group
 
 **Limit.** A cluster with one store still moves to another machine without consent, like a cluster whose machines are all replaced with empty ones.
 
+**Open.** The same model moved three stores of four to new machines in the restart that upgraded them from 0.7.0, and got a second group. That release saved
+no machine IDs, so the nodes have the IDs and stores of an upgrade in place. Waiting in that state would stop every upgrade for the command. No other rule was tried.
+`known_issue_machines_that_are_replaced_in_the_upgrade_do_not_serve_beside_their_predecessors` shows it.
+
 **Test.** `new_machine_with_the_only_store_counts_as_new`.

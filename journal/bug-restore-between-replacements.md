@@ -30,5 +30,11 @@ Nothing is lost. `known_issue_machines_with_fresh_bundles_serve_after_a_second_r
 
 Each formed a second group in `predecessors_that_restore_the_same_backup_as_their_successors_do_not_serve`, so neither was kept. Undoing the fix would bring back the symptom above.
 
+**A newer disk stays excluded.** The same model restored all nodes, gave three of four fresh bundles, and later put back a newer disk of the fourth. That disk compares
+their markers with an epoch of the undone history, and counts them as replaced however many epochs pass. Its requests and deletions have no effect until
+`caldera failover --accept-stale-stores`. The previous rule admitted it once the peers' stores had merged a later epoch, which is also what let predecessors serve.
+No other rule was tried. `known_issue_newer_disk_joins_restored_machines_with_fresh_bundles` shows it. The status said that the node would rejoin, and now names the cause and the
+command (`status_names_the_command_that_admits_a_node_which_counts_the_members_as_replaced`).
+
 **Tests.** `predecessors_from_before_a_restored_backup_do_not_serve`, and the expected failure
 `known_issue_predecessors_that_are_newer_than_a_backup_and_miss_its_restore_do_not_serve`.

@@ -525,6 +525,48 @@ fn shown_configuration_has_the_directories_and_edits_of_the_local_node() {
 }
 
 #[test]
+fn status_names_the_command_that_admits_a_node_which_counts_the_members_as_replaced() {
+    let stop_nodes = |site: &mut Site| {
+        let read_file = |path: &str| fs::read_to_string(site.get_path(path)).ok();
+        let is_recorded = |index| {
+            let path = format!("machines/ws{index}/certificates/ws{index}");
+            let bundle_id = read_file(&format!("{path}.bundle-id"))?.split(' ').next()?.to_owned();
+            read_file(&format!("{path}.machine"))?;
+            Some(read_file("data/ws0/known-machines")?.contains(&bundle_id))
+        };
+        wait_until(TIMEOUT, "the machines are recorded", || (1..4).all(|index| is_recorded(index) == Some(true)));
+        (0..4).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    };
+    let mut site = start_site(4, 1);
+    stop_nodes(&mut site);
+    for index in 1..4 {
+        copy_directory(&site, &format!("data/ws{index}"), &format!("images/ws{index}/data"));
+        fs::rename(site.get_path(&format!("machines/ws{index}")), site.get_path(&format!("images/ws{index}/machines")))
+            .unwrap();
+        install_machine(&mut site, index);
+    }
+    site.start_node(0);
+    (0..4).for_each(|index| wait_until_full(&site, index, 4));
+    stop_nodes(&mut site);
+    for index in 1..4 {
+        for name in ["data", "machines"] {
+            let path = site.get_path(&format!("{name}/ws{index}"));
+            fs::remove_dir_all(&path).unwrap();
+            fs::rename(site.get_path(&format!("images/ws{index}/{name}")), path).unwrap();
+        }
+        site.start_node(index);
+    }
+    wait_until_reduced(&site, 0);
+    site.start_node(0);
+    site.wait_for_problem(0, TIMEOUT, "serve without ws0: other machines have replaced ws1, ws2, ws3");
+    wait_until(TIMEOUT, "a member names the command", || {
+        site.get_status(1).warning.is_some_and(|warning| warning.contains("`caldera failover --accept-stale-stores`"))
+    });
+    get_text(site.run_on_machine(1, "failover --accept-stale-stores"), true);
+    wait_until_full(&site, 0, 4);
+}
+
+#[test]
 fn missed_change_replaces_an_edit_with_which_the_node_had_served() {
     let (mut site, _) = miss_second_change(|config| config.settings.request_retention_s = Some(600));
     site.start_node(2);

@@ -222,8 +222,12 @@ impl Formation {
 
     /// Returns whether the connected nodes fail `StoreQuorum::check_node_change`, while this node is in no epoch.
     pub fn has_unproven_change(&self) -> bool {
-        let result = self.rules.store_quorum.check_node_change(self.rules.get_all_nodes(), &self.list_announcements());
-        self.own.epoch.is_none() && result.is_err()
+        self.own.epoch.is_none() && self.check_node_change().is_err()
+    }
+
+    /// Applies `StoreQuorum::check_node_change` to the connected nodes.
+    pub(crate) fn check_node_change(&self) -> Result<(), Obstacle> {
+        self.rules.store_quorum.check_node_change(self.rules.get_all_nodes(), &self.list_announcements())
     }
 
     pub fn get_store_quorum(&self) -> StoreQuorum {

@@ -37,7 +37,7 @@ impl Membership {
         let nodes = self.list_node_statuses(state);
         let cause = self.describe_fault(state, &nodes);
         if state.formation.find_epoch_without_self().is_some() {
-            let cause = cause.unwrap_or_else(|| describe_copy(state, self.rank));
+            let cause = cause.unwrap_or_else(|| self.describe_readmission(state, self.rank));
             return format!("the other nodes serve without {}: {cause}", self.credentials.name);
         }
         let Some(cause) = cause else {
@@ -65,7 +65,7 @@ impl Membership {
                 format!("{subject} has failed repeatedly, and rejoins in {} s", delay_ns.div_ceil(1_000_000_000))
             }
             None => (self.describe_fault(state, &self.list_node_statuses(state)))
-                .unwrap_or_else(|| describe_copy(state, first_node)),
+                .unwrap_or_else(|| self.describe_readmission(state, first_node)),
         };
         let name = self.config.join_names(nodes);
         match state.formation.may_lack_writes() {
@@ -74,6 +74,15 @@ impl Membership {
             ),
             false => format!("serving without {name}: {cause}"),
         }
+    }
+
+    /// Returns what `excluded_node` waits for, if no node or cable has a fault.
+    fn describe_readmission(&self, state: &State, excluded_node: NodeId) -> String {
+        if let Err(Obstacle::ReplacedMachines(nodes)) = state.formation.check_node_change() {
+            return self.describe_replaced_machines(nodes, NodeSet::EMPTY);
+        }
+        let problem = state.reports[excluded_node].as_ref().and_then(|report| report.store_copy_problem.clone());
+        problem.unwrap_or_else(|| "it copies the saved requests, and then rejoins".to_owned())
     }
 
     /// Names two nodes that `max_missing_nodes` permits to be absent together, although the others then have no path of cables.
@@ -232,11 +241,6 @@ impl Membership {
             self.describe_failover_command(absent_nodes)
         )
     }
-}
-
-fn describe_copy(state: &State, excluded_node: NodeId) -> String {
-    let problem = state.reports[excluded_node].as_ref().and_then(|report| report.store_copy_problem.clone());
-    problem.unwrap_or_else(|| "it copies the saved requests, and then rejoins".to_owned())
 }
 
 fn describe_faulty_memory(nodes: &[NodeStatus]) -> Option<String> {

@@ -492,6 +492,28 @@ fn known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals() {
     assert!(clones.is_none() || originals.is_none(), "two groups serve: {clones:?} and {originals:?}");
 }
 
+/// Release 0.7.0 saved no machine IDs. See journal/bug-only-copied-store-forms-second-group.md.
+#[test]
+#[should_panic(expected = "two groups serve")]
+fn known_issue_machines_that_are_replaced_in_the_upgrade_do_not_serve_beside_their_predecessors() {
+    let history = History::start(4, 1, CaughtUpRule::AtSync).repair_cuts(false).isolate_nodes(&[0, 1, 2, 3]).clone();
+    let upgrade_machines = |first_id: u64, cut_ranks: &[usize]| {
+        let mut history = history.clone();
+        for rank in 0..4 {
+            history.world.apply_event(Event::Restart { rank, has_empty_disk: false, identity: IDENTITY });
+            let id = create_machine_id(if rank == 0 { 0 } else { first_id + rank as u64 });
+            history.world.run_handler(rank, |formation, now_ns| {
+                formation.handle_machine_history(NodeSet::from_count(4), true, now_ns);
+                formation.handle_machines(id, 0, Default::default(), now_ns);
+            });
+        }
+        history.world.apply_event(Event::EndStartDelay);
+        history.isolate_nodes(cut_ranks).world.find_serving_members()
+    };
+    let (successors, predecessors) = (upgrade_machines(100, &[]), upgrade_machines(0, &[0]));
+    assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
+}
+
 /// See journal/bug-emptied-machines-form-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
