@@ -17,6 +17,8 @@ Those entries have since been corrected. Another model made [a second check](#th
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
 | The same, if some are replaced during the restore of a backup that is older than they are | Open | [Their markers belong to different histories](bug-restore-between-replacements.md) |
+| The same, if only one store remains, on a new machine | Fixed | `new_machine_with_the_only_store_counts_as_new` |
+| The same, if machines are replaced in the upgrade from 0.7.0 | Open | [That release saved no machine IDs](bug-only-copied-store-forms-second-group.md) |
 | The same, for a quorum's files that are copied to other machines | Fixed | `bundle_id_changes_only_in_a_copy_on_another_machine` and `copied_stores_form_no_reduced_group_beside_their_originals_and_the_absent_nodes` |
 | The same, for disk images, read-only bundles or an equal `/etc/machine-id` on other hardware | Open | [The hardware addresses differ](bug-copied-stores-form-second-group.md), and using those was not tried |
 | The same, for copies of whole disks on equal virtual hardware | Impossible | On a separate network, they have every input of the originals after a power failure, which must serve |
@@ -35,6 +37,7 @@ Those entries have since been corrected. Another model made [a second check](#th
 | The same, with two members | Fixed | `lost_disk_and_model_change_keep_the_delivered_tokens_of_two_nodes`. One member has no second disk |
 | A node with a touched or damaged model file makes the others replace their slices | Fixed | `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` |
 | Overwriting the only source's file changes the model | Impossible | [That is also how an operator changes it](bug-returning-node-replaces-model.md), so only `model_sha256` identifies a bad copy |
+| Another version on an emptied node replaces the model with a new `quantize` | Open | [That node has no other manifest](bug-lost-text-file-replaces-model.md), and a comparison on its peers was not tried |
 | The loss of a text file on every node changes the model | Fixed | `loss_of_a_text_file_on_all_sources_changes_no_model`. An empty data directory [has no record of the files](bug-lost-text-file-replaces-model.md) |
 | A failed commit after a repeated salvage erases logged tokens | Fixed | `failed_commit_after_a_repeated_salvage_loses_no_logged_token` |
 | A deletion's sync consumes the write error of a token run | Fixed | `sync_of_a_deletion_shares_no_file_description_with_appends`, which injects no write error |
