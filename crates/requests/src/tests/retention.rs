@@ -306,3 +306,38 @@ fn expiry_by_the_clock_of_one_member_holds_in_a_group_without_that_member() {
         assert!((0..2).all(|rank| group.get_disk(rank).bodies.is_empty()));
     }
 }
+
+/// Rank 0 expires the request outside a group. Rank 2 takes that tombstone, and then forms a group with rank 1.
+fn read_request_after_forwarded_expiry(has_saved_request: bool) -> Result<RequestStatus, RequestError> {
+    let mut group = Group::start(3);
+    let earlier_disk = group.get_disk(2).clone();
+    let (id, _) = group.submit_request(0, NewRequest { max_retention_s: Some(900), ..create_request(1, 2) }).unwrap();
+    group.run_steps(10);
+    let mut disks = [0, 1, 2].map(|rank| group.get_disk(rank).clone());
+    disks[0].metadata.clock_ms += 900_000;
+    if !has_saved_request {
+        disks[2] = earlier_disk;
+    }
+    (0..3).for_each(|rank| group.restart_node(rank, Some(disks[rank].clone())));
+    assert_eq!(count_requests_after(&mut group, 70), 0);
+    group.exclude_node(1);
+    group.may_lack_writes = true;
+    group.form_epoch();
+    assert_eq!(group.get_snapshot(id).err(), Some(RequestError::Unavailable));
+
+    group.readmit_node();
+    (0..3).for_each(|rank| group.restart_node(rank, None));
+    group.exclude_node(0);
+    group.may_lack_writes = true;
+    group.form_epoch();
+    group.get_snapshot(id).map(|snapshot| snapshot.status)
+}
+
+/// See journal/bug-tombstone-lacks-own-retention.md.
+#[test]
+#[should_panic(expected = "the expired request gets Ok(Completed(Length))")]
+fn known_issue_expiry_by_own_retention_holds_through_a_node_that_never_had_the_request() {
+    assert!(read_request_after_forwarded_expiry(true) == Err(RequestError::Unavailable), "the control case fails");
+    let answer = read_request_after_forwarded_expiry(false);
+    assert!(answer == Err(RequestError::Unavailable), "the expired request gets {answer:?}");
+}
