@@ -32,5 +32,6 @@ large reply. It covers neither slow loads nor the response to a cancellation.
 **Regressions.** A model that tested the fix found three in cancellations. The response to one of 20 kB waited 13 to 15 s, behind 500 reads of its owner. With
 `request_retention_s = 0`, 18 of 600 got 404 from their second read. And 350 at once took a node to 357 MiB of 250, since each confirmation still had all tokens,
 as it did for small texts in 0.7.0. A confirmation now has its content unless the leader's replies have filled a turn, and its tokens count towards that.
-The second read has slots of its own. It can still follow an expiry, but only beside other large replies. The tests are
+With a small text, that is the separate limit of small replies: at first, others' large reads gave such cancellations the 404 and the wait
+(`cancellation_with_a_small_text_has_its_tokens_beside_large_reads`). The second read has slots of its own. It can still follow an expiry, but only beside other large replies. The tests are
 `response_to_a_large_cancellation_overtakes_the_queued_reads_of_its_owner` and `large_cancellations_have_their_content_only_until_the_replies_fill_a_turn`.

@@ -36,7 +36,7 @@ pub(super) struct ReadBarrier {
     later_calls: Vec<RankCall>,
     awaited_count: usize,
     pub reply_byte_count: usize,
-    /// Of the small replies that were sent beyond the limit of `reply_byte_count`.
+    /// Of the small replies that were sent beyond the limit of `reply_byte_count`, and of cancellations with a small text.
     small_reply_byte_count: usize,
     /// One queue for each owner, none of them empty. They take turns.
     waiting_reads: VecDeque<VecDeque<WaitingRead>>,
@@ -46,8 +46,21 @@ pub(super) struct ReadBarrier {
 
 impl ReadBarrier {
     /// Returns whether a reply of any size may be sent now.
-    pub fn has_room(&self) -> bool {
+    fn has_room(&self) -> bool {
         self.reply_byte_count < MAX_REPLY_BYTE_COUNT && self.waiting_reads.is_empty()
+    }
+
+    /// Returns whether a cancellation's reply may have its content. Unlike those of a read, its tokens count, since no slot of
+    /// the caller bounds them.
+    pub fn admit_cancellation(&mut self, text_byte_count: usize, token_byte_count: usize) -> bool {
+        if text_byte_count <= MAX_SMALL_REPLY_BYTE_COUNT {
+            let has_room = self.small_reply_byte_count < MAX_REPLY_BYTE_COUNT;
+            self.small_reply_byte_count += if has_room { text_byte_count + token_byte_count } else { 0 };
+            return has_room;
+        }
+        let has_room = self.has_room();
+        self.reply_byte_count += if has_room { token_byte_count } else { 0 };
+        has_room
     }
 
     /// Returns the next reads, whose replies reach `MAX_REPLY_BYTE_COUNT` only with the last.

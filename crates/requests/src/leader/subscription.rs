@@ -41,9 +41,7 @@ impl Leader {
             (self.entries[&id].count_text_bytes(), self.entries[&id].count_token_bytes());
         if text_byte_count + token_byte_count <= MAX_SMALL_REPLY_BYTE_COUNT {
             self.queue_snapshot(id, rank, call_id);
-        } else if self.barrier.has_room() {
-            // The caller has no slot that bounds these, unlike that of a read.
-            self.barrier.reply_byte_count += token_byte_count;
+        } else if self.barrier.admit_cancellation(text_byte_count, token_byte_count) {
             self.send_snapshot(id, rank, call_id);
         } else {
             self.send_empty_snapshot(id, rank, call_id);
