@@ -25,7 +25,11 @@ A model that tested this found the same mistake for a damaged state: a power fai
 restart, and 10 of 10 requests got 404 permanently. Such a state now counts as unreadable until the header has been read. The test is
 `damaged_state_beside_an_unreadable_header_is_evaluated_when_the_header_is_readable`. The next model kept the header unreadable: the requests
 stayed lost, and each start now waited 60 s. The page with the metadata then shows the format:
-`damaged_state_beside_a_header_that_stays_unreadable_hides_no_record_and_gets_an_age`. Both effects remain if that page stays unreadable too, and the wait for a file of format 4.
+`damaged_state_beside_a_header_that_stays_unreadable_hides_no_record_and_gets_an_age`. The wait remains for a file of format 4.
+
+**Open.** Both effects remain if that page stays unreadable too, or if 0.7.0 wrote the store in one run without a checkpoint, so that only its log shows the format.
+A third model showed the second case. Scanning the whole file at each retry would stall the store's thread on a failing disk, and a single scan was not built.
+`known_issue_damaged_state_hides_no_record_of_a_file_whose_first_pages_show_no_format` shows the first.
 
 **Wrong guess.** That the two directories are equal. The overwritten frames of copied records differ too, but a file may have had none.
 

@@ -561,3 +561,16 @@ fn damaged_state_beside_a_header_that_stays_unreadable_hides_no_record_and_gets_
     drop(worker);
     execute_command(&mut open_worker(directory.path()), StoreCommand::RequireReadableFiles);
 }
+
+/// See journal/bug-unreadable-state-forgets-erasure.md.
+#[test]
+#[should_panic(expected = "the readable record is not imported")]
+fn known_issue_damaged_state_hides_no_record_of_a_file_whose_first_pages_show_no_format() {
+    let directory = tempdir().unwrap();
+    execute_command(&mut open_worker(directory.path()), StoreCommand::Write(vec![create_canary_record(1, 3)]));
+    let path = get_files(directory.path()).quarantine_database(true).unwrap();
+    fs::write(files::get_partial_state_path(&path), [0; 160]).unwrap();
+    let _fault = ReadFault::inject(&path, 0..8192);
+    let record = read_one_record(&mut open_worker(directory.path()), 1).unwrap();
+    assert!(record.is_some(), "the readable record is not imported");
+}
