@@ -205,9 +205,9 @@ fn large_cancellations_have_their_content_only_until_the_replies_fill_a_turn() {
 fn cancellation_with_a_small_text_has_its_tokens_beside_large_reads() {
     let mut group = Group::start(2);
     let (id, _) = group.submit_request(0, NewRequest { owner: OTHER_OWNER, ..create_request(1, 2000) }).unwrap();
-    let request = NewRequest { presentation: vec![1; 4 << 20], ..create_request(2, 1) };
-    let (large_id, _) = group.submit_request(0, request).unwrap();
     group.run_steps(2005);
+    let request = NewRequest { presentation: vec![1; 4 << 20], ..create_request(2, 100) };
+    let (large_id, _) = group.submit_request(0, request).unwrap();
     let _reads = [(); 8].map(|()| group.start_call(1, large_id, OWNER, Operation::Get, None).unwrap());
     let call = group.start_call(1, id, OTHER_OWNER, Operation::Cancel, None).unwrap();
     group.deliver_all();
