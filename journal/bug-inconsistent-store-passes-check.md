@@ -33,3 +33,4 @@ sequential calls of one token, and then their deletions. A cell lists the runs i
 
 The start and the submission differ by less than the noise. A deletion was slower in every pair, by 0.6 and 0.9 ms, and by 3.7 ms in the noisiest
 run. The cause was not traced. The runs precede the [fixes for full and bad disks](bug-one-disk-stops-group.md).
+[Later runs on an idle machine](measurements-0.8.0.md#the-store-on-bd6647d8) include them.

@@ -1,5 +1,14 @@
 # What the fixes of 0.8.0 cost
 
+Against 0.7.0, in the latest measurement of each quantity, all fixes together cost this:
+
+- **[`drafting`](#drafting-on-bd6647d8-and-258d2b2f) is probably about 5% slower.** Of four pairs of runs on a quiet host, the slowest request lost 5% in three and gained 2% in one.
+  Its latest first token was 0.02 to 0.22 s later. The tokens are the same.
+- **A [deletion by label](#the-store-on-bd6647d8) takes 1.6 times as long for 100 requests, and 2.1 times for 10,000.** With 100,000 saved requests, a deletion by ID takes
+  15% longer, a start 5% longer, and the store is 8% larger. A submission differs by less than the noise.
+- [A layer](#a-layer-and-drafting-on-b41ab3f5) takes 1% to 3% longer for 16 sessions, and about 3% in prefill.
+- On [an earlier commit](#the-served-workloads-on-1326e54e), `peak-16` kept its rate within the noise, but had gaps over 250 ms in every run. A load without the weight cache took up to 1.9 times as long.
+
 ## Step and submission
 
 0.7.0 (870e0e86) and 61d5aa51 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC vCPUs without AVX-512.
@@ -137,7 +146,76 @@ The logits were always equal, and steal was at most 0.07%. A ratio is the median
 
 These are the costs of all fixes since 0.7.0. No commit was measured alone.
 
+## `drafting` on bd6647d8 and 258d2b2f
+
+Release builds alternated, 0.7.0 first, on otherwise idle machines with 32 AMD EPYC vCPUs (Zen 3, AVX2). `drafting` ran with the command above and a fresh seed
+for each round, which both versions shared. No finished run had an error or a refusal, and in each round the versions gave the same tokens.
+
+| `drafting` | 0.7.0 | bd6647d8 |
+|---|---|---|
+| **Slowest request, tokens/s** | 22.90, 21.41, 21.21 | 21.75, 19.05, 15.45 |
+| Median request, tokens/s | 28.85, 25.70, 26.02 | 26.18, 23.88, 21.75 |
+| Median first token, s | 0.35, 0.54, 0.42 | 0.38, 0.46, 0.97 |
+| Latest first token, s | 1.00, 1.37, 1.12 | 1.18, 1.55, 2.95 |
+| p99 gap, ms | 64, 69, 67 | 67, 77, 116 |
+| Longest gap, ms | 69, 78, 91 | 160, 83, 201 |
+| Steal, % | 0.01, 0.27, 0.03 | 0.02, 0.36, 0.55 |
+
+Every request equalled the reference. **bd6647d8 was worse in every figure but one median first token.** The slowest request's median rate is 11% lower, two runs
+missed the target of 1.5 s for a first token, and one that of 80 ms for the p99 gap. Those runs also had the most steal, so eight more rounds followed on another
+machine, with 258d2b2f, which is ten commits later. Only their first round had `--verify`. It exceeded the measurement's timeout of 100 s with both versions while
+the host was busy, and gave no figures. The other seven were not compared with the reference.
+
+| `drafting` | 0.7.0 | 258d2b2f |
+|---|---|---|
+| **Slowest request, tokens/s** | 18.18, 21.34, 17.83, 21.48, 24.32, 24.09, 23.04 | 12.83, 20.34, 19.12, 23.69, 23.09, 22.87, 23.45 |
+| Median request, tokens/s | 20.04, 24.93, 19.30, 25.85, 29.58, 29.63, 28.63 | 15.48, 23.59, 22.57, 27.74, 28.64, 27.28, 27.71 |
+| Median first token, s | 0.98, 0.72, 0.46, 0.38, 0.31, 0.26, 0.30 | 0.81, 0.46, 0.63, 0.30, 0.31, 0.36, 0.35 |
+| Latest first token, s | 2.55, 1.41, 1.45, 1.20, 0.71, 0.94, 0.96 | 2.03, 1.37, 1.63, 1.07, 0.93, 0.96, 1.02 |
+| p99 gap, ms | 116, 71, 110, 67, 65, 64, 66 | 186, 76, 74, 65, 66, 65, 65 |
+| Longest gap, ms | 266, 111, 146, 72, 71, 66, 68 | 618, 84, 84, 67, 70, 71, 69 |
+| Steal, % | 2.49, 1.48, 1.69, 0.40, 0.00, 0.01, 0.01 | 3.00, 0.43, 0.71, 0.01, 0.00, 0.01, 0.01 |
+
+Here the slowest request's median rate is 6% higher, but 0.7.0 had more steal. Four pairs of the two series had at most 0.02% of steal in both runs: the first one of
+bd6647d8, and the last three of 258d2b2f. They were selected afterwards, and **show a likely cost of about 5%**, as b41ab3f5 did:
+
+- The slowest request's ratios are 0.95, 0.95, 0.95 and 1.02, and the median request's are 0.91, 0.97, 0.92 and 0.97.
+- The latest first token was 0.02 to 0.22 s later, and the median one up to 0.10 s.
+- In the last three pairs, the whole command with its load took 39 to 40 s instead of 36 to 37 s.
+
+The cause was not examined.
+
+## The store on bd6647d8
+
+These runs followed each of the first six `drafting` runs above, on ext4 with an `fsync` of 0.2 to 0.3 ms and at most 0.01% of steal.
+
+```sh
+caldera generate-model tiny.gguf --shape tiny
+caldera up --model tiny.gguf --data-dir DIR --ranks 2 --wait park --threads 1 --kv-memory 64MiB --kv-disk 0
+```
+
+In each run, 64 clients filled a new store with 100,000 completions of 8 prompt tokens and one output token. Each had two labels, which it shared with 100 and with
+10,000 requests. The group then started five times, with the files in the page cache, until `/health` was 200 on both nodes (polled every 5 ms). One client sent 300
+more completions to node 0 in sequence, deleted them by ID, deleted 21 labels of 100 requests, and then one of 10,000. Each deletion by label listed the expected count.
+
+| Quantity | 0.7.0 | bd6647d8 | Ratio of medians |
+|---|---|---|---|
+| Filling the store, s | 43.1, 44.2, 44.5 | 42.8, 45.7, 47.1 | 1.03 |
+| Its size, MiB | 80.4, 80.4, 80.4 | 86.6, 86.7, 86.6 | **1.08** |
+| Start, median, ms | 974, 896, 948 | 996, 998, 993 | **1.05** |
+| Submission, median, ms | 4.65, 3.95, 4.83 | 4.40, 4.80, 4.75 | 1.02 |
+| Submission, p90, ms | 5.23, 4.67, 5.41 | 5.03, 5.34, 5.42 | 1.02 |
+| Deletion by ID, median, ms | 3.87, 3.68, 4.14 | 4.47, 4.28, 4.46 | **1.15** |
+| Deletion by ID, p90, ms | 4.48, 4.31, 4.67 | 5.13, 5.16, 5.07 | **1.15** |
+| First deletion by label after the start, 100 requests, s | 2.33, 2.11, 2.24 | 2.25, 2.28, 2.29 | 1.02 |
+| Later deletions by label, 100 requests, median, ms | 130, 125, 150 | 192, 213, 205 | **1.58** |
+| Deletion by label, 10,000 requests, s | 6.9, 6.8, 7.6 | 13.5, 14.6, 14.5 | **2.11** |
+
+In the rows with a bold ratio, every run of bd6647d8 was worse than every run of 0.7.0. The other ranges overlap. A deletion by label costs 0.75 ms more for each
+request at both sizes. The cause was not traced.
+
 ## Not measured
 
 - A served workload with the AVX-512 kernels, and a load from a model file.
-- `peak-16` and the AVX-512 kernels after 1326e54e, and the fixes after b41ab3f5.
+- `peak-16` and the AVX-512 kernels after 1326e54e, a layer after b41ab3f5, the store after bd6647d8, and the fixes after 258d2b2f.
+- The store with long requests, a slow disk, a cold page cache or more than two nodes, its conversion from 0.7.0, and streams during a deletion.
