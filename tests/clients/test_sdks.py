@@ -1,10 +1,13 @@
 """Stock clients get the text of one rank from eight ranks, also across a crash."""
 
+import http.client
+import http.server
 import json
 import os
 import re
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -144,20 +147,43 @@ def no_restart_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group
 
 
 @pytest.fixture(scope="module")
+def echo_url() -> Iterator[str]:
+    """A server that refuses every call, with its body in hexadecimal as the error's message."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            message = f"body={self.rfile.read(int(self.headers['Content-Length'])).hex()}"
+            self.send_response(400)
+            self.end_headers()
+            self.wfile.write(json.dumps({"error": {"message": message}}).encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+@pytest.fixture(scope="module")
 def gateway(
-    shared_group: Group, no_restart_group: Group, tmp_path_factory: pytest.TempPathFactory
+    shared_group: Group, no_restart_group: Group, echo_url: str, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[openai.OpenAI]:
-    """A client of a LiteLLM proxy with the configuration of docs/api.md, and the models `caldera` and `no-restart`.
+    """A client of a LiteLLM proxy with the configuration of docs/api.md, for `caldera`, `no-restart` and `echo`.
 
     The model `translated` is `caldera` without `supported_endpoints`.
     """
     [config] = re.findall(r"```yaml\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
     settings, separator, model = config.partition("model_list:\n")
     models = [
-        model.replace("name: caldera", f"name: {name}").replace("http://127.0.0.1:8080", group.get_url())
-        for name, group in (("caldera", shared_group), ("no-restart", no_restart_group))
+        model.replace("name: caldera", f"name: {name}").replace("http://127.0.0.1:8080", url)
+        for name, url in (
+            ("caldera", shared_group.get_url()),
+            ("no-restart", no_restart_group.get_url()),
+            ("echo", echo_url),
+        )
     ]
-    models.append(re.sub(r" *model_info.*\n", "", models[0]).replace("name: caldera", "name: translated"))
+    models.append(
+        re.sub(r" *model_info.*\n( *support.*\n)*", "", models[0]).replace("name: caldera", "name: translated")
+    )
     config_path = tmp_path_factory.mktemp("litellm") / "config.yaml"
     config_path.write_text("".join([settings, separator, *models]))
     port, master_key = reserve_port(), f"sk-{os.urandom(16).hex()}"
@@ -239,6 +265,51 @@ def test_litellm_forwards_the_documents_of_the_messages_api(group: Group, gatewa
     expected: Any = group.create_client().post("/messages/count_tokens", body=body, cast_to=object)
     usage = message["usage"]
     assert usage["input_tokens"] + usage.get("cache_read_input_tokens", 0) == expected["input_tokens"]
+
+
+def fetch_forwarded_members(gateway: openai.OpenAI, path: str, members: dict[str, Any]) -> dict[str, Any]:
+    body = {"model": "echo", "messages": LONG_REPLY_MESSAGES, "max_tokens": 2000} | members
+    with pytest.raises(openai.BadRequestError) as raised:
+        gateway.post(path, body=body, cast_to=object)
+    forwarded = json.loads(bytes.fromhex(re.findall("body=([0-9a-f]+)", raised.value.response.text)[0]))
+    return {name: forwarded.get(name) for name in members}
+
+
+@pytest.mark.parametrize(
+    ("path", "members"),
+    [
+        ("/v1/messages", {"thinking": {"type": "adaptive"}, "output_config": {"effort": "low"}}),
+        ("/v1/messages", {"thinking": {"type": "enabled", "budget_tokens": 1024}, "temperature": 0}),
+        ("/chat/completions", {"stop": list("abcde")}),
+    ],
+)
+def test_litellm_forwards_reasoning_settings_and_every_stop_string(
+    gateway: openai.OpenAI, path: str, members: dict[str, Any]
+) -> None:
+    assert fetch_forwarded_members(gateway, path, members) == members
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LiteLLM drops members that Anthropic's API lacks")
+def test_known_issue_litellm_forwards_the_cache_salt_and_the_seed_of_messages(gateway: openai.OpenAI) -> None:
+    members = {"cache_salt": "P-1042", "seed": 1}
+    assert fetch_forwarded_members(gateway, "/v1/messages", members) == members
+
+
+def test_litellm_interrupts_an_abandoned_call(group: Group, gateway: openai.OpenAI) -> None:
+    matter, client = os.urandom(8).hex(), group.create_client()
+    body = {"model": "caldera", "messages": LONG_REPLY_MESSAGES, "max_tokens": 2000, "ignore_eos": True}
+
+    def list_statuses() -> list[str]:
+        listing: Any = client.get(f"/requests?metadata[matter]={matter}", cast_to=object)
+        return [request["status"] for request in listing["data"]]
+
+    connection = http.client.HTTPConnection(gateway.base_url.host, gateway.base_url.port)
+    headers = {"Authorization": f"Bearer {gateway.api_key}", "Content-Type": "application/json"}
+    connection.request("POST", "/chat/completions", json.dumps(body | {"metadata": {"matter": matter}}), headers)
+    wait_until(list_statuses, "the request is saved")
+    connection.close()
+    wait_until(lambda: list_statuses() != ["running"], "the request stops")
+    assert list_statuses() == ["interrupted"]
 
 
 @pytest.mark.parametrize("path", ["/chat/completions", "/responses", "/v1/messages"])
