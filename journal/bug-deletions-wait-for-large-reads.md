@@ -35,3 +35,7 @@ as it did for small texts in 0.7.0. A confirmation now has its content unless th
 With a small text, that is the separate limit of small replies: at first, others' large reads gave such cancellations the 404 and the wait
 (`cancellation_with_a_small_text_has_its_tokens_beside_large_reads`). The second read has slots of its own. It can still follow an expiry, but only beside other large replies. The tests are
 `response_to_a_large_cancellation_overtakes_the_queued_reads_of_its_owner` and `large_cancellations_have_their_content_only_until_the_replies_fill_a_turn`.
+
+**Open.** That separate limit caused another regression, which a further model found. A dozen cancellations with many tokens fill it, and another owner's small read then waits for
+one round of large reads: 0.6 s instead of 0.07 s. Every call succeeds, so the change stays. A third limit for those tokens was not built.
+`known_issue_small_read_waits_for_no_large_one_beside_cancellations_with_many_tokens` shows it.

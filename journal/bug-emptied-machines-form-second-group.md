@@ -61,3 +61,7 @@ machines whose `/etc/machine-id` changes at each boot can need the command if th
 **Tests.** `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` tries each division into steps for two to six nodes.
 `restarted_node_forms_no_reduced_group_with_running_predecessors` and, on real nodes,
 `machines_that_were_replaced_in_two_steps_serve_again_only_with_the_operators_consent`.
+
+**Open.** A model that tested the operator's procedures replaced three machines of four with empty ones, and emptied the fourth's data directory. No store knew the earlier
+machines, so both sides served, as with 0.7.0. The fourth's marker shows an earlier group, and using it was not tried.
+`known_issue_successors_of_a_quorum_beside_an_emptied_node_do_not_serve_beside_their_predecessors` shows it.

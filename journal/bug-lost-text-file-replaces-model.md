@@ -34,3 +34,8 @@ Counting every node of 0.7.0 as a source would let older files erase the slices.
 **Open.** An emptied node's files pass with a new `quantize`, also after the group has refused them, since that node has no other manifest
 (`known_issue_refused_files_of_an_emptied_node_stay_refused_with_another_quantization`). Its peers could compare the files, but would first have to know
 whether it was their source, which they do not save. That was not tried.
+
+A model that tested the comparison with the peers' last revision found a regression, which is open too. The earlier manifest stays until all nodes serve, so files that only a
+reduced group has served count as refused, and their nodes exit after a change of `quantize`. Nothing is lost. Undoing that setting until all nodes have served for 10 s
+ends it. The comparison stays, since the bug that it fixed erased the only slices. Marking a revision that has served was not built.
+`known_issue_files_that_a_reduced_group_has_served_are_accepted_with_another_quantization` shows it.

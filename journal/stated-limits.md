@@ -15,6 +15,7 @@ Those entries have since been corrected. Another model made [a second check](#th
 | Emptied machines with old cluster files serve with a removed one, beside the real group | Fixed | `retired_machine_stays_fenced_without_its_data_directory_and_without_peers` |
 | Two of three machines are replaced at once without `apply`, and the old pair still serves | Fixed | `two_new_machines_do_not_serve_beside_their_predecessors` |
 | The same, if all machines are replaced, or after `failover` for a cut-off node | Impossible | The new side has the inputs of [a first start](bug-emptied-machines-form-second-group.md), or of [a dead peer](bug-replaced-machine-forms-second-group.md). The first case assumes that a first start needs no command |
+| The same, if a quorum is replaced and the remaining machines are emptied | Open | [Their markers show an earlier group](bug-emptied-machines-form-second-group.md), and using those was not tried |
 | The same, if machines are replaced one after another | Fixed | `machines_that_are_replaced_in_several_steps_do_not_serve_beside_their_predecessors` |
 | The same, if some are replaced during the restore of a backup that is older than they are | Open | [Their markers belong to different histories](bug-restore-between-replacements.md) |
 | The same, if only one store remains, on a new machine | Fixed | `new_machine_with_the_only_store_counts_as_new` |

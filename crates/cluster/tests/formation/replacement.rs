@@ -524,6 +524,18 @@ fn known_issue_successors_of_all_machines_do_not_serve_beside_their_predecessors
     assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
 }
 
+/// See journal/bug-emptied-machines-form-second-group.md.
+#[test]
+#[should_panic(expected = "two groups serve")]
+fn known_issue_successors_of_a_quorum_beside_an_emptied_node_do_not_serve_beside_their_predecessors() {
+    let mut installation = Installation::start(4, 1);
+    installation.history.isolate_nodes(&[0, 1, 2, 3]);
+    installation.restart_machine(0, &installation.history.world.processes[0].clone(), true);
+    let successors = installation.replace_machines(&[1, 2, 3]).history.world.find_serving_members();
+    let predecessors = installation.find_group_of_predecessors(&[0]);
+    assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
+}
+
 /// Node 0 stays connected only to the old node 2. See journal/bug-replaced-machine-forms-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]

@@ -214,6 +214,35 @@ fn cancellation_with_a_small_text_has_its_tokens_beside_large_reads() {
     assert_eq!(group.poll_reply(call).unwrap().unwrap().unwrap().token_count, 2000);
 }
 
+/// See journal/bug-deletions-wait-for-large-reads.md.
+#[test]
+#[should_panic(expected = "beside 16 cancellations")]
+fn known_issue_small_read_waits_for_no_large_one_beside_cancellations_with_many_tokens() {
+    for cancellation_count in [0, 16] {
+        let mut group = Group::start(2);
+        let mut request = NewRequest { owner: Owner([100; 32]), ..create_request(1, 2000) };
+        request.sampling.top_logprob_count = Some(20);
+        let (long_id, _) = group.submit_request(0, request).unwrap();
+        group.run_steps(1990);
+        let mut submit_request = |owner, byte_count| {
+            let request = NewRequest { owner, presentation: vec![1; byte_count], ..create_request(1, 100) };
+            (group.submit_request(0, request).unwrap().0, owner)
+        };
+        let large_targets = Vec::from_iter((101..109).map(|index| submit_request(Owner([index; 32]), 4 << 20)));
+        let small_target = submit_request(OTHER_OWNER, 100);
+        group.run_steps(15);
+        let mut start_call = |(id, owner), operation| group.start_call(1, id, owner, operation, None).unwrap();
+        let large_calls = Vec::from_iter(large_targets.into_iter().map(|target| start_call(target, Operation::Get)));
+        (0..cancellation_count).for_each(|_| _ = start_call((long_id, Owner([100; 32])), Operation::Cancel));
+        let call = start_call(small_target, Operation::Get);
+        while group.poll_reply(call).is_none() {
+            assert!(group.deliver_next_except(usize::MAX), "the read has no reply");
+        }
+        let count = count_replies(&mut group, &large_calls);
+        assert!(count < 4, "{count} large reads preceded the small one beside {cancellation_count} cancellations");
+    }
+}
+
 /// Each of 12 owners reads 4 MiB once, and 8 such replies take `REPLY_TIMEOUT`. The read of 8 KiB must succeed.
 #[test]
 #[should_panic(expected = "the read of 32 KiB gets Some(Unavailable)")]

@@ -409,6 +409,21 @@ fn known_issue_refused_files_of_an_emptied_node_stay_refused_with_another_quanti
     assert!(start_with_other_files_and_quantization(&mut site, 1), "the emptied node offers another version");
 }
 
+/// See journal/bug-lost-text-file-replaces-model.md.
+#[test]
+#[should_panic(expected = "the files that have served are refused")]
+fn known_issue_files_that_a_reduced_group_has_served_are_accepted_with_another_quantization() {
+    let mut site = start_site(4, 1, "max_missing_nodes = 1");
+    (0..4).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    for index in 0..3 {
+        copy_other_version(&site, index);
+        site.start_node(index);
+    }
+    wait_until(3 * TIMEOUT, "the reduced group serves", || (0..3).all(|index| site.is_healthy(index)));
+    (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    assert!(!start_with_other_files_and_quantization(&mut site, 1), "the files that have served are refused");
+}
+
 #[test]
 fn only_the_source_of_release_0_7_0_may_change_its_files_and_the_quantization_in_the_upgrade() {
     let mut site = install_site(3, "");
