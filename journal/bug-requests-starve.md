@@ -29,7 +29,7 @@ ended with its outdated view of the slots, so no step was planned. Admission now
 `scheduler/tests/starvation.rs` has one test for each row, and `random_endless_loads_overtake_each_request_a_bounded_number_of_times`
 with both classes, key limits, 1 to 4 slots and scarce memory. All six fail with the earlier admission.
 
-The bound is not small for an owner with `--max-running`. Of 300 seeds, 258 exceeded the test's: each of three short batch requests
+The bound is not small for an owner with `--max-running`. Of 300 seeds, the one with number 258 exceeded the test's: each of three short batch requests
 waited for 8 of its owner's long prompts, so about 1,000 requests of other owners overtook the last, in a run of 8,000.
 
 ## Cost
