@@ -24,7 +24,8 @@ Those entries have since been corrected. Another model made [a second check](#th
 | The same, for disk images, read-only bundles or an equal `/etc/machine-id` on other hardware | Open | [The hardware addresses differ](bug-copied-stores-form-second-group.md), and using those was not tried |
 | The same, for copies of whole disks on equal virtual hardware | Impossible | On a separate network, they have every input of the originals after a power failure, which must serve |
 | A restored and a newer disk have both run a request, and one's expiry erases the other's run | Fixed | `expiry_after_any_number_of_resumes_on_restored_disks_erases_no_run_of_the_newer_disk`, which makes four resumes |
-| The same, after more than 16 runs | Fixed | `expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore`. Runs that an earlier release saved have no ID, which nothing can recover |
+| The same, if the newer disk has an old completion, whose age counts | Open | [Taking the smaller age](bug-old-completion-shortens-retention.md) was not tried |
+| The same expiry of the other's run, after more than 16 runs | Fixed | `expiry_after_20_resumes_erases_the_earlier_run_of_an_absent_disk_only_without_a_restore`. Runs that an earlier release saved have no ID, which nothing can recover |
 | Restored disks that missed a raised retention expire a request that a newer disk retains | Fixed | `expiry_after_a_run_on_restored_disks_erases_no_request_with_a_raised_retention`. A full group on such disks [equals one whose retention was lowered](group-retention.md#a-run-on-restored-disks) |
 | An expiry that one node synced erases a request that the others retain after a raise | Fixed | `return_of_a_node_with_a_partial_expiry_changes_no_answer_after_a_raise` |
 | Any expiry erases a quarantined file with the only copy of another request | Fixed | `expiry_erases_only_its_own_request_in_a_file_with_the_only_copy_of_another` |

@@ -341,3 +341,43 @@ fn known_issue_expiry_by_own_retention_holds_through_a_node_that_never_had_the_r
     let answer = read_request_after_forwarded_expiry(false);
     assert!(answer == Err(RequestError::Unavailable), "the expired request gets {answer:?}");
 }
+
+/// Returns whether a request is readable half a retention after its resume on restored disks. The newer disk has completed it
+/// three quarters of a retention before that resume. Before it, the restored disks serve `added_epoch_count` further epochs.
+fn is_readable_after_resume_on_restored_disks(added_epoch_count: usize) -> bool {
+    let run_request = |group: &mut Group, id, step_count| {
+        let call = group.start_call(0, id, OWNER, Operation::Open, None).unwrap();
+        group.deliver_all();
+        group.run_steps(step_count);
+        group.close_call(call);
+        group.deliver_all();
+    };
+    let mut group = Group::start(3);
+    let (id, call) = group.submit_request(0, create_request(1, 20)).unwrap();
+    group.close_call(call);
+    group.deliver_all();
+    let backup = group.get_disk(1).clone();
+    group.form_epoch();
+    run_request(&mut group, id, 30);
+    assert_eq!(group.get_snapshot(id).unwrap().status, COMPLETED);
+    let mut newer_disk = group.get_disk(2).clone();
+    newer_disk.metadata.clock_ms += RETENTION_S as i64 * 750;
+    (0..3).for_each(|rank| group.restart_node(rank, Some(backup.clone())));
+    group.may_lack_writes = true;
+    form_without(&mut group, 2);
+    (0..added_epoch_count).for_each(|_| group.form_epoch());
+    run_request(&mut group, id, 2);
+    group.may_lack_writes = false;
+    group.readmit_node();
+    group.restart_node(2, Some(newer_disk));
+    group.form_epoch();
+    count_requests_after(&mut group, RETENTION_S / 2) == 1
+}
+
+/// See journal/bug-old-completion-shortens-retention.md.
+#[test]
+#[should_panic(expected = "the request expires early")]
+fn known_issue_resume_on_restored_disks_restarts_the_retention_beside_an_old_completion() {
+    assert!(is_readable_after_resume_on_restored_disks(2), "the control case fails");
+    assert!(is_readable_after_resume_on_restored_disks(0), "the request expires early");
+}
