@@ -15,7 +15,7 @@ use crate::formation::{ChannelKind, Heartbeat, Waiver};
 
 /// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
 /// It is sent before any postcard message, because postcard cannot skip unknown fields.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 const MAX_FRAME_BYTE_COUNT: usize = 4 << 20;
 /// A request message is sent in fragments of this size, so that heartbeats can pass it.
 pub const FRAGMENT_BYTE_COUNT: usize = 16 << 10;
