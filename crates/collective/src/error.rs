@@ -30,6 +30,29 @@ impl CollectiveError {
             Self::Aborted | Self::StepAbandoned | Self::ChecksumMismatch | Self::InvalidArgument(_) => None,
         }
     }
+
+    /// Returns the neighbor whose frame was changed on their link or in that link's buffers.
+    pub fn find_damaged_link(&self) -> Option<usize> {
+        use LinkError::{Authentication, InvalidHeader, Oversize};
+        match *self {
+            Self::Link { peer_rank, error: Authentication | InvalidHeader { .. } | Oversize { .. } } => Some(peer_rank),
+            _ => None,
+        }
+    }
+
+    /// Returns whether authenticated data was invalid. Any rank that computed or forwarded it may be the cause, and so
+    /// may the buffers of any link on its path. `Communicator::set_digest_deadline` tells them apart.
+    pub fn is_unlocated_damage(&self) -> bool {
+        match self {
+            Self::ChecksumMismatch => true,
+            Self::Link { error, .. } => match error {
+                LinkError::Mismatch { .. } | LinkError::Coverage { .. } | LinkError::Malformed(_) => true,
+                LinkError::Closed { .. } | LinkError::Io(_) => false,
+                LinkError::Authentication | LinkError::InvalidHeader { .. } | LinkError::Oversize { .. } => false,
+            },
+            Self::Aborted | Self::StepAbandoned | Self::InvalidArgument(_) => false,
+        }
+    }
 }
 
 /// A failure of one link, or a protocol violation by its peer.
@@ -43,6 +66,9 @@ pub enum LinkError {
     Authentication,
     #[error("the frame has a payload of {byte_count} bytes, above the limit of {limit}")]
     Oversize { byte_count: usize, limit: usize },
+    /// A field that is read before authentication.
+    #[error("the frame's header has {field} {actual}, expected {expected}")]
+    InvalidHeader { field: &'static str, actual: u64, expected: u64 },
     #[error("the frame has {field} {actual}, expected {expected}")]
     Mismatch { field: &'static str, actual: u64, expected: u64 },
     #[error("the partial sum covers ranks {actual:?}, expected {expected:?}")]

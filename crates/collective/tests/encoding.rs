@@ -207,7 +207,22 @@ fn a_changed_dropped_repeated_or_reordered_frame_ends_the_stream() {
 fn another_epoch_key_or_encryption_setting_is_rejected() {
     let stream = generate_frames(0, Some(&KEY)).1.concat();
     let get_error = |key, epoch| parse_frames(0, FrameReader::new(key, epoch), &stream).1.unwrap_err();
-    assert_eq!(get_error(Some(&KEY), 8), LinkError::Mismatch { field: "epoch", actual: EPOCH, expected: 8 });
+    assert_eq!(get_error(Some(&KEY), 8), LinkError::InvalidHeader { field: "epoch", actual: EPOCH, expected: 8 });
     assert_eq!(get_error(Some(&[4; 32]), EPOCH), LinkError::Authentication);
-    assert!(matches!(get_error(None, EPOCH), LinkError::Mismatch { field: "protocol version", .. }));
+    assert!(matches!(get_error(None, EPOCH), LinkError::InvalidHeader { field: "protocol version", .. }));
+}
+
+/// Without a key, a flip in the written bytes is like one in a link's buffer before encryption.
+#[test]
+fn digest_detects_a_flip_in_any_bit_of_the_frame_id() {
+    let mut writer = FrameWriter::new(None, EPOCH);
+    writer.set_digest_deadline(Some(u64::MAX));
+    writer.push_frame(FrameId { step_id: 1, channel: 2, sequence: 3, operation: 4, round: 5 }, 0, |_| 0);
+    assert_eq!(parse_frames(0, FrameReader::new(None, EPOCH), writer.get_queued_bytes()).0.len(), 1);
+    for bit_index in (4 * 8..7 * 8).chain(16 * 8..32 * 8) {
+        let mut bytes = writer.get_queued_bytes().to_vec();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        let result = parse_frames(0, FrameReader::new(None, EPOCH), &bytes).1;
+        assert_eq!(result, Err(LinkError::Authentication), "bit {bit_index}");
+    }
 }

@@ -46,6 +46,16 @@ pub enum EpochError {
     Ended,
 }
 
+impl EpochError {
+    /// See `CollectiveError::is_unlocated_damage`.
+    pub fn is_unlocated_damage(&self) -> bool {
+        match self {
+            Self::Collective(error) => error.is_unlocated_damage(),
+            error => matches!(error, Self::InvalidMessage { .. }),
+        }
+    }
+}
+
 impl From<DecodeError> for EpochError {
     fn from(DecodeError { rank }: DecodeError) -> Self {
         Self::InvalidMessage { rank }

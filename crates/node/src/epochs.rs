@@ -11,9 +11,7 @@ use anyhow::{Context, Result, ensure};
 use caldera_cluster::formation::EndCause;
 use caldera_cluster::network::{DataLink, EpochSession, Membership, StoreClient};
 use caldera_cluster::{ClusterConfig, StoreNodes};
-use caldera_collective::{
-    CollectiveError, Communicator, CommunicatorOptions, Link, LinkEmulation, LinkError, LinkKeys, Topology,
-};
+use caldera_collective::{Communicator, CommunicatorOptions, Link, LinkEmulation, LinkKeys, Topology};
 use caldera_engine::EpochError;
 use caldera_requests::{
     ClusterNodes, LeaderScheduler, RequestEpoch, RequestEpochEnd, RequestService, StoreProgress, StoreState,
@@ -202,10 +200,11 @@ impl EpochRunner {
             }));
             if let Some(error) = ended.run_until_cancelled(&mut rank_ended).await {
                 end_epoch(match error? {
-                    EpochError::Collective(CollectiveError::Link { peer_rank, error: LinkError::Authentication }) => {
-                        EndCause::FrameDamaged { peer_rank }
-                    }
-                    error @ (EpochError::Collective(_) | EpochError::Ended) => EndCause::LinkFailed(error.to_string()),
+                    EpochError::Collective(error) => match error.find_damaged_link() {
+                        Some(peer_rank) => EndCause::FrameDamaged { peer_rank },
+                        None => EndCause::LinkFailed(error.to_string()),
+                    },
+                    error @ EpochError::Ended => EndCause::LinkFailed(error.to_string()),
                     error => EndCause::Failed(error.to_string()),
                 });
                 return Ok(());

@@ -5,7 +5,7 @@
 //! | 0..4 | payload length |
 //! | 4..6 | round within the operation in the low 6 bits, and the index of a message within that round above them |
 //! | 6 | operation |
-//! | 7 | protocol version, with bit 7 set if the payload is encrypted, and bit 6 if it ends with an 8-byte XXH3 digest of the rest |
+//! | 7 | protocol version, with bit 7 set if the payload is encrypted, and bit 6 if it ends with an 8-byte XXH3 digest of the rest and of the `FrameId` |
 //! | 8..16 | epoch |
 //! | 16..24 | step ID |
 //! | 24..31 | sequence number of the operation within its step and channel |
@@ -21,7 +21,7 @@ use std::mem;
 
 use aegis::aegis256x4::{Aegis256X4, Key, Nonce};
 use caldera_system::{MAX_RANK_COUNT, get_monotonic_ns};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::bytes::{SLACK_BYTE_COUNT, read_array, reserve_bytes};
 use crate::error::LinkError;
@@ -139,20 +139,30 @@ impl Cipher {
     }
 }
 
+fn compute_digest(id: FrameId, payload: &[u8]) -> [u8; DIGEST_BYTE_COUNT] {
+    let fields = [id.step_id, id.channel.into(), id.sequence, id.operation.into(), id.round.into()];
+    xxh3_64_with_seed(payload, xxh3_64(fields.map(u64::to_le_bytes).as_flattened())).to_le_bytes()
+}
+
 /// The payload is built in other memory, since a stuck bit of `body` would otherwise be in the digest too. Returns its length.
 #[cold]
-fn write_with_digest(body: &mut [u8], max_byte_count: usize, write_payload: impl FnOnce(&mut [u8]) -> usize) -> usize {
+fn write_with_digest(
+    id: FrameId,
+    body: &mut [u8],
+    max_byte_count: usize,
+    write_payload: impl FnOnce(&mut [u8]) -> usize,
+) -> usize {
     let mut payload = vec![0; max_byte_count + SLACK_BYTE_COUNT];
     let byte_count = write_payload(&mut payload);
     body[..byte_count].copy_from_slice(&payload[..byte_count]);
-    body[byte_count..][..DIGEST_BYTE_COUNT].copy_from_slice(&xxh3_64(&payload[..byte_count]).to_le_bytes());
+    body[byte_count..][..DIGEST_BYTE_COUNT].copy_from_slice(&compute_digest(id, &payload[..byte_count]));
     byte_count + DIGEST_BYTE_COUNT
 }
 
 /// Verifies the digest of `write_with_digest`, and returns the length of `payload` without it.
 #[cold]
-fn verify_digest(payload: &[u8]) -> Result<usize, LinkError> {
-    let parts = payload.split_last_chunk().filter(|(bytes, digest)| xxh3_64(bytes).to_le_bytes() == **digest);
+fn verify_digest(id: FrameId, payload: &[u8]) -> Result<usize, LinkError> {
+    let parts = payload.split_last_chunk().filter(|(bytes, digest)| compute_digest(id, bytes) == **digest);
     Ok(parts.ok_or(LinkError::Authentication)?.0.len())
 }
 
@@ -207,7 +217,7 @@ impl FrameWriter {
         let (header, body) = self.buffer[self.end..].split_at_mut(HEADER_BYTE_COUNT);
         let has_digest = self.digest_deadline_ns.is_some_and(|deadline_ns| get_monotonic_ns() < deadline_ns);
         let payload_count = match has_digest {
-            true => write_with_digest(body, max_byte_count, write_payload),
+            true => write_with_digest(id, body, max_byte_count, write_payload),
             false => write_payload(body),
         };
         header[..4].copy_from_slice(&(payload_count as u32).to_le_bytes());
@@ -307,8 +317,13 @@ impl FrameReader {
             return Ok(None);
         }
         let (version, has_digest) = (self.buffer[7] & !DIGEST_FLAG, self.buffer[7] & DIGEST_FLAG != 0);
-        LinkError::check_field("protocol version", version.into(), self.cipher.get_version().into())?;
-        LinkError::check_field("epoch", u64::from_le_bytes(read_array(&self.buffer, 8)), self.cipher.epoch)?;
+        let fields = [
+            ("protocol version", version.into(), self.cipher.get_version().into()),
+            ("epoch", u64::from_le_bytes(read_array(&self.buffer, 8)), self.cipher.epoch),
+        ];
+        if let Some((field, actual, expected)) = fields.into_iter().find(|(_, actual, expected)| actual != expected) {
+            return Err(LinkError::InvalidHeader { field, actual, expected });
+        }
         let byte_count = u32::from_le_bytes(read_array(&self.buffer, 0)) as usize;
         if byte_count > MAX_PAYLOAD_BYTE_COUNT + usize::from(has_digest) * DIGEST_BYTE_COUNT {
             return Err(LinkError::Oversize { byte_count, limit: MAX_PAYLOAD_BYTE_COUNT });
@@ -346,7 +361,7 @@ impl FrameReader {
         }
         let (id, mut payload_byte_count) = parse_header(header);
         if header[7] & DIGEST_FLAG != 0 {
-            payload_byte_count = verify_digest(&body[..payload_byte_count])?;
+            payload_byte_count = verify_digest(id, &body[..payload_byte_count])?;
         }
         (frame.id, frame.payload_byte_count) = (id, payload_byte_count);
         mem::swap(&mut self.buffer, &mut frame.buffer);

@@ -15,7 +15,7 @@ pub struct RankReport {
     pub draft_context_count: usize,
     /// Whether its drafter is an MTP layer.
     pub has_prediction_layer: bool,
-    /// Its last epoch ended with `CollectiveError::ChecksumMismatch` or a corrupt message. The other members may have seen only a closed link.
+    /// Its last epoch ended with an error that `EpochError::is_unlocated_damage`. The other members may have seen only a closed link.
     pub has_sum_mismatch: bool,
     pub kv: KvInventory,
 }

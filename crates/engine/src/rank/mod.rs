@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use caldera_checkpoint::Checkpoint;
-use caldera_collective::{CollectiveError, Communicator, LinkModel};
+use caldera_collective::{Communicator, LinkModel};
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{LoadOptions, Numerics, Partition, RankWeights, StandbyWeights};
 use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns};
@@ -332,10 +332,7 @@ impl Rank {
         };
         self.executor.end_epoch();
         self.calibration = Some((communicator.get_link_model(), get_monotonic_ns()));
-        self.has_sum_mismatch = matches!(
-            error,
-            EpochError::Collective(CollectiveError::ChecksumMismatch) | EpochError::InvalidMessage { .. }
-        );
+        self.has_sum_mismatch = error.is_unlocated_damage();
         if matches!(error, EpochError::DamagedMemory) {
             self.error_history.record_failed_step(self.get_monitor().lock_statistics().step_count);
         }

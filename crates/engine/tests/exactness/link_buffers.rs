@@ -190,3 +190,23 @@ fn permanent_fault_in_a_link_buffer_names_its_link_in_the_second_epoch() {
         assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
     }
 }
+
+/// Offsets 0 to 15 are the fields of a packed sum's header, and offset 16 is a block's width under every schedule. Such
+/// a flip fails the sum's validation instead of its checksum.
+#[test]
+fn permanent_fault_in_the_structure_of_a_packed_sum_names_its_link_in_the_second_epoch() {
+    let (model, topology) = (TestModel::generate("tiny-moe"), Topology::mesh(4).unwrap());
+    let generations = [create_generation(1, 150, 4)];
+    for offset in [0, 4, 8, 12, 16] {
+        let mut group = Group::load(&model, topology.clone(), 16);
+        for expected_ranks in [vec![], vec![1]] {
+            let communicators = connect_faulty_group(&topology, (Operation::AllReduce, offset));
+            group.run_connected_epoch(communicators, |client| client.run_generations(&generations));
+            let named_ranks = BTreeSet::from_iter(group.epoch_errors.iter().filter_map(|error| match error {
+                EpochError::Collective(error) => error.find_damaged_link(),
+                _ => None,
+            }));
+            assert_eq!(Vec::from_iter(named_ranks), expected_ranks, "offset {offset}: {:?}", group.epoch_errors);
+        }
+    }
+}
