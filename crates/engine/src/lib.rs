@@ -38,6 +38,7 @@ pub use api::*;
 pub use block_manager::LOOKAHEAD_PAGE_COUNT;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
+pub use caldera_vision::{Attachment, Tile};
 pub use control::EpochControl;
 pub use draft::DraftModelOptions;
 pub use error::{EpochError, LoadError};

@@ -29,7 +29,14 @@ fn compute_logit_bits(
 fn parts_give_the_logits_of_the_whole_model() {
     let token_ids = Vec::from_iter((0..150).map(|index| index * 13));
     let (pages, attention_split) = (&PAGES, AttentionSplit::Heads);
-    let segment = Segment { token_ids: &token_ids, first_position: 0, pages, attention_split, output_row_count: 150 };
+    let segment = Segment {
+        image_rows: &[],
+        token_ids: &token_ids,
+        first_position: 0,
+        pages,
+        attention_split,
+        output_row_count: 150,
+    };
     for architecture in Architecture::ALL {
         let shape =
             GeneratedShape { architecture, layer_count: 5, ..GeneratedShape::from_name("tiny-sparse").unwrap() };

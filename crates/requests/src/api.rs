@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use caldera_engine::{FinishReason, QueuePosition, Refusal, SamplingParameters, SchedulingPolicy, TokenLogprobs};
+use caldera_engine::{
+    Attachment, FinishReason, QueuePosition, Refusal, SamplingParameters, SchedulingPolicy, TokenLogprobs,
+};
 use futures_util::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +109,8 @@ pub struct NewRequest {
     pub owner: Owner,
     pub idempotency: Option<Idempotency>,
     pub prompt: Vec<u32>,
+    /// The images of the prompt. Every hash of a prefix must cover them.
+    pub attachments: Vec<Attachment>,
     /// The server chooses the seed of an unseeded request.
     pub sampling: SamplingParameters,
     pub max_token_count: Option<u32>,

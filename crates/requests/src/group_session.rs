@@ -103,6 +103,7 @@ impl Body {
             policy: request.policy,
             cache_scope: request.get_cache_scope(),
             prompt: request.prompt.as_slice().into(),
+            attachments: request.attachments.as_slice().into(),
             generated,
             sampling: request.sampling.clone(),
             max_token_count: request.max_token_count,

@@ -154,6 +154,7 @@ async fn submit_request(requests: &RequestService) -> RequestStream {
         owner: Owner([0; 32]),
         idempotency: None,
         prompt: vec![1, 2, 3],
+        attachments: Vec::new(),
         sampling: Default::default(),
         max_token_count: Some(STREAM_TOKEN_COUNT),
         stop_token_ids: Vec::new(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use caldera_sampling::{Constraint, MAX_TENTATIVE_TOKEN_COUNT, SamplingContext, SamplingParameters, TokenLogprobs};
+use caldera_vision::Attachment;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{GenerationId, OwnerId, RequestTag};
@@ -53,6 +54,8 @@ pub struct Generation {
     pub policy: SchedulingPolicy,
     pub cache_scope: CacheScope,
     pub prompt: Arc<[u32]>,
+    /// Ordered and disjoint, and before the last token of the prompt.
+    pub attachments: Arc<[Attachment]>,
     /// Tokens of earlier epochs. The first event has the index `generated.len()`.
     pub generated: Vec<u32>,
     pub sampling: SamplingParameters,

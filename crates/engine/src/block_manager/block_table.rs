@@ -5,6 +5,7 @@ use std::ops::Range;
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::NodeSet;
 
+use super::page_keys::PageKeys;
 use super::page_pool::PagePool;
 use crate::api::{CacheScope, Generation};
 use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageTail, RequestTag};
@@ -35,6 +36,7 @@ fn get_page_positions(page_index: usize) -> Range<usize> {
 pub struct BlockTable {
     request_tag: RequestTag,
     pub owner: OwnerId,
+    keys: PageKeys,
     /// Entry `i` is the prefix hash of page `i`, and entry `i + 1` is its hash.
     hash_chain: Vec<PageHash>,
     /// The pages that the cache may supply. The last token is left out, since its row yields the logits.
@@ -57,6 +59,7 @@ impl BlockTable {
         let mut table = Self {
             request_tag: generation.request_tag,
             owner: generation.owner,
+            keys: PageKeys(generation.attachments.clone()),
             hash_chain: vec![compute_root_hash(&generation.cache_scope)],
             matchable_page_count: 0,
             pages: Vec::new(),
@@ -71,8 +74,8 @@ impl BlockTable {
     }
 
     fn extend_hash_chain(&mut self, token_ids: &[u32]) {
-        for page_token_ids in token_ids.chunks_exact(PAGE_TOKEN_COUNT).skip(self.hash_chain.len() - 1) {
-            self.hash_chain.push(compute_page_hash(&self.hash_chain[self.hash_chain.len() - 1], page_token_ids));
+        for index in self.hash_chain.len() - 1..token_ids.len() / PAGE_TOKEN_COUNT {
+            self.hash_chain.push(self.keys.hash_page(&self.hash_chain[index], token_ids, get_page_positions(index)));
         }
         self.matchable_page_count = (token_ids.len() - 1) / PAGE_TOKEN_COUNT;
     }
@@ -99,13 +102,13 @@ impl BlockTable {
     /// Returns `None` if the sequence has no sealed page, or no computed token after the last one.
     pub fn describe_tail(&self, token_ids: &[u32]) -> Option<PageTail> {
         let page_index = self.get_sealed_count();
-        let token_ids = &token_ids[page_index * PAGE_TOKEN_COUNT..self.computed_count];
+        let token_ids = self.keys.list_keys(token_ids, page_index * PAGE_TOKEN_COUNT..self.computed_count);
         (page_index > 0 && !token_ids.is_empty()).then(|| PageTail {
             owner: self.owner,
             page: self.pages[page_index],
             parent_hash: self.hash_chain[page_index],
             request_tag: self.request_tag,
-            token_ids: token_ids.to_vec(),
+            token_ids: token_ids.into_owned(),
             missing_nodes: NodeSet::EMPTY,
         })
     }
@@ -134,10 +137,13 @@ impl BlockTable {
     /// Returns the cached page that best continues the computed tokens, and the length of the match, unless the sequence
     /// has begun a page of its own.
     pub fn find_partial_match(&self, pool: &PagePool, token_ids: &[u32]) -> Option<(PageId, usize)> {
-        let pending_token_ids = &token_ids[self.computed_count..token_ids.len() - 1];
-        let is_at_page_start = self.computed_count == self.pages.len() * PAGE_TOKEN_COUNT;
-        is_at_page_start
-            .then(|| pool.find_partial_match(self.hash_chain[self.pages.len()], self.owner, pending_token_ids))?
+        let start = self.computed_count;
+        if start != self.pages.len() * PAGE_TOKEN_COUNT {
+            return None;
+        }
+        let keys = self.keys.list_keys(token_ids, start..(token_ids.len() - 1).min(start + PAGE_TOKEN_COUNT));
+        let (page, length) = pool.find_partial_match(self.hash_chain[self.pages.len()], self.owner, &keys)?;
+        Some((page, self.keys.count_identified_positions(start..start + length))).filter(|&(_, length)| length > 0)
     }
 
     pub fn skip_tokens(&mut self, token_count: usize) {
@@ -148,7 +154,8 @@ impl BlockTable {
     /// Makes the cached `page` this sequence's page at `page_index`.
     fn share_page(&mut self, pool: &mut PagePool, page_index: usize, page: PageId, token_ids: &[u32]) {
         pool.acquire_page(page);
-        pool.record_content(page, self.hash_chain[page_index], &token_ids[get_page_positions(page_index)]);
+        let keys = self.keys.list_keys(token_ids, get_page_positions(page_index));
+        pool.record_content(page, self.hash_chain[page_index], &keys);
         self.missing_nodes = self.missing_nodes | pool.get_missing_nodes(page);
         match self.pages.get_mut(page_index) {
             Some(own_page) => pool.release_page(std::mem::replace(own_page, page), false),
@@ -156,10 +163,10 @@ impl BlockTable {
         }
     }
 
-    fn cache_own_page(&self, pool: &mut PagePool, page_index: usize, hash: PageHash, token_ids: &[u32]) {
+    fn cache_own_page(&self, pool: &mut PagePool, page_index: usize, hash: PageHash, keys: &[u32]) {
         let prefix_hash = self.hash_chain[page_index];
         let identity = PageIdentity { hash, parent_hash: (page_index > 0).then_some(prefix_hash), owner: self.owner };
-        pool.cache_page(self.pages[page_index], identity, prefix_hash, token_ids);
+        pool.cache_page(self.pages[page_index], identity, prefix_hash, keys);
     }
 
     /// Records that the first `computed_count` of `token_ids` have KV, and caches the pages that they fill.
@@ -168,7 +175,10 @@ impl BlockTable {
         for page_index in self.get_sealed_count()..computed_count / PAGE_TOKEN_COUNT {
             let hash = self.hash_chain[page_index + 1];
             match pool.find_page(&hash) {
-                None => self.cache_own_page(pool, page_index, hash, &token_ids[get_page_positions(page_index)]),
+                None => {
+                    let keys = self.keys.list_keys(token_ids, get_page_positions(page_index));
+                    self.cache_own_page(pool, page_index, hash, &keys);
+                }
                 // Sharing the equal page lets attention read it once for both sequences.
                 Some(page) => self.share_page(pool, page_index, page, token_ids),
             }
@@ -194,7 +204,7 @@ impl BlockTable {
     /// Leaves the computed tokens in the prefix cache, and returns to the state of a waiting sequence.
     pub fn release_pages(&mut self, pool: &mut PagePool, token_ids: &[u32]) {
         let page_index = self.get_sealed_count();
-        let tail = &token_ids[page_index * PAGE_TOKEN_COUNT..self.computed_count];
+        let tail = &self.keys.list_keys(token_ids, page_index * PAGE_TOKEN_COUNT..self.computed_count);
         if !tail.is_empty() {
             let hash = compute_tail_hash(&self.hash_chain[page_index], &self.owner, tail);
             match pool.find_page(&hash) {

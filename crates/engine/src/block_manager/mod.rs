@@ -15,6 +15,7 @@ mod disk;
 mod erasure;
 mod eviction;
 mod file_backups;
+mod page_keys;
 mod page_pool;
 mod recovery;
 mod replication;

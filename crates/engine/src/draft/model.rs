@@ -293,6 +293,7 @@ impl DraftModel {
         let segments: Vec<_> = rows
             .iter()
             .map(|&PassRows { id, ref token_ids, first_position, .. }| Segment {
+                image_rows: &[],
                 token_ids,
                 first_position,
                 pages: &self.contexts[&id].pages[..(first_position + token_ids.len()).div_ceil(PAGE_TOKEN_COUNT)],

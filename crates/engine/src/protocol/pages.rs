@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{OwnerId, RequestTag};
 
-/// Identifies the content of a KV page: its cache scope and every token up to its end.
+/// Identifies the content of a KV page: its cache scope, and every token and image up to its end.
 pub type PageHash = [u8; 16];
 
 /// The index of a page in the KV memory. It is the same on every rank.
@@ -98,6 +98,7 @@ pub struct PageTail {
     pub parent_hash: PageHash,
     pub request_tag: RequestTag,
     pub owner: OwnerId,
+    /// An image row has a key that derives from its attachment.
     pub token_ids: Vec<u32>,
     pub missing_nodes: NodeSet,
 }

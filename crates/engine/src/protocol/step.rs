@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use caldera_model::{Assignment, AttentionSplit, Segment};
+use caldera_model::{Assignment, AttentionSplit, ImageRows, Segment};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
 use caldera_system::{NodeId, NodeSet};
@@ -60,6 +60,8 @@ pub struct StepPlan {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PlannedSegment {
     pub token_ids: Vec<u32>,
+    /// Only in the plan that embeds the segment.
+    pub image_rows: Vec<ImageRows>,
     pub first_position: usize,
     pub pages: Vec<PageId>,
     pub attention_split: AttentionSplit,
@@ -74,6 +76,7 @@ impl StepPlan {
     pub fn list_segments(&self) -> Vec<Segment<'_>> {
         let segments = self.segments.iter().map(|planned| Segment {
             token_ids: &planned.token_ids,
+            image_rows: &planned.image_rows,
             first_position: planned.first_position,
             pages: &planned.pages,
             attention_split: planned.attention_split,

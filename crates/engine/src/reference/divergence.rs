@@ -89,6 +89,7 @@ impl DivergenceMeasurement<'_> {
         let first_position = chunk_index * CHUNK_ROW_COUNT;
         let end_position = self.token_ids.len().min(first_position + CHUNK_ROW_COUNT);
         Segment {
+            image_rows: &[],
             token_ids: &self.token_ids[first_position..end_position],
             first_position,
             pages: &pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],

@@ -89,6 +89,7 @@ impl<'a> ReferenceSession<'a> {
         for chunk in token_ids.chunks(CHUNK_ROW_COUNT) {
             let end_position = self.position + chunk.len();
             let segment = Segment {
+                image_rows: &[],
                 token_ids: chunk,
                 first_position: std::mem::replace(&mut self.position, end_position),
                 pages: &self.pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],

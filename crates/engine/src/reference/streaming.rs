@@ -77,6 +77,7 @@ impl StreamingReference<'_> {
             let mut chunks = std::mem::take(&mut replay.chunks);
             for chunk in &mut chunks {
                 let segment = Segment {
+                    image_rows: &[],
                     token_ids: &chunk.token_ids,
                     first_position: chunk.first_position,
                     pages: &pages[..count_pages(chunk)],

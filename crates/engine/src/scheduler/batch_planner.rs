@@ -326,7 +326,15 @@ pub fn plan_segments(workload: &mut Workload, assigner: &mut Assigner, batch: &B
             (0..if is_sampled { 1 + entry.drafts.len() } else { 0 }).map(plan_row).collect()
         };
         let tail = workload.blocks.describe_tail(generation.id, &sequence.token_ids);
-        PlannedSegment { token_ids, first_position, pages, attention_split, tail, sampling, draft_request: None }
+        PlannedSegment {
+            token_ids,
+            first_position,
+            pages,
+            attention_split,
+            tail,
+            sampling,
+            ..PlannedSegment::default()
+        }
     };
     batch.entries.iter().zip(splits).map(plan_segment).collect()
 }

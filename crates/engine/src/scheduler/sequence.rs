@@ -149,6 +149,7 @@ impl Sequence {
     pub fn is_superseded_by(&self, request: &Sequence) -> bool {
         self.generation.cache_scope == request.generation.cache_scope
             && request.token_ids.starts_with(&self.generation.prompt)
+            && request.generation.attachments.starts_with(&self.generation.attachments)
     }
 
     pub fn count_remaining_tokens(&self, context_length: usize) -> usize {

@@ -51,6 +51,7 @@ pub fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
 /// Runs three sequences with two output rows each. Rank 0 aborts before its collective `abort_index`.
 fn run_batch(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout, abort_index: Option<usize>) {
     let create_segment = |(token_ids, pages)| Segment {
+        image_rows: &[],
         token_ids,
         first_position: 0,
         pages,

@@ -153,6 +153,7 @@ fn plan_steps<'a>(partition: &Partition, scenario: &Scenario, sequences: &'a [Se
             let end_position = token_ids.len().min(first_position + scenario.chunk_row_count);
             positions[index] = end_position;
             let segment = Segment {
+                image_rows: &[],
                 token_ids: &token_ids[first_position..end_position],
                 first_position,
                 pages: &pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],
@@ -188,6 +189,7 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
         (BatchState::default(), BatchState::default(), count_stages(shard.config.layer_count));
     let mut task_rng = ChaCha8Rng::seed_from_u64(shard.share.rank as u64);
     let other_segment = Segment {
+        image_rows: &[],
         token_ids: &[3, 4],
         first_position: 0,
         pages: &[page_count as u32],

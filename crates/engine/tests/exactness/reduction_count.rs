@@ -24,6 +24,7 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
         for session_count in [1, 16] {
             let pages: Vec<_> = (0..session_count as u32).collect();
             let create_segment = |pages| Segment {
+                image_rows: &[],
                 token_ids: &[5],
                 first_position: 0,
                 pages,

@@ -124,6 +124,7 @@ mod tests {
         let links = LinkModel { latency_us: 1200.0, gbps: 3.333, thread_count: 3, ..LinkModel::default() };
         let (estimator, token_ids) = (AllReduceEstimator::new(&Topology::mesh(8).unwrap(), links), vec![0; row_count]);
         let create_segment = |&(first_position, replica): &(usize, usize)| Segment {
+            image_rows: &[],
             token_ids: &token_ids,
             first_position,
             pages: &[],

@@ -84,7 +84,7 @@ impl MicroBatch {
         self.prefetcher.begin_batch(context.pool.get_thread_count());
         let first_rows =
             self.get_scattered_rows(Stage::Attention(0)).map_or(0..self.input.rows.len(), ScatteredRows::get_own_rows);
-        self.residual.embed_tokens(context, &self.segments.token_ids, first_rows);
+        self.residual.embed_tokens(context, &self.segments, first_rows);
         context.record_part(|times| &mut times.norm_ns);
         self.mixers.plan_rows(context, &self.segments.list_segments(), false);
     }

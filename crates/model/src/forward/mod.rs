@@ -33,7 +33,7 @@ pub use self::executor::Executor;
 pub use self::layout::{BatchLayout, LayoutEstimate};
 pub use self::part::SegmentState;
 pub use self::prefill_tasks::{BackgroundWork, has_attention_tasks};
-pub use self::segment::{AttentionSplit, Segment};
+pub use self::segment::{AttentionSplit, ImageRows, Segment};
 pub use self::times::{LayerTimes, StepTimer, StepTimes};
 use crate::ModelShard;
 

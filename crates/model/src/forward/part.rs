@@ -39,7 +39,7 @@ impl Executor<'_> {
         }
         // The other parts have the embedding of token 0 only, which `state` overwrites.
         let token_ids = &vec![0; state.residual.len() / self.shard.config.hidden_size];
-        self.begin_batch(batch, &[Segment { token_ids, ..segment }], BatchLayout::default());
+        self.begin_batch(batch, &[Segment { token_ids, image_rows: &[], ..segment }], BatchLayout::default());
         let [micro_batch] = batch.get_micro_batches_mut() else { return Ok(()) };
         micro_batch.residual.get_values_mut().copy_from_slice(&state.residual);
         if part == ModelPart::OutputHead {

@@ -10,6 +10,7 @@ use caldera_system::AlignedBuffer;
 use super::Stage;
 use super::checksum::Checksum;
 use super::scattered_rows::ScatteredRows;
+use super::segment::SegmentList;
 use super::sum_sender::SumSender;
 use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
@@ -68,8 +69,9 @@ impl Residual {
         self.overflow_counts.resize(row_count, 0);
     }
 
-    /// Takes one row for each of `token_ids`, embeds `rows`, and discards the sums of an unfinished pass.
-    pub fn embed_tokens(&mut self, context: &LayerContext, token_ids: &[u32], rows: Range<usize>) {
+    /// Takes the rows of `segments`, embeds `rows`, and discards the sums of an unfinished pass.
+    pub(super) fn embed_tokens(&mut self, context: &LayerContext, segments: &SegmentList, rows: Range<usize>) {
+        let token_ids = &segments.token_ids;
         if self.sum_checksum.take().is_some() {
             self.get_sums().fill(0);
         }
@@ -79,10 +81,13 @@ impl Residual {
         let (ModelShard { config, weights, .. }, hidden_size) = (context.shard, self.hidden_size);
         let part_row_count = rows.len().div_ceil(context.pool.get_thread_count()).max(1);
         let values = &mut self.get_values_mut()[rows.start * hidden_size..rows.end * hidden_size];
-        let parts = token_ids[rows].chunks(part_row_count).zip(values.chunks_mut(part_row_count * hidden_size));
-        context.pool.run_with(parts, |_, (token_ids, values)| {
-            for (&token_id, row) in token_ids.iter().zip(values.chunks_mut(hidden_size)) {
-                weights.embedding.read_row(token_id, row);
+        let parts = rows.step_by(part_row_count).zip(values.chunks_mut(part_row_count * hidden_size));
+        context.pool.run_with(parts, |_, (first_row, values)| {
+            for (row_index, row) in (first_row..).zip(values.chunks_mut(hidden_size)) {
+                match segments.find_image_row(row_index, hidden_size) {
+                    Some(image_row) => row.copy_from_slice(image_row),
+                    None => weights.embedding.read_row(token_ids[row_index], row),
+                }
                 row.iter_mut().for_each(|value| *value *= config.embedding_multiplier);
             }
         });

@@ -1,6 +1,7 @@
 //! The rows of a batch.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
@@ -26,10 +27,20 @@ impl AttentionSplit {
     }
 }
 
+/// The output of an image encoder, which replaces the embeddings of consecutive positions.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ImageRows {
+    pub first_position: usize,
+    /// One row of the hidden size for each position.
+    pub values: Arc<[f32]>,
+}
+
 /// Consecutive positions of one sequence.
 #[derive(Clone, Copy)]
 pub struct Segment<'a> {
     pub token_ids: &'a [u32],
+    /// Their rows outside the segment are ignored.
+    pub image_rows: &'a [ImageRows],
     pub first_position: usize,
     /// Covers every position up to the end of the segment.
     pub pages: &'a [u32],
@@ -45,12 +56,14 @@ pub(super) struct SegmentList {
     /// The rows that get a final hidden state, in ascending order.
     pub output_rows: Vec<usize>,
     pages: Vec<u32>,
+    image_rows: Vec<ImageRows>,
     entries: Vec<SegmentEntry>,
 }
 
 struct SegmentEntry {
     rows: Range<usize>,
     pages: Range<usize>,
+    image_rows: Range<usize>,
     first_position: usize,
     attention_split: AttentionSplit,
     output_row_count: usize,
@@ -62,6 +75,7 @@ impl SegmentList {
         self.token_ids.clear();
         self.output_rows.clear();
         self.pages.clear();
+        self.image_rows.clear();
         self.entries.clear();
         let mut first_row = 0;
         for segment in segments {
@@ -74,11 +88,13 @@ impl SegmentList {
             let output_row_count = end.saturating_sub(start.max(row_count - segment.output_row_count));
             self.token_ids.extend_from_slice(&segment.token_ids[start..end]);
             self.pages.extend_from_slice(segment.pages);
+            self.image_rows.extend_from_slice(segment.image_rows);
             let (end_row, end_page) = (self.token_ids.len(), self.pages.len());
             self.output_rows.extend(end_row - output_row_count..end_row);
             self.entries.push(SegmentEntry {
                 rows: end_row - (end - start)..end_row,
                 pages: end_page - segment.pages.len()..end_page,
+                image_rows: self.image_rows.len() - segment.image_rows.len()..self.image_rows.len(),
                 first_position: segment.first_position + start,
                 attention_split: segment.attention_split,
                 output_row_count,
@@ -86,9 +102,19 @@ impl SegmentList {
         }
     }
 
+    /// Returns the values that replace the embedding of `row`, if it is an image row.
+    pub fn find_image_row(&self, row: usize, hidden_size: usize) -> Option<&[f32]> {
+        let entry = &self.entries[self.entries.partition_point(|entry| entry.rows.end <= row)];
+        let position = entry.first_position + row - entry.rows.start;
+        self.image_rows[entry.image_rows.clone()]
+            .iter()
+            .find_map(|image| image.values.chunks_exact(hidden_size).nth(position.checked_sub(image.first_position)?))
+    }
+
     pub fn list_segments(&self) -> Vec<Segment<'_>> {
         let create_segment = |entry: &SegmentEntry| Segment {
             token_ids: &self.token_ids[entry.rows.clone()],
+            image_rows: &self.image_rows[entry.image_rows.clone()],
             first_position: entry.first_position,
             pages: &self.pages[entry.pages.clone()],
             attention_split: entry.attention_split,

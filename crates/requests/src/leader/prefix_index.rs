@@ -3,21 +3,25 @@
 use std::collections::{HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use caldera_engine::Attachment;
+
 use crate::api::{NewRequest, RequestId};
 
 const BLOCK_TOKEN_COUNT: usize = 64;
 /// Bounds the memory if many requests share one document.
 const MAX_REQUEST_COUNT: usize = 1024;
 
-/// Returns one hash for each whole block of the prompt. It covers the cache scope and all earlier blocks.
+/// Returns one hash for each whole block of the prompt. It covers the cache scope, the images and all earlier blocks.
 pub(crate) fn hash_prompt_blocks(request: &NewRequest) -> Vec<u64> {
     let mut hasher = DefaultHasher::new();
     request.get_cache_scope().hash(&mut hasher);
-    let hash_block = |block: &[u32; BLOCK_TOKEN_COUNT]| {
+    let hash_block = |(start, block): (usize, &[u32; BLOCK_TOKEN_COUNT])| {
         block.hash(&mut hasher);
+        let indexes = Attachment::find_overlapping(&request.attachments, start..start + BLOCK_TOKEN_COUNT);
+        request.attachments[indexes].iter().for_each(|attachment| attachment.get_identity().hash(&mut hasher));
         hasher.finish()
     };
-    request.prompt.as_chunks().0.iter().map(hash_block).collect()
+    (0..).step_by(BLOCK_TOKEN_COUNT).zip(request.prompt.as_chunks().0).map(hash_block).collect()
 }
 
 #[derive(Default)]

@@ -3,6 +3,8 @@
 //! Any member may lead the next epoch, and must then hold them all. The estimates are fitted to the measurements in
 //! journal/request-memory.md.
 
+use caldera_engine::Attachment;
+
 use super::entry::Entry;
 use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
@@ -34,6 +36,7 @@ pub(super) fn count_record_bytes(request: &NewRequest, token_count: usize) -> us
     RECORD_BYTE_COUNT
         + size_of::<u32>() * (request.prompt.len() + request.sampling.forced_token_ids.len() + token_count)
         + size_of::<(u32, f32)>() * logprob_count * token_count
+        + Attachment::count_bytes(&request.attachments)
         + request.presentation.len()
         + request.output_options_json.len()
         + request.constraint_json.as_ref().map_or(0, String::len)
@@ -84,6 +87,7 @@ impl Entry {
             + size_of::<(u32, f32)>() * usize::from(request.sampling.top_logprob_count.unwrap_or(0)) * max_token_count
             + PROMPT_COPY_COUNT * size_of::<u32>() * (request.prompt.len() + request.sampling.forced_token_ids.len())
             + TEXT_COPY_COUNT * (request.presentation.len() + request.output_options_json.len())
+            + TEXT_COPY_COUNT * Attachment::count_bytes(&request.attachments)
             + size_of::<Token>() * self.tokens.capacity()
             + request.constraint_json.as_ref().map_or(0, estimate_parser)
     }

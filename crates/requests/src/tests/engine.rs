@@ -31,6 +31,7 @@ pub fn create_request(tag: u32, max_token_count: u32) -> NewRequest {
         owner: OWNER,
         idempotency: None,
         prompt: vec![tag],
+        attachments: Vec::new(),
         sampling: SamplingParameters::default(),
         max_token_count: Some(max_token_count),
         stop_token_ids: Vec::new(),

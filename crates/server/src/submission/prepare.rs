@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::http::StatusCode;
-use caldera_engine::{Refusal, SchedulingPolicy, ServiceClass};
+use caldera_engine::{Attachment, Refusal, SchedulingPolicy, ServiceClass};
 use caldera_grammar::{DefinedConstraint, GrammarCompiler, GrammarError};
 use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
 use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
@@ -264,6 +264,7 @@ pub fn prepare_call(
             owner,
             idempotency: idempotency.clone(),
             prompt: token_ids,
+            attachments: Vec::new(),
             sampling: parsed.sampling.clone(),
             max_token_count: presentation.max_token_count,
             policy: SchedulingPolicy {
@@ -333,6 +334,7 @@ pub fn prepare_call(
 fn count_saved_bytes(request: &NewRequest) -> usize {
     size_of_val(&request.prompt[..])
         + size_of_val(&request.sampling.forced_token_ids[..])
+        + Attachment::count_bytes(&request.attachments)
         + request.output_options_json.len()
         + request.presentation.len()
         + request.constraint_json.as_ref().map_or(0, String::len)

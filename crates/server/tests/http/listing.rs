@@ -16,6 +16,7 @@ fn list_ids(list: &Value) -> Vec<Value> {
 /// Returns a request without metadata, as version 0.4.0 saved it.
 pub fn create_saved_request(identity: &str) -> NewRequest {
     NewRequest {
+        attachments: Vec::new(),
         owner: Owner::from_identity(identity.as_bytes()),
         idempotency: None,
         prompt: vec![1],

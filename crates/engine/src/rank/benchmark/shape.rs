@@ -102,6 +102,7 @@ pub fn plan_step(assigner: &mut Assigner, vocabulary_size: usize, shapes: &[Segm
         let parameters = SamplingParameters { temperature, top_p, seed, ..SamplingParameters::default() };
         let plan_row = |token_index| RowSampling::new(token_index, parameters.clone());
         PlannedSegment {
+            image_rows: Vec::new(),
             token_ids: token_ids.into_iter().map(|bits| bits % vocabulary_size as u32).collect(),
             first_position,
             draft_request: None,

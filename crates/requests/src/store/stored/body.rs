@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use caldera_engine::{SamplingParameters, SchedulingPolicy, ServiceClass};
+use bytes::Bytes;
+use caldera_engine::{Attachment, SamplingParameters, SchedulingPolicy, ServiceClass, Tile};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{StoredVersion, decode_named, encode_named, is_default};
@@ -25,6 +26,8 @@ struct StoredRequest {
     #[serde(rename = "p", alias = "prompt")]
     #[serde(with = "crate::store::packed::token_ids")]
     prompt: Vec<u32>,
+    #[serde(with = "attachment_list", default, skip_serializing_if = "Vec::is_empty")]
+    attachments: Vec<Attachment>,
     #[serde(rename = "s", alias = "sampling")]
     #[serde(with = "StoredSampling")]
     sampling: SamplingParameters,
@@ -51,6 +54,41 @@ struct StoredRequest {
     max_retention_s: Option<u32>,
     #[serde(with = "StoredPolicy", default, skip_serializing_if = "is_default")]
     policy: SchedulingPolicy,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Attachment", deny_unknown_fields)]
+struct StoredAttachment {
+    first_position: u32,
+    token_count: u32,
+    #[serde(with = "StoredTile")]
+    tile: Tile,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Tile", deny_unknown_fields)]
+struct StoredTile {
+    width: u32,
+    height: u32,
+    #[serde(with = "serde_bytes")]
+    digest: [u8; 32],
+    #[serde(rename = "png")]
+    compressed_pixels: Bytes,
+}
+
+mod attachment_list {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct Element(#[serde(with = "StoredAttachment")] Attachment);
+
+    pub fn serialize<S: Serializer>(attachments: &[Attachment], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(attachments.iter().cloned().map(Element))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<Attachment>, D::Error> {
+        Ok(Vec::<Element>::deserialize(deserializer)?.into_iter().map(|element| element.0).collect())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
