@@ -404,13 +404,14 @@ impl ClusterConfig {
     /// An emulated link compares the sender's monotonic clock with the receiver's, so both must be on one machine.
     fn validate_link_emulation(&self, rank: usize) -> Result<(), String> {
         let settings = self.nodes[rank].settings.merge_defaults(&self.settings);
-        let is_emulated = settings.link_gbps.is_some() || settings.link_latency_us.is_some_and(|latency| latency > 0.0);
+        let is_emulated =
+            settings.link_gbps.is_some() || settings.link_latency_us > Some(0.0) || settings.link_jitter_us > Some(0.0);
         let ends = self.cables.iter().flat_map(|cable| [&cable.a, &cable.b]);
         let mut addresses = ends.map(|end| end.dial.unwrap_or(end.address));
         match addresses.find(|address| is_emulated && !address.ip().is_loopback()) {
             Some(address) => Err(format!(
-                "link_latency_us and link_gbps emulate cables within one machine, but {address} is not a loopback address; \
-                 remove both settings"
+                "link_latency_us and link_gbps emulate cables within one machine, as does link_jitter_us, but {address} is \
+                 not a loopback address; remove these settings"
             )),
             None => Ok(()),
         }

@@ -11,6 +11,7 @@ use caldera_text::{SamplingDefaults, TemplateClock};
 use serde::{Deserialize, Serialize};
 
 const MAX_WORK_SHARE: usize = 1000;
+const MAX_THREAD_STALL_PERCENT: f64 = 90.0;
 
 /// Settings of earlier versions that no longer have an effect. A file that has one still opens, with a warning.
 pub(crate) const REMOVED_SETTINGS: &[&str] = &["lanes"];
@@ -90,8 +91,12 @@ define_settings! {
     memory_limit: ByteSize,
     /// Emulated one-way latency of each cable.
     link_latency_us: f64,
+    /// The mean of a further, heavy-tailed delay of each frame.
+    link_jitter_us: f64,
     /// Emulated bandwidth of each cable.
     link_gbps: f64,
+    /// The share of the time for which each compute thread is stalled on purpose, for benchmarks.
+    thread_stall_percent: f64,
     /// Sessions that start without regard to `min_tokens_per_s`.
     peak_sessions: usize,
     /// The rate of each session that admission and prefill protect.
@@ -149,8 +154,15 @@ impl Settings {
         if let Some(count) = self.max_missing_nodes.filter(|&count| count > 2) {
             return Err(format!("max_missing_nodes is {count}; set it to 0, 1 or 2"));
         }
-        if let Some(latency) = self.link_latency_us.filter(|latency| !(0.0..=100_000.0).contains(latency)) {
-            return Err(format!("link_latency_us is {latency}; set it to a value from 0 to 100000"));
+        let bounded_values = [
+            ("link_latency_us", self.link_latency_us, 100_000.0),
+            ("link_jitter_us", self.link_jitter_us, 100_000.0),
+            ("thread_stall_percent", self.thread_stall_percent, MAX_THREAD_STALL_PERCENT),
+        ];
+        for (name, value, max_value) in bounded_values {
+            if let Some(value) = value.filter(|value| !(0.0..=max_value).contains(value)) {
+                return Err(format!("{name} is {value}; set it to a value from 0 to {max_value}"));
+            }
         }
         if let Some(rate) = self.min_tokens_per_s.filter(|rate| !(0.0..f64::INFINITY).contains(rate)) {
             return Err(format!("min_tokens_per_s is {rate}; set it to 0 or a positive value"));

@@ -51,6 +51,8 @@ fn errors_name_the_line_and_the_fix() {
         ("\"2GiB\"", "\"2 gallons\"", "line 3: "),
         ("kv_memory = \"2GiB\"", "link_gbps = 0", "line 1: link_gbps is 0; set it to a positive value"),
         ("kv_memory = \"2GiB\"", "link_gbps = 80", "line 5: link_latency_us and link_gbps emulate cables within one"),
+        ("threads = 3", "link_jitter_us = 50", "line 10: link_latency_us and link_gbps emulate cables within one"),
+        ("kv_memory = \"2GiB\"", "thread_stall_percent = 91", "line 1: thread_stall_percent is 91; set it to a value"),
         ("threads = 3", "link_latency_us = 50", "line 10: link_latency_us and link_gbps emulate cables within one"),
         ("model = \"model.gguf\"", "", "line 5: node ws1 has no model; add model"),
         ("192.168.1.1:7400", "ws1.example", "line 7: invalid socket address syntax; write an IP address and a port"),

@@ -132,7 +132,7 @@ fn ranks_advance_channels_in_different_orders_on_full_socket_buffers() {
         for link in links.iter().flatten() {
             socket2::SockRef::from(&link.stream).set_send_buffer_size(4096).unwrap();
         }
-        let emulation = LinkEmulation { latency_us: 20.0 * (seed % 2) as f64, gbps: None };
+        let emulation = LinkEmulation { latency_us: 20.0 * (seed % 2) as f64, jitter_us: 0.0, gbps: None };
         run_ranks(common::create_communicators(&topology, links, emulation), |communicator, pool| {
             let (rank, mut rng) = (communicator.get_rank(), create_rng(seed));
             let mut order_rng = create_rng(seed << 8 | rank as u64);
@@ -196,7 +196,7 @@ fn a_new_step_discards_the_frames_of_an_abandoned_one() {
 #[test]
 fn times_attribute_the_wait_for_a_late_rank_to_skew() {
     const DELAY: Duration = Duration::from_millis(400);
-    let emulation = LinkEmulation { latency_us: 5_000.0, gbps: None };
+    let emulation = LinkEmulation { latency_us: 5_000.0, jitter_us: 0.0, gbps: None };
     let group = connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Park);
     let times = run_ranks(group, |communicator, pool| {
         communicator.calibrate(pool).unwrap();
@@ -215,7 +215,7 @@ fn times_attribute_the_wait_for_a_late_rank_to_skew() {
 #[test]
 fn calibration_gives_all_ranks_one_model_that_includes_the_emulated_latency() {
     for topology in [Topology::cliques(8).unwrap(), generate_graph(3)] {
-        let emulation = LinkEmulation { latency_us: 300.0, gbps: Some(80.0) };
+        let emulation = LinkEmulation { latency_us: 300.0, jitter_us: 0.0, gbps: Some(80.0) };
         let models = run_ranks(connect_local_group(&topology, emulation, WaitPolicy::Park), |communicator, pool| {
             communicator.calibrate(pool).unwrap();
             let mut values = generate_values(1, communicator.get_rank(), 50_000);
@@ -246,7 +246,7 @@ fn recalibration_keeps_the_model_and_measures_only_the_links_of_new_ranks() {
 
 #[test]
 fn reported_throughput_is_at_most_twice_the_emulated_bandwidth() {
-    let emulation = LinkEmulation { latency_us: 500.0, gbps: Some(1.0) };
+    let emulation = LinkEmulation { latency_us: 500.0, jitter_us: 0.0, gbps: Some(1.0) };
     run_ranks(connect_local_group(&Topology::mesh(4).unwrap(), emulation, WaitPolicy::Park), |communicator, pool| {
         communicator.calibrate(pool).unwrap();
         let links = communicator.get_monitor().get_links();
@@ -257,7 +257,7 @@ fn reported_throughput_is_at_most_twice_the_emulated_bandwidth() {
 #[test]
 fn no_frame_is_used_before_its_due_time() {
     // 20 ms of latency, and 40 ms for two frames of 250,000 bytes that queue on one link.
-    let emulation = LinkEmulation { latency_us: 20_000.0, gbps: Some(0.1) };
+    let emulation = LinkEmulation { latency_us: 20_000.0, jitter_us: 0.0, gbps: Some(0.1) };
     let group = connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Park);
     let start = Instant::now();
     let durations = run_ranks(group, |communicator, pool| {
@@ -269,7 +269,7 @@ fn no_frame_is_used_before_its_due_time() {
 
 #[test]
 fn idle_callback_runs_until_it_returns_false_and_counters_match() {
-    let emulation = LinkEmulation { latency_us: 200_000.0, gbps: None };
+    let emulation = LinkEmulation { latency_us: 200_000.0, jitter_us: 0.0, gbps: None };
     let links = run_ranks(
         connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Spin),
         |communicator, pool| {

@@ -30,7 +30,7 @@ fn connect_rank(
     latency_us: f64,
     timeout: Duration,
 ) -> (ReplayedPeers, Communicator, ThreadPool) {
-    let (topology, emulation) = (topology.clone(), LinkEmulation { latency_us, gbps: None });
+    let (topology, emulation) = (topology.clone(), LinkEmulation { latency_us, jitter_us: 0.0, gbps: None });
     let options = CommunicatorOptions { rank, topology, epoch: EPOCH, emulation, wait_policy: WaitPolicy::Park };
     let (peers, links) = ReplayedPeers::connect_links(&options, timeout).unwrap();
     (peers, Communicator::new(options, links).unwrap(), ThreadPool::new(&PoolOptions::with_parked_threads(2)))

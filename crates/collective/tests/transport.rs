@@ -49,7 +49,7 @@ fn connect_unix_group(topology: &Topology) -> Vec<Communicator> {
         let keys = Some(LinkKeys { send: receive, receive: send });
         links[high].push(Link { peer_rank: low, stream: UnixLink(high_stream), keys });
     }
-    create_communicators(topology, links, LinkEmulation { latency_us: 50.0, gbps: None })
+    create_communicators(topology, links, LinkEmulation { latency_us: 50.0, jitter_us: 0.0, gbps: None })
 }
 
 #[test]

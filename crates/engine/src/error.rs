@@ -8,6 +8,8 @@ use crate::protocol::DecodeError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
+    #[error("cannot stall the compute threads: {0}")]
+    ThreadStalls(std::io::Error),
     #[error(transparent)]
     Model(#[from] caldera_model::ModelError),
     #[error("the KV memory of {byte_count} bytes is less than one page of {page_byte_count} bytes; raise --kv-memory")]

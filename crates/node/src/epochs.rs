@@ -254,7 +254,11 @@ impl EpochRunner {
             rank: rank_options.rank,
             topology: Topology::from_members(self.config.nodes.len(), &cables, session.members, session.leader)?,
             epoch: epoch_id,
-            emulation: LinkEmulation { latency_us: settings.link_latency_us.unwrap_or(0.0), gbps: settings.link_gbps },
+            emulation: LinkEmulation {
+                latency_us: settings.link_latency_us.unwrap_or(0.0),
+                jitter_us: settings.link_jitter_us.unwrap_or(0.0),
+                gbps: settings.link_gbps,
+            },
             wait_policy: rank_options.pool.wait_policy,
         };
         let communicator = Communicator::new(options, data_links.into_iter().map(create_link).collect())?;

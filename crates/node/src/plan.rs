@@ -195,6 +195,7 @@ ByteSize(self.request_byte_count as u64)
             work_shares,
             kernels: settings.kernels.as_deref().map(Kernels::from_name).transpose()?.unwrap_or_else(Kernels::detect),
             pool,
+            thread_stall_share: settings.thread_stall_percent.unwrap_or(0.0) / 100.0,
             numerics,
             has_standby_copies: memory.has_standby_copies,
             max_missing_count: config.get_max_missing_count(),

@@ -36,6 +36,7 @@ fn select_load_settings(config: &ClusterConfig, rank: usize) -> Settings {
         certificate_directory: None,
         kv_disk: None,
         link_latency_us: None,
+        link_jitter_us: None,
         link_gbps: None,
         peak_sessions: None,
         min_tokens_per_s: None,

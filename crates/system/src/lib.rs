@@ -21,6 +21,9 @@ mod prefetch_queue;
 mod progress;
 #[allow(unsafe_code)]
 mod shared_slice;
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+mod stall;
 mod sync;
 #[allow(unsafe_code)]
 mod tcp;
@@ -50,6 +53,8 @@ pub use pool::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
 pub use prefetch_queue::PrefetchQueue;
 pub use progress::{WorkCounters, record_network_poll, record_work_unit};
 pub use shared_slice::SharedSlice;
+#[cfg(target_os = "linux")]
+pub use stall::inject_thread_stalls;
 pub use tcp::{count_retransmissions, shorten_retransmission_timeout};
 pub use topology::CpuTopology;
 pub use wait::{Backoff, WaitPolicy};
@@ -61,4 +66,10 @@ pub const MAX_RANK_COUNT: usize = 32;
 #[inline]
 pub fn split_evenly(count: usize, part_count: usize, part_index: usize) -> Range<usize> {
     count * part_index / part_count..count * (part_index + 1) / part_count
+}
+
+/// Fails unless `share` is 0, since only Linux has timers that signal one thread.
+#[cfg(not(target_os = "linux"))]
+pub fn inject_thread_stalls(_pool: &ThreadPool, share: f64) -> std::io::Result<()> {
+    if share == 0.0 { Ok(()) } else { Err(std::io::ErrorKind::Unsupported.into()) }
 }

@@ -16,8 +16,8 @@ use caldera_node::open_draft_model;
 use caldera_server::{KeyError, KeyFile, KeyList};
 use caldera_system::{CpuTopology, Placement, WaitPolicy};
 use caldera_text::{TextModel, TextOptions};
-use clap::Args;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use clap::{ArgAction, Args};
 
 use super::thread_migration::InitialCores;
 use crate::model_source::{KernelArguments, open_checkpoint, parse_weight_type, resolve_model};
@@ -33,6 +33,10 @@ fn create_wait_parser() -> impl TypedValueParser<Value = WaitPolicy> {
         .map(|name| if name.eq_ignore_ascii_case("spin") { WaitPolicy::Spin } else { WaitPolicy::Park })
 }
 
+fn parse_stall_percent(text: &str) -> Result<f64, &'static str> {
+    text.trim().parse().ok().filter(|percent| (0.0..=90.0).contains(percent)).ok_or("expected a number from 0 to 90")
+}
+
 // The options that determine a forward pass.
 #[derive(Args, Clone, Default)]
 pub struct ComputeArguments {
@@ -46,6 +50,12 @@ pub struct ComputeArguments {
     /// Emulated one-way latency of each cable
     #[arg(long, value_name = "MICROSECONDS")]
     pub link_latency_us: Option<f64>,
+    /// The mean of a further, heavy-tailed delay of each frame
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub link_jitter_us: Option<f64>,
+    /// Stall each compute thread for this share of the time, in bursts of about 3 ms. A list is repeated over the ranks
+    #[arg(long, value_name = "PERCENT,...", value_delimiter = ',', action = ArgAction::Set, value_parser = parse_stall_percent)]
+    thread_stall_percent: Vec<f64>,
     /// Emulated bandwidth of each cable
     #[arg(long, value_name = "GBPS")]
     pub link_gbps: Option<f64>,
@@ -148,7 +158,15 @@ impl ComputeArguments {
     }
 
     pub fn get_link_emulation(&self) -> LinkEmulation {
-        LinkEmulation { latency_us: self.link_latency_us.unwrap_or(0.0), gbps: self.link_gbps }
+        LinkEmulation {
+            latency_us: self.link_latency_us.unwrap_or(0.0),
+            jitter_us: self.link_jitter_us.unwrap_or(0.0),
+            gbps: self.link_gbps,
+        }
+    }
+
+    pub fn get_thread_stall_percent(&self, rank: usize) -> Option<f64> {
+        self.thread_stall_percent.iter().copied().cycle().nth(rank)
     }
 }
 
@@ -189,6 +207,7 @@ impl GroupArguments {
             kv_memory: self.kv_memory,
             kv_disk: self.kv_disk,
             link_latency_us: self.compute.link_latency_us,
+            link_jitter_us: self.compute.link_jitter_us,
             link_gbps: self.compute.link_gbps,
             peak_sessions: self.peak_sessions,
             min_tokens_per_s: self.min_tokens_per_s,
@@ -221,6 +240,7 @@ impl GroupArguments {
         let cache_directory = self.cache_dir.as_ref().map(std::path::absolute).transpose()?;
         for (rank, node) in cluster.config.nodes.iter_mut().enumerate() {
             node.settings.threads = Some(placement.thread_counts[rank]);
+            node.settings.thread_stall_percent = self.compute.get_thread_stall_percent(rank);
             node.settings.work_share = node.settings.threads;
             node.settings.cores = placement.rank_cores.get(rank).filter(|_| pins_threads).cloned();
             node.settings.service_cores =

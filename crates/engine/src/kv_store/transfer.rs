@@ -181,7 +181,7 @@ mod tests {
         let replicas = [0, 1].map(|rank| create_replica(&checkpoint, rank));
         let page_byte_count: usize = replicas[0].0.group.state.list_groups().map(|(_, group)| group.byte_count).sum();
         let gbps = Some(8.0 * page_byte_count as f64 / PAGE_TRANSFER_NS as f64);
-        let emulation = LinkEmulation { latency_us: 0.0, gbps };
+        let emulation = LinkEmulation { latency_us: 0.0, jitter_us: 0.0, gbps };
         let communicators = connect_local_group(&Topology::mesh(2).unwrap(), emulation, WaitPolicy::Park);
         let create_transfer = |page| PageTransfer { page, missing_nodes: NodeSet::from_node(1) };
         let optional_transfers = OptionalTransfers {

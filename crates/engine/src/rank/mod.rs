@@ -25,7 +25,7 @@ use caldera_checkpoint::Checkpoint;
 use caldera_collective::{Communicator, LinkModel};
 use caldera_kernels::{Kernels, KvCache};
 use caldera_model::{LoadOptions, Numerics, Partition, RankWeights, StandbyWeights};
-use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns};
+use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns, inject_thread_stalls};
 
 pub use self::benchmark::{
     BenchmarkError, LayerBenchmark, LayerBenchmarkOptions, LayerSample, StepBenchmark, StepSeries, StepShape,
@@ -67,6 +67,8 @@ pub struct RankOptions {
     pub max_missing_count: usize,
     pub kernels: Kernels,
     pub pool: PoolOptions,
+    /// See `inject_thread_stalls`. It is 0 except in benchmarks.
+    pub thread_stall_share: f64,
     pub numerics: Numerics,
     /// The KV cache never exceeds it.
     pub kv_memory_byte_count: usize,
@@ -151,6 +153,7 @@ impl Rank {
         let pool = ThreadPool::new(&options.pool);
         let monitor = Arc::new(RankMonitor::new(&pool));
         pool.pin_driver_thread();
+        inject_thread_stalls(&pool, options.thread_stall_share).map_err(LoadError::ThreadStalls)?;
         let mut kv_store = KvStore::new(&shard, byte_count, &pool)?;
         {
             let mut statistics = monitor.lock_statistics();

@@ -243,6 +243,7 @@ impl Group {
             max_missing_count: self.max_missing_count,
             kernels: Kernels::detect(),
             pool: PoolOptions::with_parked_threads(self.thread_count),
+            thread_stall_share: 0.0,
             numerics: Numerics::default(),
             kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
             cache_directory: None,
@@ -287,7 +288,7 @@ impl Group {
 
     fn connect_members(&self) -> Vec<Communicator> {
         let topology = self.topology.select_members(self.get_members()).unwrap();
-        let emulation = LinkEmulation { latency_us: self.link_latency_us, gbps: self.link_gbps };
+        let emulation = LinkEmulation { latency_us: self.link_latency_us, jitter_us: 0.0, gbps: self.link_gbps };
         connect_local_group(&topology, emulation, WaitPolicy::Park)
     }
 

@@ -106,8 +106,11 @@ fn list_scenarios(arguments: &CollectivesArguments) -> Result<Vec<Scenario>> {
             let default_threads = [(get_core_count() / rank_count).clamp(1, 4) as u8];
             for &threads in if arguments.threads.is_empty() { &default_threads } else { &arguments.threads[..] } {
                 for &latency_us in &arguments.link_latency_us {
-                    let emulation =
-                        LinkEmulation { latency_us, gbps: Some(arguments.link_gbps).filter(|&gbps| gbps != 0.0) };
+                    let emulation = LinkEmulation {
+                        latency_us,
+                        jitter_us: 0.0,
+                        gbps: Some(arguments.link_gbps).filter(|&gbps| gbps != 0.0),
+                    };
                     emulation.validate()?;
                     scenarios.extend(arguments.encryption.iter().map(|&encryption| Scenario {
                         topology,

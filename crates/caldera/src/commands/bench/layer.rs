@@ -77,6 +77,7 @@ impl LayerArguments {
             if wait_policy == WaitPolicy::Spin && !group.no_pin { placement.rank_cores.concat() } else { Vec::new() };
         let emulation = group.get_link_emulation();
         emulation.validate()?;
+        ensure!(emulation.jitter_us == 0.0, "--link-jitter-us needs several real ranks; use `caldera bench step`");
         // A calibration would vary between runs, and with it the layouts and schedules that are compared.
         let link_costs = get_zen5_link_costs();
         let (latency_us, gbps) =
@@ -90,6 +91,7 @@ impl LayerArguments {
             has_two_micro_batches: self.micro_batches.map(|count| count == 2),
             has_scattered_rows: self.scattered_rows,
             pool: PoolOptions { thread_count, wait_policy, cores },
+            thread_stall_share: group.get_thread_stall_percent(rank).unwrap_or(0.0) / 100.0,
             kernels: group.kernels.select_kernels()?,
             numerics: group.kernels.resolve_numerics(checkpoint)?,
             has_standby_copies: !group.no_standby_copies,

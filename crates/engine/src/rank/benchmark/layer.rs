@@ -6,7 +6,7 @@ use std::time::Duration;
 use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_collective::{Communicator, CommunicatorOptions, LinkError, ReplayScript, ReplayedPeers};
 use caldera_model::{BatchLayout, LayerTimes, ModelShard, Partition, StepTimer};
-use caldera_system::{CpuTopology, NodeSet};
+use caldera_system::{CpuTopology, NodeSet, inject_thread_stalls};
 
 use super::BenchmarkError;
 use super::recording::{
@@ -191,6 +191,7 @@ impl LayerBenchmark {
         memory_copies.iter_mut().try_for_each(|memory| replayer.replay_step(memory, &page_step).map(drop))?;
         map_in_parallel(&mut memory_copies, RankMemory::fill_pages);
         replayer.runner.pool.pin_driver_thread();
+        inject_thread_stalls(&replayer.runner.pool, options.thread_stall_share).map_err(LoadError::ThreadStalls)?;
         Ok(Self { replayer, memory_copies, shapes: recorded_shapes })
     }
 

@@ -32,6 +32,8 @@ pub struct LayerBenchmarkOptions {
     pub has_scattered_rows: Option<bool>,
     /// The threads of the measured rank.
     pub pool: PoolOptions,
+    /// See `inject_thread_stalls`.
+    pub thread_stall_share: f64,
     pub kernels: Kernels,
     pub numerics: Numerics,
     pub has_standby_copies: bool,

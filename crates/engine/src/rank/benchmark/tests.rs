@@ -16,11 +16,12 @@ fn create_options(kind: TopologyKind, rank_count: usize) -> LayerBenchmarkOption
     LayerBenchmarkOptions {
         rank: (rank_count - 1) / 2,
         topology: kind.build_topology(rank_count).unwrap(),
-        emulation: LinkEmulation { latency_us: 50.0, gbps: Some(1.0) },
+        emulation: LinkEmulation { latency_us: 50.0, jitter_us: 0.0, gbps: Some(1.0) },
         link_model: LinkModel { gbps: 1.0, thread_count: 2, ..LinkModel::default() },
         has_two_micro_batches: None,
         has_scattered_rows: None,
         pool: PoolOptions::with_parked_threads(2),
+        thread_stall_share: 0.0,
         kernels: Kernels::detect(),
         numerics: Numerics::default(),
         has_standby_copies: true,
