@@ -1,5 +1,7 @@
 # An expired key counted as active
 
+**Superseded** by [wall-clocks.md](wall-clocks.md). The cost below was a loss of data.
+
 **Found by** a model that tested the clients. After the revocation of an owner's current key, its request kept generating, because its previous key had only expired.
 
 **Cause.** Generations, grants and the check of gateway keys tested only `is_revoked`, and no timer watched for an expiry.

@@ -220,6 +220,8 @@ pub struct RequestStream {
     /// This call created the request, so no token of the stream is a replay.
     pub is_new: bool,
     pub events: BoxStream<'static, StreamEvent>,
+    /// Reports that `events` is still read, but for no client, so that a drain need not wait for the request.
+    pub detach_client: Box<dyn FnOnce() + Send + Sync>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,6 +91,8 @@ struct ClientCall {
     window_end_index: u32,
     /// The reader is gone, and the leader is told so when it has registered the stream.
     is_closed: bool,
+    /// The client is gone, and the node reads on. The leader of each epoch is told so.
+    is_detached: bool,
     waker: Option<Waker>,
 }
 
@@ -238,6 +240,7 @@ impl Clients {
             subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
             stream,
             is_closed: false,
+            is_detached: false,
             waker: None,
         };
         self.last_call_id += 1;
@@ -326,6 +329,14 @@ impl Clients {
             Subscription::None => {}
         }
         self.clients.remove(&call_id);
+    }
+
+    pub fn detach_client(&mut self, call_id: CallId) {
+        let Some(client) = self.clients.get_mut(&call_id) else { return };
+        client.is_detached = true;
+        if client.subscription == Subscription::Active {
+            self.outbox.push(client.create_call(call_id, Operation::DetachClient));
+        }
     }
 
     pub fn start_serving(&mut self, now: Duration) {
@@ -421,6 +432,8 @@ impl Clients {
         self.due_wakers.extend(client.waker.take());
         if client.is_closed {
             self.close_call(call_id);
+        } else if client.is_detached {
+            self.detach_client(call_id);
         }
     }
 

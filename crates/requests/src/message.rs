@@ -56,6 +56,8 @@ pub(crate) enum Operation {
     ExtendWindow {
         end_index: u32,
     },
+    /// Only the node still reads the stream of an earlier call with the same ID. There is no reply.
+    DetachClient,
     /// Answered with `Message::Usage`. It ignores the call's request ID and owner.
     ListUsage(UsageFilter),
     /// Answered with `Message::Listing`. It ignores the call's request ID and owner.

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::network::operator::OperatorClient;
 use caldera_requests::parse_day;
-use caldera_server::{KeyError, KeyFile, KeyLimits, KeyList, ScopeName, parse_duration_s};
+use caldera_server::{KeyError, KeyFile, KeyLimits, KeyList, KeyRecord, ScopeName, parse_duration_s};
 use clap::{Args, Subcommand};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
 use super::key_listing::format_keys;
@@ -182,7 +183,11 @@ pub fn run(arguments: KeysArguments) -> Result<()> {
             eprintln!("Withdrew the scope from {key_count} key(s).");
         }
         KeysCommand::Revoke { id_or_owner } => {
-            let (revoked_count, scope) = block_on(revoke_keys(&OperatorClient::new(config)?, &files, &id_or_owner))?;
+            let client = OperatorClient::new(config)?;
+            let (revoked_count, scope) = block_on(async {
+                let (revoked_count, scope) = revoke_keys(&client, &files, &id_or_owner).await?;
+                Ok((revoked_count + revoke_expired_keys(&client, &files, &id_or_owner).await?, scope))
+            })?;
             eprintln!("Revoked {revoked_count} key(s) {scope}.");
         }
     }
@@ -231,7 +236,7 @@ async fn add_key(client: &OperatorClient, files: &[KeyFile], mut new_keys: KeyLi
     result.context(FAILURE)
 }
 
-/// Returns the number of keys that were active, and where the revocation is in effect.
+/// Returns the number of keys that were not yet revoked, and where the revocation is in effect.
 async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &str) -> Result<(usize, Scope)> {
     let mut revoked_counts = vec![0; files.len()];
     let mut save_revocation =
@@ -250,6 +255,31 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
         check_unknown_keys(client, files, scope).context("the known keys are revoked")?;
     }
     Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
+}
+
+/// Revokes the other keys of the owner of key `id` if all have expired, so that its requests are cancelled. Returns their count.
+///
+/// One wall clock may be wrong, so the keys must have expired by that of every node.
+async fn revoke_expired_keys(client: &OperatorClient, files: &[KeyFile], id: &str) -> Result<usize> {
+    let keys = read_merged_keys(files)?;
+    let Some((_, KeyRecord { name, .. })) = keys.find_records(id).next() else { return Ok(0) };
+    let other_keys = Vec::from_iter(keys.find_records(name).filter(|(_, record)| !record.is_revoked));
+    if other_keys.is_empty() || !other_keys.iter().all(|(_, record)| record.limits.has_expired()) {
+        return Ok(0);
+    }
+    let replies = join_all((0..client.get_config().nodes.len()).map(|rank| client.get_confirmed_api_key_digest(rank)));
+    let min_unix_s = replies.await.into_iter().map(|reply| Some(reply.ok()??.unix_s)).min().flatten().unwrap_or(0);
+    if !other_keys.iter().all(|(_, record)| record.limits.has_expired_at(min_unix_s)) {
+        eprintln!(
+            "The other keys of {name} have expired by this machine's clock, but not every node confirms that, so its \
+             requests continue. `caldera keys revoke {name}` cancels them."
+        );
+        return Ok(0);
+    }
+    for (id, _) in &other_keys {
+        revoke_keys(client, files, id).await?;
+    }
+    Ok(other_keys.len())
 }
 
 /// Fails if a list that the confirmation at `scope` has not covered may have further keys or later changes of cache scopes.

@@ -293,33 +293,3 @@ fn doctor_reports_an_expired_api_certificate_until_the_node_has_loaded_another()
     get_text(site.run_on_machine(0, "apply"), true);
     assert!(!reports_expiry(&site, "doctor"));
 }
-
-#[test]
-#[cfg(target_os = "linux")]
-fn node_whose_clock_is_reset_to_1970_joins_and_its_requests_count_in_the_usage() {
-    const LIBRARY_SOURCE: &str = "
-        #include <sys/syscall.h>
-        #include <time.h>
-        #include <unistd.h>
-        int clock_gettime(clockid_t clock, struct timespec *time) {
-            int status = syscall(SYS_clock_gettime, clock, time);
-            if (clock == CLOCK_REALTIME) time->tv_sec -= OFFSET_S;
-            return status;
-        }";
-    let mut site = Site::install(3, "mesh", "");
-    fs::write(site.get_path("clock.c"), LIBRARY_SOURCE).unwrap();
-    let offset_option = format!("-DOFFSET_S={}", std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
-    let mut compiler = std::process::Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c", &offset_option]).current_dir(site.get_path("."));
-    assert!(compiler.status().unwrap().success());
-    // The middle node both dials and accepts connections.
-    let mut command = site.create_command("node --config site/bundles/ws1/cluster.toml --name ws1 --exit-with-parent");
-    command.env("LD_PRELOAD", site.get_path("clock.so")).stdin(std::process::Stdio::piped());
-    site.processes[1] = Some(command.stderr(fs::File::create(site.get_path("ws1.log")).unwrap()).spawn().unwrap());
-    [0, 2].into_iter().for_each(|index| site.start_node(index));
-    site.wait_until_serving();
-    let stream = site.open_stream(1, 5, 3);
-    site.finish_stream(stream);
-    let usage = get_text(site.run_on_machine(0, "usage"), true);
-    assert!(usage.contains("1970-01-02"), "{usage}");
-}

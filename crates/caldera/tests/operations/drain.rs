@@ -252,3 +252,21 @@ fn drain_can_skip_batch_and_unread_requests_which_continue_after_a_restart() {
     let text = get_text(site.run_on_machine(0, "requests list"), true);
     assert_eq!(text.matches("running").count(), 2, "{text}");
 }
+
+#[test]
+fn drain_skips_a_background_request_once_no_client_reads_it() {
+    let mut site = Site::start(3, "mesh", SLOW_LINKS);
+    let mut body = json!({"prompt": [5], "max_tokens": 20_000, "ignore_eos": true});
+    let call = site.http.post(site.get_url(1, "/v1/completions")).header("Prefer", "respond-async").json(&body);
+    assert_eq!(call.send().unwrap().status(), 202);
+    // The node's own reader reattaches in the next epoch.
+    site.stop_node(2, Signal::KILL);
+    site.start_node(2);
+    site.wait_until_serving();
+    (body["stream"], body["background"]) = (json!(true), json!(true));
+    let background_stream = site.send_completion(0, &body).error_for_status().unwrap();
+    get_text(site.run_on_machine(0, "drain --skip-unattended --timeout-s 6"), false);
+    drop(background_stream);
+    let text = get_text(site.run_on_machine(0, "drain --skip-unattended --timeout-s 20"), true);
+    assert!(text.contains("2 batch or unread requests"), "{text}");
+}

@@ -5,6 +5,8 @@
 mod apply;
 mod cache_scopes;
 mod certificates;
+#[cfg(target_os = "linux")]
+mod clocks;
 mod commands;
 mod configuration_histories;
 mod divergence;

@@ -45,6 +45,8 @@ pub struct ConfirmedDigest {
     pub unmerged_node: Option<NodeId>,
     /// A node with an unreadable file, which may have keys that the list lacks.
     pub unreadable_file_node: Option<NodeId>,
+    /// The wall clock of the node that answers.
+    pub unix_s: u64,
 }
 
 impl Membership {
@@ -174,7 +176,8 @@ impl Membership {
         let unmerged_node = state.formation.get_excluded_nodes().first().filter(|_| state.formation.may_lack_writes());
         let digest = state.find_common_digest(get_digest).filter(|_| state.get_confirmation_delay().is_zero())?;
         let unreadable_file_node = state.reports[self.rank].as_ref()?.unreadable_key_file_nodes.first();
-        Some(ConfirmedDigest { digest, unmerged_node, unreadable_file_node })
+        let unix_s = std::time::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        Some(ConfirmedDigest { digest, unmerged_node, unreadable_file_node, unix_s })
     }
 }
 

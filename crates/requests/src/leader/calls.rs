@@ -24,6 +24,7 @@ impl Leader {
             &Operation::ExtendWindow { end_index } => {
                 self.extend_window(call.call.request_id, rank, call.call.call_id, end_index);
             }
+            Operation::DetachClient => self.detach_client(call.call.request_id, rank, call.call.call_id),
             Operation::Expire { .. } | Operation::ContinueCancellation => return Err(ProtocolError),
             Operation::Close { .. } if !self.entries.contains_key(&call.call.request_id) => {}
             Operation::Close { .. } => self.route_call(call),
@@ -290,6 +291,7 @@ impl Leader {
             | Operation::ListUsage(_)
             | Operation::FindOrder
             | Operation::ExtendWindow { .. }
+            | Operation::DetachClient
             | Operation::DeleteTombstones(_) => {
                 unreachable!("these calls have no request")
             }

@@ -46,7 +46,9 @@ impl Leader {
     /// Returns whether a client waits for `entry`, or may be about to reattach or resume its stream.
     pub(super) fn is_attended(&self, entry: &Entry) -> bool {
         let is_epoch_new = self.serving_since.is_none_or(|since| self.now < since + DRAIN_RESUME_TIMEOUT);
-        let has_reader = !entry.is_running_without_stream()
+        let has_reader = !entry.state.is_running()
+            || entry.state.is_cancelling
+            || entry.subscribers.iter().any(|subscriber| subscriber.is_stream() && subscriber.has_client)
             || !entry.deferred_calls.is_empty()
             || self.delayed_interruptions.contains_key(&entry.id);
         entry.body.request.policy.class != ServiceClass::Batch && (has_reader || is_epoch_new)

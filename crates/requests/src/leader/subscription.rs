@@ -17,6 +17,8 @@ pub(super) struct Subscriber {
     window: TokenWindow,
     /// The token count of a snapshot, or `None` for a stream, which continues to the end of the request.
     snapshot_token_count: Option<u32>,
+    /// False after `Operation::DetachClient`.
+    pub has_client: bool,
 }
 
 impl Subscriber {
@@ -58,7 +60,7 @@ impl Leader {
     pub(super) fn send_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
         let snapshot_token_count = Some(self.entries[&id].get_visible_count() as u32);
         let window = TokenWindow { first_index: 0, end_index: self.settings.window_token_count };
-        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count }, false);
+        self.add_subscriber(id, Subscriber { rank, call_id, window, snapshot_token_count, has_client: true }, false);
     }
 
     /// Replies with the confirmed state. The tokens and the final state follow as events.
@@ -74,7 +76,7 @@ impl Leader {
             reattached_window.unwrap_or(TokenWindow { first_index: 0, end_index: self.settings.window_token_count });
         self.add_subscriber(
             id,
-            Subscriber { rank, call_id, window, snapshot_token_count: None },
+            Subscriber { rank, call_id, window, snapshot_token_count: None, has_client: true },
             reattached_window.is_some(),
         );
     }
@@ -101,6 +103,13 @@ impl Leader {
             entry.subscribers.push(subscriber);
         }
         self.drop_unused_entry(id);
+    }
+
+    pub(super) fn detach_client(&mut self, id: RequestId, rank: usize, call_id: CallId) {
+        let subscribers = self.entries.get_mut(&id).into_iter().flat_map(|entry| &mut entry.subscribers);
+        subscribers
+            .filter(|other| (other.rank, other.call_id) == (rank, call_id))
+            .for_each(|other| other.has_client = false);
     }
 
     /// A closed relay session is a fault, so its requests keep running.
@@ -156,7 +165,7 @@ impl Entry {
         if self.state.is_erased() {
             return true;
         }
-        let Subscriber { rank, call_id, window, snapshot_token_count } = subscriber;
+        let Subscriber { rank, call_id, window, snapshot_token_count, .. } = subscriber;
         let available_count = snapshot_token_count.unwrap_or(self.get_visible_count() as u32);
         for index in window.first_index..window.end_index.min(available_count) {
             rank_events[*rank].push((*call_id, Event::Token { index, token: self.tokens[index as usize].clone() }));

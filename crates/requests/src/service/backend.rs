@@ -100,7 +100,7 @@ impl RequestService {
     ) -> Result<RequestStream, RequestError> {
         let (call, snapshot) = self.call_leader(id, owner, operation, starting_after, admission).await?;
         let info = snapshot.ok_or(RequestError::Unavailable)?.info;
-        Ok(RequestStream { info, is_new: false, events: Box::pin(call) })
+        Ok(RequestStream { info, is_new: false, detach_client: call.create_detach_callback(), events: Box::pin(call) })
     }
 }
 

@@ -34,6 +34,12 @@ impl OpenCall {
             .await
     }
 
+    /// Returns `RequestStream::detach_client`.
+    pub fn create_detach_callback(&self) -> Box<dyn FnOnce() + Send + Sync> {
+        let (router, call_id) = (Arc::clone(&self.router), self.call_id);
+        Box::new(move || router.update_clients(|clients, _| clients.detach_client(call_id)))
+    }
+
     pub fn take_usage(&self) -> Option<Vec<Usage>> {
         self.router.update_clients(|clients, _| clients.take_usage(self.call_id))
     }

@@ -349,8 +349,10 @@ impl SessionGuard<'_> {
 
     /// A new call needs this member's lease, as one of its own clients does.
     pub fn forward_call(&self, call: Call) {
-        let is_continuation =
-            matches!(call.operation, Operation::Reattach(_) | Operation::ExtendWindow { .. } | Operation::Close { .. });
+        let is_continuation = matches!(
+            call.operation,
+            Operation::Reattach(_) | Operation::ExtendWindow { .. } | Operation::DetachClient | Operation::Close { .. }
+        );
         if is_continuation || self.router.get_usable_route().is_some() {
             let call = Call { call_id: add_session_index(self.index, call.call_id), ..call };
             self.use_route(|route| route.send_to_leader(Message::Call(call)));

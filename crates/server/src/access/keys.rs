@@ -2,12 +2,14 @@
 //!
 //! A record is never removed and a revocation is never undone, so lists can be merged in any order. A key has 256 random
 //! bits, so a fast hash suffices.
+//!
+//! A key's expiry depends on a wall clock, which may be wrong, so it only refuses calls. Everything that is saved or
+//! permanent, such as a generation or a cancellation, depends only on `KeyRecord::is_revoked`.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::sync::LazyLock;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use axum::http::HeaderName;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -62,7 +64,7 @@ pub struct KeyRecord {
     pub is_revoked: bool,
     #[serde(default)]
     pub limits: KeyLimits,
-    /// The number of the owner's earlier records if none was active at this key's creation, and otherwise their latest
+    /// The number of the owner's earlier records if all were revoked at this key's creation, and otherwise their latest
     /// generation. A merge takes the maximum.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u32,
@@ -96,7 +98,11 @@ pub struct KeyLimits {
 
 impl KeyLimits {
     pub fn has_expired(&self) -> bool {
-        self.expires_unix_s.is_some_and(|expires_unix_s| expires_unix_s <= get_unix_s())
+        self.has_expired_at(get_unix_s())
+    }
+
+    pub fn has_expired_at(&self, unix_s: u64) -> bool {
+        self.expires_unix_s.is_some_and(|expires_unix_s| expires_unix_s <= unix_s)
     }
 }
 
@@ -105,12 +111,9 @@ fn get_unix_s() -> u64 {
 }
 
 impl KeyRecord {
-    /// Cancellations depend on this and are permanent, so it ignores a forward jump of the wall clock in this process.
-    pub(super) fn is_active(&self) -> bool {
-        static START: LazyLock<(u64, Instant)> = LazyLock::new(|| (get_unix_s(), Instant::now()));
-        // Both terms of the sum are rounded down.
-        let steady_unix_s = get_unix_s().min(START.0 + START.1.elapsed().as_secs() + 1);
-        !self.is_revoked && self.limits.expires_unix_s.is_none_or(|expires_unix_s| steady_unix_s < expires_unix_s)
+    /// Reads this machine's wall clock, so it may only decide a refusal.
+    fn is_active(&self) -> bool {
+        !self.is_revoked && !self.limits.has_expired()
     }
 
     /// Files keep this value, so a new field must leave it unchanged while that field has its default.
@@ -263,41 +266,41 @@ impl KeyList {
 
     fn compute_new_key_generation(&self, name: &str) -> u32 {
         let records = self.0.values().filter(|record| record.name == name);
-        let has_active_key = records.clone().any(KeyRecord::is_active);
+        let has_unrevoked_key = records.clone().any(|record| !record.is_revoked);
         self.find_latest_generation(name)
-            .map_or(0, |latest| if has_active_key { latest } else { records.count() as u32 })
+            .map_or(0, |latest| if has_unrevoked_key { latest } else { records.count() as u32 })
     }
 
     pub(super) fn find_latest_generation(&self, name: &str) -> Option<u32> {
         self.list_records().filter(|(_, record)| record.name == name).map(|(_, record)| record.generation).max()
     }
 
-    /// Revokes the key with this ID, or every key with this name, and returns how many of them were active.
+    /// Revokes the key with this ID, or every key with this name, and returns how many of them were not yet revoked.
     pub fn revoke_keys(&mut self, name_or_id: &str) -> Result<usize, KeyError> {
         let records = self.select_records(name_or_id);
-        let active_counts = records.map(|record| {
-            let was_active = record.is_active();
+        let revoked_counts = records.map(|record| {
+            let was_revoked = record.is_revoked;
             record.revoke_key();
-            usize::from(was_active)
+            usize::from(!was_revoked)
         });
-        active_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
+        revoked_counts.reduce(|sum, count| sum + count).ok_or(KeyError::NotFound)
     }
 
-    /// Grants or withdraws `scope` for the active key with this ID, or for each with this name. Returns how many changed.
+    /// Grants or withdraws `scope` for the unrevoked key with this ID, or for each with this name. Returns how many changed.
     pub fn set_cache_scope(
         &mut self,
         name_or_id: &str,
         scope: &ScopeName,
         is_granted: bool,
     ) -> Result<usize, KeyError> {
-        let records = self.select_records(name_or_id).filter(|record| record.is_active());
+        let records = self.select_records(name_or_id).filter(|record| !record.is_revoked);
         let changed_counts = records.map(|record| record.cache_scopes.set_scope(scope, is_granted).map(usize::from));
         changed_counts.reduce(|sum, count| Ok(sum? + count?)).ok_or(KeyError::NotFound)?
     }
 
-    /// Applies `ScopeGrants::confirm_state` to the active key with this ID, or to each with this name.
+    /// Applies `ScopeGrants::confirm_state` to the unrevoked key with this ID, or to each with this name.
     pub fn confirm_cache_scope(&mut self, name_or_id: &str, scope: &ScopeName) {
-        let records = self.select_records(name_or_id).filter(|record| record.is_active());
+        let records = self.select_records(name_or_id).filter(|record| !record.is_revoked);
         records.for_each(|record| record.cache_scopes.confirm_state(scope));
     }
 
@@ -369,13 +372,8 @@ impl KeyList {
         self.0.get(key_hash).filter(|record| !record.is_revoked)
     }
 
-    /// Returns whether a key that is active now will expire.
-    pub(super) fn has_expiring_key(&self) -> bool {
-        self.0.values().any(|record| record.is_active() && record.limits.expires_unix_s.is_some())
-    }
-
-    /// Returns, by name, the latest generation that began while no earlier key was active. It is `u32::MAX` for a name
-    /// without an active key. Names with the limit 0 are omitted.
+    /// Returns, by name, the latest generation that began when all earlier keys were revoked. It is `u32::MAX` for a name
+    /// whose keys are all revoked. Names with the limit 0 are omitted.
     pub(super) fn compute_generation_limits(&self) -> BTreeMap<String, GenerationLimit> {
         let mut owner_records = BTreeMap::from_iter(self.list_records().map(|(_, record)| (&record.name, Vec::new())));
         for record in self.0.values() {
@@ -415,14 +413,14 @@ impl KeyList {
 /// `records` are those of one name, including withdrawn ones.
 fn compute_generation_limit(mut records: Vec<&KeyRecord>) -> GenerationLimit {
     records.sort_by_key(|record| record.generation);
-    let Some(active_index) = records.iter().position(|record| record.is_active()) else {
+    let Some(unrevoked_index) = records.iter().position(|record| !record.is_revoked) else {
         return GenerationLimit { generation: u32::MAX, started_unix_s: u64::MAX };
     };
-    // With more earlier records, the generation began on a stale list, which may have lacked an active key.
+    // With more earlier records, the generation began on a stale list, which may have lacked an unrevoked key.
     let has_counted_all_records =
         |&generation: &u32| records.partition_point(|record| record.generation < generation) == generation as usize;
     let generation =
-        records[..=active_index].iter().map(|record| record.generation).rfind(has_counted_all_records).unwrap_or(0);
+        records[..=unrevoked_index].iter().map(|record| record.generation).rfind(has_counted_all_records).unwrap_or(0);
     let later_records = records.iter().filter(|record| record.generation >= generation && record.created_unix_s > 0);
     GenerationLimit { generation, started_unix_s: later_records.map(|record| record.created_unix_s).min().unwrap_or(0) }
 }

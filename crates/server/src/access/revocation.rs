@@ -1,4 +1,4 @@
-//! Cancels the unfinished requests that an owner had when its last active key was revoked or expired.
+//! Cancels the unfinished requests that an owner had when its last key was revoked. An expiry cancels nothing.
 //!
 //! A node may first see that revocation together with a new key, so requests are selected by `KeyRecord::generation`.
 
@@ -9,9 +9,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use caldera_requests::{GenerationLimit, RequestAction, RequestBackend, RequestError, RequestFilter, apply_action};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::EXPIRY_POLL_INTERVAL;
 use super::key_ring::KeyRing;
 use super::keys::KeyList;
 use crate::http::routes::ServerState;
@@ -41,18 +40,14 @@ pub async fn enforce_revocations(state: Arc<ServerState>) {
     if !keys.is_on_store_node() {
         return;
     }
-    let mut has_expiring_key = false;
     let mut key_changes = keys.subscribe_keys();
     key_changes.mark_changed();
     loop {
         match remaining_pass_count == 0 || generation_limits.is_empty() {
-            true if has_expiring_key => _ = timeout(EXPIRY_POLL_INTERVAL, key_changes.changed()).await,
             true => key_changes.changed().await.expect("the key ring owns the sender"),
             false => sleep(POLL_INTERVAL).await,
         }
         state.access.reload_keys().await;
-        // In the other order, a key that expires between the two reads would be in neither.
-        has_expiring_key = keys.get_keys().has_expiring_key();
         let limits = keys.get_keys().compute_generation_limits();
         if limits != generation_limits {
             (generation_limits, remaining_pass_count) = (limits, PASS_COUNT);
@@ -83,7 +78,7 @@ async fn stop_requests(
     let may_skip_requests = filter.non_gateway_owners.is_some() && !filter.has_every_gateway;
     let request_count = apply_action(backend, RequestAction::Cancel, filter).await?.len();
     if request_count > 0 {
-        tracing::info!(request_count, "cancelled the requests of owners without an active key");
+        tracing::info!(request_count, "cancelled the requests of owners whose keys are all revoked");
     }
     if may_skip_requests { interrupt_unattributed_requests(backend, &keys).await } else { Ok(()) }
 }

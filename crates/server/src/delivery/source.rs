@@ -131,6 +131,8 @@ pub struct OutputSource {
     reader: Option<Box<Reader>>,
     /// After a drop, a task reads the remaining events. The request then keeps running, and gets its log line when it ends.
     pub continues_in_background: bool,
+    /// `RequestStream::detach_client`, until the drop.
+    detach_client: Option<Box<dyn FnOnce() + Send + Sync>>,
     /// Covers `request`, and the events that repeat its settings. All choices of a call share it.
     pub charge: Arc<BufferCharge>,
 }
@@ -156,7 +158,8 @@ impl OutputSource {
             trace: CallTrace::new(Arc::clone(state), start, &request, stream.is_new),
             unyielded_count: 0,
         };
-        Ok(Self { request, reader: Some(Box::new(reader)), continues_in_background: false, charge })
+        let (reader, detach_client) = (Some(Box::new(reader)), Some(stream.detach_client));
+        Ok(Self { request, reader, continues_in_background: false, detach_client, charge })
     }
 
     /// Returns `None` after `Finished` or `Failed`. Cancel-safe.
@@ -173,8 +176,12 @@ impl Drop for OutputSource {
     fn drop(&mut self) {
         let reader = self.reader.take().filter(|_| self.continues_in_background);
         if let (Some(reader), Ok(runtime)) = (reader, tokio::runtime::Handle::try_current()) {
+            if let Some(detach_client) = self.detach_client.take() {
+                detach_client();
+            }
             let (request, charge) = (Arc::clone(&self.request), Arc::clone(&self.charge));
-            let mut source = Self { request, reader: Some(reader), continues_in_background: false, charge };
+            let mut source =
+                Self { request, reader: Some(reader), continues_in_background: false, detach_client: None, charge };
             runtime.spawn(async move { while source.receive_event().await.is_some() {} });
         }
     }

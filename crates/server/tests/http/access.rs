@@ -133,35 +133,6 @@ async fn expiry_of_a_key_ends_its_open_stream() {
 }
 
 #[tokio::test]
-async fn expired_key_does_not_keep_the_requests_of_its_owner_running() {
-    let server = TestServer::start(Setup::new(&["a", "b"])).await;
-    server.lock_script().stall_index = Some(1);
-    let file = KeyFile::new(server.directory.path());
-    let create_expiring_key = |name: &str, expires_unix_s| {
-        let limits = caldera_server::KeyLimits { expires_unix_s: Some(expires_unix_s), ..Default::default() };
-        file.update(|keys| keys.create_limited_key(name, None, limits)).unwrap()
-    };
-    let submit_request = async |key: &str| {
-        let request = server.post(COMPLETIONS, json!({})).header("Prefer", "respond-async").bearer_auth(key);
-        fetch_json(request, 202).await["id"].as_str().unwrap().to_owned()
-    };
-    create_expiring_key("alice", 1);
-    let key = server.create_key("alice", None);
-    let alice_id = submit_request(&key).await;
-    wait_until(|| server.lock_script().started.len() == 1).await;
-    file.update(|keys| keys.revoke_keys(&blake3::hash(key.as_bytes()).to_hex()[..12])).unwrap();
-    wait_until(|| server.lock_script().cancelled_ids.len() == 1).await;
-
-    let bob_id =
-        submit_request(&create_expiring_key("bob", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5)).await;
-    wait_until(|| server.lock_script().cancelled_ids.len() == 2).await;
-    for (name, id) in [("alice", alice_id), ("bob", bob_id)] {
-        let request = server.get(&format!("/v1/requests/{id}")).bearer_auth(server.create_key(name, None));
-        assert_eq!(fetch_json(request, 200).await["status"], "cancelled");
-    }
-}
-
-#[tokio::test]
 async fn new_key_does_not_prevent_a_cancellation_and_its_rotation_causes_none() {
     let server = TestServer::start(Setup::new(&["a", "b"])).await;
     server.lock_script().stall_index = Some(1);
