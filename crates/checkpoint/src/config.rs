@@ -5,6 +5,7 @@ use caldera_kernels::{MAX_HEAD_SIZE, Rope};
 use crate::architecture::Architecture;
 use crate::attention::AttentionKind;
 use crate::error::{Result, ensure};
+use crate::streams::StreamConfig;
 
 /// Upper bound of every dimension. It keeps products of two dimensions far from overflow.
 const MAX_DIMENSION: usize = 1 << 24;
@@ -36,7 +37,11 @@ pub struct ModelConfig {
     pub logit_multiplier: f32,
     /// Width of the MLP of a dense layer.
     pub ffn_size: usize,
+    /// In every MLP, the greatest gate product and the greatest magnitude of the up product. Infinite in most models.
+    pub gate_limit: f32,
     pub experts: Option<ExpertConfig>,
+    /// `None` for one residual stream.
+    pub streams: Option<StreamConfig>,
 }
 
 /// Routing: score all router logits; select the `active_count` highest of score plus selection bias; take the selected
@@ -103,6 +108,8 @@ impl ModelConfig {
         validate_factor("embedding multiplier", self.embedding_multiplier.into())?;
         validate_factor("residual multiplier", self.residual_multiplier.into())?;
         validate_factor("logit multiplier", self.logit_multiplier.into())?;
+        ensure!(self.gate_limit > 0.0, "swiglu_limit {} is not positive", self.gate_limit);
+        self.streams.iter().try_for_each(StreamConfig::validate)?;
         let Some(experts) = &self.experts else { return Ok(()) };
         validate_dimension("expert count", experts.expert_count, 1)?;
         validate_dimension("expert FFN width", experts.ffn_size, 32)?;

@@ -4,6 +4,7 @@ use caldera_kernels::WeightType;
 
 use crate::error::{Result, ensure};
 use crate::mixer_tensors::MixerTensors;
+use crate::streams::StreamTensors;
 use crate::tensor::Tensor;
 
 #[derive(Clone, Debug)]
@@ -38,6 +39,8 @@ pub struct LayerTensors {
     pub router: Option<Tensor>,
     pub selection_bias: Option<Tensor>,
     pub experts: Vec<MlpTensors>,
+    /// Of the attention stage and of the MLP stage.
+    pub streams: Option<[StreamTensors; 2]>,
 }
 
 #[derive(Clone, Debug)]

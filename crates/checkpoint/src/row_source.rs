@@ -6,6 +6,7 @@ use std::ops::Range;
 use crate::error::CheckpointError;
 use crate::mixer_tensors::{GroupedTensors, IndexerTensors, LatentTensors, MixerTensors, WindowedTensors};
 use crate::roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
+use crate::streams::StreamTensors;
 use crate::tensor::Tensor;
 
 /// A rectangle of the tensor that has `tensor_index` in `Checkpoint::list_tensors`.
@@ -43,11 +44,14 @@ impl ModelTensors {
                 router,
                 selection_bias,
                 experts,
+                streams,
             } = layer;
             add_mixer_tensors(mixer, &mut tensors);
             tensors.extend([attention_norm, output, ffn_norm]);
             tensors.extend([output_bias, router, selection_bias].into_iter().flatten());
             tensors.extend(dense.iter_mut().chain(experts).flat_map(|MlpTensors { gate, up, down }| [gate, up, down]));
+            let streams = streams.iter_mut().flatten();
+            tensors.extend(streams.flat_map(|StreamTensors { matrix, scales, biases }| [matrix, scales, biases]));
         }
         tensors.extend([output_norm, output]);
         tensors

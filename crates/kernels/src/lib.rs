@@ -18,6 +18,8 @@ mod residual_sums;
 mod row_transfer;
 #[allow(unsafe_code)]
 mod simd;
+#[allow(unsafe_code)]
+mod streams;
 mod sum_checksum;
 mod vector_math;
 mod weight_type;
@@ -31,4 +33,5 @@ pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
 pub use residual::ResidualUpdate;
 pub use residual_sums::ResidualAdder;
 pub use row_transfer::{RowCodec, RowEncoding};
+pub use streams::{STREAM_COEFFICIENT_COUNT, STREAM_COUNT, StreamAddends, StreamQuanta, StreamWeights, Streams};
 pub use weight_type::{WeightType, dequantize_row, is_finite_row};

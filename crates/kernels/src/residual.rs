@@ -251,7 +251,7 @@ fn sum_squares<S: Simd>(simd: S, blocks: &[[f32; BLOCK_WIDTH]]) -> f32 {
 }
 
 /// `floor(log2(rms))` is half the exponent of the mean square, rounded down, so no square root is rounded.
-fn compute_quantum(mean_square: f32, fraction_bits: u32) -> f32 {
+pub(crate) fn compute_quantum(mean_square: f32, fraction_bits: u32) -> f32 {
     let rms_exponent = if mean_square.is_finite() { ((mean_square.to_bits() >> 23) as i32 - 127) >> 1 } else { 0 };
     f32::from_bits(((rms_exponent.max(MIN_RMS_EXPONENT) - fraction_bits as i32 + 127) as u32) << 23)
 }

@@ -33,6 +33,13 @@ pub(crate) fn compute_exp<S: Simd>(simd: S, input: S::F32) -> S::F32 {
     simd.select_less_f32(input, simd.splat_f32(EXP_MIN_INPUT), simd.splat_f32(0.0), result)
 }
 
+/// Returns `1 / (1 + exp(0 - x))`.
+#[inline(always)]
+pub(crate) fn compute_sigmoid<S: Simd>(simd: S, input: S::F32) -> S::F32 {
+    let one = simd.splat_f32(1.0);
+    simd.div_f32(one, simd.add_f32(one, compute_exp(simd, simd.sub_f32(simd.splat_f32(0.0), input))))
+}
+
 /// Loads fewer than 16 values, with `padding` in the remaining lanes.
 #[inline(always)]
 fn load_padded<S: Simd>(simd: S, values: &[f32], padding: f32) -> S::F32 {

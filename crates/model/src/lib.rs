@@ -23,6 +23,6 @@ pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_
 pub use placement::{Assignment, MAX_ABSENT_COUNT, StandbyPortion};
 pub use shard::ModelShard;
 pub use weights::{
-    Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights, Vector,
-    WeightLocation, list_share_areas,
+    Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights,
+    StreamProjection, Vector, WeightLocation, list_share_areas,
 };

@@ -7,6 +7,7 @@ use crate::attention::AttentionKind;
 use crate::config::{ExpertConfig, ModelConfig};
 use crate::error::{Result, refusal};
 use crate::roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
+use crate::streams::StreamTensors;
 use crate::tensor::{Tensor, TensorTable};
 
 /// The tensor names of one format. Names from `attention_norm` on follow `{layer_prefix}{layer_index}.`. A name lacks
@@ -140,7 +141,7 @@ fn bind_prediction_model(
     if !binder.has_weight(projection) {
         return Ok(None);
     }
-    let mut config = ModelConfig { layer_count: 1, ..target_config.clone() };
+    let mut config = ModelConfig { layer_count: 1, streams: None, ..target_config.clone() };
     if let Some(experts) = &mut config.experts {
         experts.leading_dense_layer_count = usize::from(!binder.has_weight(names.router));
     }
@@ -281,6 +282,10 @@ impl LayerBinder<'_> {
             router: None,
             selection_bias: None,
             experts: Vec::new(),
+            streams: config
+                .streams
+                .map(|_| StreamTensors::take_pair(self.table, &self.prefix, hidden_size))
+                .transpose()?,
         };
         if let Some(experts) = experts {
             let bias = self.take_vectors(Presence::Optional, [names.selection_bias], "", [experts.expert_count])?;

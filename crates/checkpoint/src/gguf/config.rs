@@ -140,7 +140,9 @@ pub(super) fn read_config(metadata: &Metadata, table: &mut TensorTable) -> Resul
         residual_multiplier: keys.get_multiplier("residual_scale")?.unwrap_or(1.0) as f32,
         logit_multiplier: (1.0 / keys.get_multiplier("logit_scale")?.unwrap_or(1.0)) as f32,
         ffn_size,
+        gate_limit: f32::INFINITY,
         experts: read_experts(&keys, ffn_size, layer_count, table)?,
+        streams: None,
     };
     ensure!(
         keys.get_bool("attention.causal")? != Some(false),

@@ -12,6 +12,7 @@ use crate::architecture::{Architecture, AttentionFamily, Presence};
 use crate::binding::{TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
 use crate::error::{Result, ensure, refusal};
+use crate::streams::{StreamConfig, StreamInput};
 
 /// A JSON object in which `null` equals an omitted member.
 pub(super) struct ConfigFields<'a>(pub &'a Map<String, Value>);
@@ -31,6 +32,17 @@ impl ConfigFields<'_> {
         ensure!(self.get(key)?.is_none_or(is_supported), "{key} = {} is not supported", self.0[key]);
         Ok(())
     }
+}
+
+/// Reads the members that all models with four residual streams have.
+#[allow(dead_code, reason = "the readers of those models follow")]
+pub(super) fn read_streams(fields: &ConfigFields, input: StreamInput) -> Result<StreamConfig> {
+    fields.restrict("hc_mult", |count: usize| count == caldera_kernels::STREAM_COUNT)?;
+    Ok(StreamConfig {
+        sinkhorn_iteration_count: fields.get("hc_sinkhorn_iters")?.unwrap_or(20),
+        epsilon: fields.get("hc_eps")?.unwrap_or(1e-6),
+        input,
+    })
 }
 
 /// The third result is whether a member that Transformers does not use would change the configuration.
@@ -100,6 +112,8 @@ fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result
         residual_multiplier: get_multiplier("residual_multiplier")? as f32,
         logit_multiplier: (1.0 / get_multiplier("logits_scaling")?) as f32,
         ffn_size,
+        gate_limit: f32::INFINITY,
+        streams: None,
         experts: architecture
             .get_description()
             .scoring

@@ -71,21 +71,23 @@ impl Kernels {
         get_job: impl Fn(usize) -> GatedProjection<'a>,
         output: &mut Activations,
     ) {
-        self.project_cached_gated(pool, input, (job_count, get_job), 0, output);
+        self.project_cached_gated(pool, input, (job_count, get_job), 0, f32::INFINITY, output);
     }
 
     /// Like `project_gated`, but each thread starts with its `visit_cached_bytes` of the first `cached_job_count` jobs.
+    /// The gate product is limited to at most `gate_limit`, and the up product to that magnitude.
     pub fn project_cached_gated<'a>(
         self,
         pool: &ThreadPool,
         input: &Activations,
         (job_count, get_job): (usize, impl Fn(usize) -> GatedProjection<'a>),
         cached_job_count: usize,
+        gate_limit: f32,
         output: &mut Activations,
     ) {
         let plan = ColumnPlan::new(job_count, &|index| get_job(index).into_job(), pool.get_thread_count());
         let cached_bounds = plan.split_leading_jobs(cached_job_count, pool.get_thread_count());
-        run_gated_projections(self, pool, input, &plan, &cached_bounds, output);
+        run_gated_projections(self, pool, input, &plan, &cached_bounds, gate_limit, output);
     }
 
     /// Visits the part of `matrices`, which are gate and up of each cached job, that thread `thread_index` reads in
@@ -195,6 +197,7 @@ fn run_gated_projections(
     input: &Activations,
     plan: &ColumnPlan<'_, 2>,
     cached_bounds: &[usize],
+    gate_limit: f32,
     output: &mut Activations,
 ) {
     let get_rows = |job: &ColumnJob<'_, 2>| job.output_offset..job.output_offset.saturating_add(job.rows.len());
@@ -223,7 +226,8 @@ fn run_gated_projections(
             #[inline(always)]
             |task, index, [gate, up]| {
                 let (gate, up) = (gate.load(simd), up.load(simd));
-                let values = [apply_gate(simd, gate[0], up[0]), apply_gate(simd, gate[1], up[1])];
+                let values =
+                    [apply_gate(simd, gate[0], up[0], gate_limit), apply_gate(simd, gate[1], up[1], gate_limit)];
                 let row = task.job.output_offset + task.job.first_row_index + index;
                 // SAFETY: the jobs' output rows are disjoint, and each panel of each row is in exactly one task.
                 unsafe { writer.write_block(simd, row, task.panel_index, values) };
@@ -232,9 +236,11 @@ fn run_gated_projections(
     });
 }
 
-/// Returns `silu(gate) * up`.
+/// Returns `silu(min(gate, limit)) * clamp(up, -limit, limit)`. A NaN remains.
 #[inline(always)]
-fn apply_gate<S: Simd>(simd: S, gate: S::F32, up: S::F32) -> S::F32 {
+fn apply_gate<S: Simd>(simd: S, gate: S::F32, up: S::F32, limit: f32) -> S::F32 {
+    let gate = simd.min_f32(simd.splat_f32(limit), gate);
+    let up = simd.max_f32(simd.splat_f32(-limit), simd.min_f32(simd.splat_f32(limit), up));
     let denominator = simd.add_f32(simd.splat_f32(1.0), compute_exp(simd, simd.sub_f32(simd.splat_f32(0.0), gate)));
     simd.mul_f32(simd.div_f32(gate, denominator), up)
 }

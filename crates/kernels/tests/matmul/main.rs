@@ -7,6 +7,7 @@ mod reduce;
 mod remainder;
 mod residual;
 mod splits;
+mod streams;
 mod support;
 mod vector_math;
 mod weights;

@@ -106,6 +106,29 @@ fn greatest_quants_do_not_overflow_in_any_tile() {
 }
 
 #[test]
+fn gate_limit_clamps_the_gate_from_above_and_the_up_product_on_both_sides() {
+    let matrix = Tensor::repeat_row(&[1.0; 32]).pack(0..32);
+    let values: Vec<f32> = [3.0, 1.0, -3.0, f32::NAN].into_iter().flat_map(|sum| [sum / 32.0; 32]).collect();
+    let bits = Configurations::new().compute_everywhere("gate limit", |kernels, pool| {
+        let job = GatedProjection { gate: &matrix, up: &matrix, rows: &[0, 1, 2, 3], first_output_row: 0 };
+        let mut output = Activations::new(4, 32, ActivationForms::ALL);
+        kernels.project_cached_gated(
+            pool,
+            &create_activations(kernels, &values, 32),
+            (1, |_| job),
+            0,
+            2.0,
+            &mut output,
+        );
+        to_bits(&[0, 1, 2, 3].map(|row| output.get_float_row(row)[0]))
+    });
+    for (&bits, [gate, up]) in bits.iter().zip([[2.0_f32, 2.0], [1.0, 1.0], [-3.0, -2.0]]) {
+        assert!((f32::from_bits(bits) - gate / (1.0 + libm::expf(-gate)) * up).abs() < 1e-6, "gate {gate}");
+    }
+    assert!(f32::from_bits(bits[3]).is_nan());
+}
+
+#[test]
 fn gated_projections_are_near_the_f64_formula_and_confine_nan_to_its_row() {
     let (configurations, mut random) = (Configurations::new(), Random::new(4));
     let (width, capacity, nan_row) = (160, 12, 5);

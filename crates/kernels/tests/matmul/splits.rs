@@ -91,7 +91,7 @@ fn cached_jobs_change_no_bit_and_their_parts_cover_each_weight_once() {
     let outputs = [0, 1, 3, 4].map(|cached_job_count| {
         configurations.compute_everywhere(&format!("{cached_job_count} cached jobs"), |kernels, pool| {
             let mut output = Activations::new(190, 96, ActivationForms::ALL);
-            kernels.project_cached_gated(pool, &input, (4, get_job), cached_job_count, &mut output);
+            kernels.project_cached_gated(pool, &input, (4, get_job), cached_job_count, f32::INFINITY, &mut output);
             to_bits(&read_activations(&output))
         })
     });

@@ -43,7 +43,7 @@ impl MicroBatch {
         let forms = shard.numerics.precision.extend_forms(input_forms.attention | input_forms.mlp)
             | shard.get_activation_forms();
         Self {
-            residual: Residual::new(hidden_size, row_capacity),
+            residual: Residual::new(hidden_size, row_capacity, shard.config.streams.is_some()),
             input: StageInput {
                 rows: Vec::with_capacity(row_capacity),
                 activations: Activations::new(row_capacity, hidden_size, forms),
@@ -124,7 +124,7 @@ impl MicroBatch {
         joint_experts: Option<(&mut JointExperts, usize)>,
     ) {
         if stage == Stage::OutputHead && self.scattered_rows.is_some() {
-            self.residual.add_and_normalize(context, stage, 0..self.input.rows.len(), &mut self.input);
+            self.residual.normalize_hidden_states(context, &mut self.input);
         }
         let residual_multiplier = context.shard.config.residual_multiplier;
         self.input.multipliers.clear();
@@ -178,7 +178,7 @@ impl MicroBatch {
         self.failures.extend(self.residual.list_failures());
         if !self.has_only_output_rows() {
             match &mut self.scattered_rows {
-                None => self.residual.update_checksum(&mut self.checksum),
+                None => self.residual.update_checksum(&mut self.checksum, false),
                 Some(scattered_rows) => scattered_rows.keep_rows(output_rows),
             }
             self.residual.keep_rows(output_rows);
@@ -192,7 +192,7 @@ impl MicroBatch {
 
     /// Completes the failures and the checksum after the last layer.
     pub fn finish_rows(&mut self) {
-        self.residual.update_checksum(&mut self.checksum);
+        self.residual.update_checksum(&mut self.checksum, true);
         for (&row, has_failed) in self.segments.output_rows.iter().zip(self.residual.list_failures()) {
             self.failures[row] = has_failed;
         }

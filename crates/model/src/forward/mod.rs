@@ -21,6 +21,7 @@ mod row_checksums;
 #[allow(unsafe_code)]
 mod scattered_rows;
 mod segment;
+mod streams;
 #[cfg(test)]
 mod sum_checksum_tests;
 mod sum_sender;
@@ -34,6 +35,7 @@ pub use self::layout::{BatchLayout, LayoutEstimate};
 pub use self::part::SegmentState;
 pub use self::prefill_tasks::{BackgroundWork, has_attention_tasks};
 pub use self::segment::{AttentionSplit, ImageRows, Segment};
+pub use self::streams::predict_stream_row_byte_count;
 pub use self::times::{LayerTimes, StepTimer, StepTimes};
 use crate::ModelShard;
 

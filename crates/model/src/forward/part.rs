@@ -4,13 +4,16 @@ use caldera_checkpoint::{ModelConfig, ModelPart};
 use caldera_collective::CollectiveError;
 use caldera_kernels::TokenSelections;
 
+use super::streams::get_residual_row_length;
 use super::{BatchLayout, BatchState, Executor, Segment, Stage, count_stages};
 use crate::mixers::predict_selection_byte_count;
 
 /// What the rows of a segment pass from one part of the model to the next.
 #[derive(Default)]
 pub struct SegmentState {
+    /// The embeddings, or else a result of `Residual::get_layer_state`.
     residual: Vec<f32>,
+    has_embeddings: bool,
     selections: Option<TokenSelections>,
     /// The first row in which any part saw a non-finite or out-of-range value.
     pub first_failed_row: Option<usize>,
@@ -18,7 +21,7 @@ pub struct SegmentState {
 
 impl SegmentState {
     pub fn predict_row_byte_count(config: &ModelConfig) -> usize {
-        config.hidden_size * size_of::<f32>() + predict_selection_byte_count(config)
+        get_residual_row_length(config) * size_of::<f32>() + predict_selection_byte_count(config)
     }
 }
 
@@ -35,13 +38,19 @@ impl Executor<'_> {
         if part == ModelPart::Embedding {
             self.begin_batch(batch, &[segment], BatchLayout::default());
             state.residual = batch.buffers[0].residual.get_values_mut().to_vec();
+            state.has_embeddings = true;
             return Ok(());
         }
         // The other parts have the embedding of token 0 only, which `state` overwrites.
-        let token_ids = &vec![0; state.residual.len() / self.shard.config.hidden_size];
+        let config = &self.shard.config;
+        let row_length = if state.has_embeddings { config.hidden_size } else { get_residual_row_length(config) };
+        let token_ids = &vec![0; state.residual.len() / row_length];
         self.begin_batch(batch, &[Segment { token_ids, image_rows: &[], ..segment }], BatchLayout::default());
         let [micro_batch] = batch.get_micro_batches_mut() else { return Ok(()) };
-        micro_batch.residual.get_values_mut().copy_from_slice(&state.residual);
+        match std::mem::take(&mut state.has_embeddings) {
+            true => micro_batch.residual.get_values_mut().copy_from_slice(&state.residual),
+            false => micro_batch.residual.restore_layer_state(&state.residual),
+        }
         if part == ModelPart::OutputHead {
             micro_batch.normalize_rows(&self.get_layer_context(), Stage::OutputHead)?;
             batch.compute_logits(&self.get_layer_context());
@@ -53,7 +62,8 @@ impl Executor<'_> {
         let failed_row = batch.list_row_failures().position(|has_failed| has_failed);
         state.first_failed_row = state.first_failed_row.into_iter().chain(failed_row).min();
         state.residual.clear();
-        batch.list_hidden_states().for_each(|row| state.residual.extend_from_slice(row));
+        let residual = &batch.buffers[0].residual;
+        state.residual.extend_from_slice(residual.get_layer_state(0..residual.get_row_count()));
         Ok(())
     }
 }

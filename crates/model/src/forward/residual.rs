@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::task::{Poll, ready};
 
 use caldera_collective::{CollectiveError, Communicator, SumConsumer, SumShape, Tile, Wait};
-use caldera_kernels::{ResidualAdder, ResidualUpdate};
+use caldera_kernels::{ResidualAdder, ResidualUpdate, StreamAddends, StreamQuanta};
 use caldera_system::AlignedBuffer;
 
 use super::Stage;
 use super::checksum::Checksum;
 use super::scattered_rows::ScatteredRows;
 use super::segment::SegmentList;
+use super::streams::ResidualStreams;
 use super::sum_sender::SumSender;
 use crate::ModelShard;
 use crate::layers::{LayerContext, StageInput, StageOutput};
@@ -19,6 +20,8 @@ pub struct Residual {
     hidden_size: usize,
     /// With scattered rows, only the own rows are current before the output head.
     pub(super) values: AlignedBuffer<f32>,
+    /// `None` for a model with one stream.
+    pub(super) streams: Option<ResidualStreams>,
     /// Multiples of `quanta`. A reduction takes them, and with them those of the stage's last product, which it never stores.
     sums: AlignedBuffer<i64>,
     /// See `StageOutput::checksum`. All sums are zero if it is `None`.
@@ -42,12 +45,13 @@ pub fn verify_checksum_difference(difference: i64) -> Result<(), CollectiveError
 }
 
 impl Residual {
-    pub fn new(hidden_size: usize, row_capacity: usize) -> Self {
+    pub fn new(hidden_size: usize, row_capacity: usize, has_streams: bool) -> Self {
         // Threads write these vectors in every stage, and the spare capacity keeps them on different cache lines.
         let padded_capacity = row_capacity + 128;
         Self {
             hidden_size,
             values: AlignedBuffer::new(row_capacity * hidden_size),
+            streams: has_streams.then(|| ResidualStreams::new(hidden_size, row_capacity)),
             sums: AlignedBuffer::new(row_capacity * hidden_size),
             sum_checksum: None,
             is_row_major: false,
@@ -78,6 +82,10 @@ impl Residual {
         (self.is_reducing, self.checksum_difference) = (false, 0);
         self.set_row_count(0);
         self.set_row_count(token_ids.len());
+        if let Some(streams) = &mut self.streams {
+            streams.streams.begin_rows(rows.clone());
+            streams.is_restored = false;
+        }
         let (ModelShard { config, weights, .. }, hidden_size) = (context.shard, self.hidden_size);
         let part_row_count = rows.len().div_ceil(context.pool.get_thread_count()).max(1);
         let values = &mut self.get_values_mut()[rows.start * hidden_size..rows.end * hidden_size];
@@ -95,6 +103,22 @@ impl Residual {
 
     pub fn get_row(&self, row: usize) -> &[f32] {
         &self.values[row * self.hidden_size..][..self.hidden_size]
+    }
+
+    /// Returns what `rows` pass to the next layer, which is all their streams if they have several.
+    pub fn get_layer_state(&self, rows: Range<usize>) -> &[f32] {
+        match &self.streams {
+            Some(streams) => streams.streams.get_rows(rows),
+            None => &self.values[rows.start * self.hidden_size..rows.end * self.hidden_size],
+        }
+    }
+
+    /// Replaces the embeddings with a result of `get_layer_state`.
+    pub fn restore_layer_state(&mut self, state: &[f32]) {
+        let Some(streams) = &mut self.streams else { return self.get_values_mut().copy_from_slice(state) };
+        streams.streams.get_rows_mut(0..self.quanta.len()).copy_from_slice(state);
+        streams.is_restored = true;
+        self.get_values_mut().fill(0.0);
     }
 
     pub fn get_values_mut(&mut self) -> &mut [f32] {
@@ -184,24 +208,77 @@ impl Residual {
         input: &mut StageInput,
     ) -> i64 {
         let checksum = self.sum_checksum.take();
+        let added_checksum = match self.streams {
+            None => self.normalize_rows(context, stage, rows, checksum.is_some(), input),
+            Some(_) => self.advance_streams(context, stage, rows, checksum.is_some(), input),
+        };
+        context.record_part(|times| &mut times.norm_ns);
+        checksum.unwrap_or(std::mem::take(&mut self.checksum_difference)).wrapping_sub(added_checksum)
+    }
+
+    /// Computes the input of the output head from the final hidden states of all rows.
+    pub fn normalize_hidden_states(&mut self, context: &LayerContext, input: &mut StageInput) {
+        self.normalize_rows(context, Stage::OutputHead, 0..self.get_row_count(), false, input);
+        context.record_part(|times| &mut times.norm_ns);
+    }
+
+    /// Like `normalize_rows`, with several streams.
+    fn advance_streams(
+        &mut self,
+        context: &LayerContext,
+        stage: Stage,
+        rows: Range<usize>,
+        has_sums: bool,
+        input: &mut StageInput,
+    ) -> i64 {
+        let (ModelShard { kernels, numerics, .. }, pool) = (context.shard, context.pool);
+        let streams = self.streams.as_mut().expect("the model has streams");
+        let mut checksum = 0;
+        if !std::mem::take(&mut streams.is_restored) {
+            let sums = has_sums.then_some(&mut *self.sums);
+            let addends = StreamAddends { values: &mut self.values, sums, quanta: &self.quanta };
+            checksum = kernels.add_to_streams(pool, &mut streams.streams, rows.clone(), addends);
+        }
+        let (quanta, failed) = (&mut self.quanta, &mut self.non_finite_flags);
+        let quanta = StreamQuanta { quanta, failed, fraction_bits: numerics.precision.get_fraction_bits() };
+        streams.weight_rows(context, stage, rows.clone(), quanta);
+        let target = if stage == Stage::OutputHead { &mut self.values } else { &mut streams.inputs };
+        kernels.collapse_streams(pool, &mut streams.streams, rows.clone(), target);
+        self.normalize_rows(context, stage, rows, false, input);
+        checksum
+    }
+
+    /// Returns the checksum of the sums that it added.
+    fn normalize_rows(
+        &mut self,
+        context: &LayerContext,
+        stage: Stage,
+        rows: Range<usize>,
+        has_sums: bool,
+        input: &mut StageInput,
+    ) -> i64 {
         let ModelShard { config, kernels, numerics, .. } = context.shard;
-        let first_value = rows.start * self.hidden_size;
-        let sums = &mut self.sums[first_value..];
+        let (first_value, mut unused_quanta) = (rows.start * self.hidden_size, Vec::new());
+        let (values, quanta) = match self.streams.as_mut().filter(|_| stage != Stage::OutputHead) {
+            None => (&mut self.values, &mut self.quanta[rows.clone()]),
+            Some(streams) => {
+                unused_quanta.resize(rows.len(), 0.0);
+                (&mut streams.inputs, &mut unused_quanta[..])
+            }
+        };
         let update = ResidualUpdate {
             row_count: rows.len(),
             first_output_row: rows.start,
-            residual: &mut self.values[first_value..],
-            sums: checksum.and(Some(sums)),
+            residual: &mut values[first_value..],
+            sums: has_sums.then_some(&mut self.sums[first_value..]),
             bias: stage.get_residual_bias(context.shard),
-            quanta: &mut self.quanta[rows.clone()],
+            quanta,
             failed: &mut self.non_finite_flags[rows],
             fraction_bits: numerics.precision.get_fraction_bits(),
             norm_weight: stage.get_norm_weight(context.shard),
             epsilon: config.norm_epsilon,
         };
-        let added_checksum = kernels.advance_residual(context.pool, update, &mut input.activations);
-        context.record_part(|times| &mut times.norm_ns);
-        checksum.unwrap_or(std::mem::take(&mut self.checksum_difference)).wrapping_sub(added_checksum)
+        kernels.advance_residual(context.pool, update, &mut input.activations)
     }
 
     /// Moves `rows`, which ascend, to the front and removes the others. The sums must be zero.
@@ -209,6 +286,7 @@ impl Residual {
         let hidden_size = self.hidden_size;
         for (target, &source) in rows.iter().enumerate() {
             self.get_values_mut().copy_within(source * hidden_size..(source + 1) * hidden_size, target * hidden_size);
+            self.streams.iter_mut().for_each(|streams| streams.streams.copy_row(source, target));
             self.quanta[target] = self.quanta[source];
             self.non_finite_flags[target] = self.non_finite_flags[source];
             self.overflow_counts[target] = self.overflow_counts[source];
@@ -227,8 +305,9 @@ impl Residual {
     }
 
     /// Non-finite rows are left out, because the bits of a NaN depend on the instruction set.
-    pub fn update_checksum(&self, checksum: &mut Checksum) {
-        for (row, &is_non_finite) in self.list_rows().zip(&self.non_finite_flags) {
+    pub fn update_checksum(&self, checksum: &mut Checksum, is_final: bool) {
+        for (row, &is_non_finite) in self.non_finite_flags.iter().enumerate() {
+            let row = if is_final { self.get_row(row) } else { self.get_layer_state(row..row + 1) };
             checksum.add_bytes(if is_non_finite { &[] } else { bytemuck::cast_slice(row) });
         }
     }

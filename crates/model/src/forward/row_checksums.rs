@@ -47,7 +47,12 @@ fn compute_input_checksums(
 
 fn compute_residual_checksums(context: &LayerContext, residual: &Residual, rows: Range<usize>) -> Vec<u32> {
     let kernels = context.shard.kernels;
-    compute_checksums(context, rows, |row| kernels.compute_checksum(bytemuck::cast_slice(residual.get_row(row))))
+    let compute_checksum = |values: &[f32]| kernels.compute_checksum(bytemuck::cast_slice(values));
+    compute_checksums(context, rows, |row| {
+        let stream_checksum =
+            residual.streams.as_ref().map(|_| compute_checksum(residual.get_layer_state(row..row + 1)));
+        compute_checksum(residual.get_row(row)).wrapping_add(stream_checksum.unwrap_or(0))
+    })
 }
 
 impl RowChecksums {

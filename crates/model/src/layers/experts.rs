@@ -229,7 +229,8 @@ impl Experts {
             describe_gated_job(get_part(context.shard, layer_index, part_index), &self.rows[pairs.clone()], pairs.start)
         };
         let LayerContext { shard, pool, .. } = context;
-        shard.kernels.project_cached_gated(pool, input, (jobs.len(), get_job), cached_job_count, &mut self.channels);
+        let (jobs, gate_limit) = ((jobs.len(), get_job), shard.config.gate_limit);
+        shard.kernels.project_cached_gated(pool, input, jobs, cached_job_count, gate_limit, &mut self.channels);
         context.record_part(|times| &mut times.mlp_ns);
     }
 

@@ -122,7 +122,8 @@ impl MlpStage {
         let (parts, row_count) = (list_dense_parts(context, layer_index), rows.len());
         let (multipliers, rows) = (&input.multipliers[rows.clone()], &input.rows[rows]);
         let get_job = |index: usize| describe_gated_job(parts[index], rows, index * row_count);
-        shard.kernels.project_gated(pool, &input.activations, parts.len(), get_job, &mut self.dense_channels);
+        let (jobs, gate_limit) = ((parts.len(), get_job), shard.config.gate_limit);
+        shard.kernels.project_cached_gated(pool, &input.activations, jobs, 0, gate_limit, &mut self.dense_channels);
         let get_job = |index: usize| {
             let input_rows = &self.channel_rows[index * row_count..][..row_count];
             describe_down_job(parts[index], input_rows, rows, multipliers)

@@ -70,13 +70,14 @@ pub fn describe_mixer_work(kind: MixerKind, config: &ModelConfig, layer_index: u
     }
 }
 
-/// Returns about the memory for each row of a batch beyond that of grouped attention, on a rank that stores `head_count`
-/// heads.
+/// Returns about the memory for each row of a batch beyond that of grouped attention with one residual stream, on a rank
+/// that stores `head_count` heads.
 pub fn predict_mixer_row_byte_count(config: &ModelConfig, head_count: usize) -> usize {
-    match config.attention {
+    let byte_count = match config.attention {
         AttentionKind::Grouped { .. } | AttentionKind::Windowed(_) => 0,
         AttentionKind::Latent(_) => latent::predict_row_byte_count(config, head_count),
-    }
+    };
+    byte_count + crate::predict_stream_row_byte_count(config)
 }
 
 /// Returns the size of one row of what `TokenMixer::swap_selections` exchanges.

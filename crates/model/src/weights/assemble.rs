@@ -5,7 +5,9 @@
 use std::convert::Infallible;
 use std::ops::Range;
 
-use caldera_checkpoint::{Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, Tensor, TensorArea};
+use caldera_checkpoint::{
+    Checkpoint, CheckpointError, LayerTensors, MlpTensors, ModelConfig, StreamTensors, Tensor, TensorArea,
+};
 use caldera_kernels::{ActivationForms, BLOCK_WIDTH, Matrix};
 
 use super::arena::Arena;
@@ -14,7 +16,7 @@ use super::confirmation::read_until_confirmed;
 use super::integrity::CheckedVector;
 use super::region::{Encoding, Region};
 use super::standby::plan_standby_arena;
-use super::{LayerWeights, Mlp, PredictionWeights, Router, Vector};
+use super::{LayerWeights, Mlp, PredictionWeights, Router, StreamProjection, Vector};
 use crate::mixers::{HeadSplit, MixerWeights};
 use crate::partition::{RankShare, get_slice_width};
 
@@ -77,6 +79,19 @@ pub(super) fn add_mlp_channels<S: WeightSink>(
     })
 }
 
+fn add_stream_projection<S: WeightSink>(
+    sink: &mut S,
+    StreamTensors { matrix, scales, biases }: &StreamTensors,
+) -> Result<StreamProjection<S::Matrix>, S::Error> {
+    // This encoding gives F32, whatever the file has.
+    let encoding = Encoding::PaddedHeads { head_size: matrix.column_count };
+    Ok(StreamProjection {
+        matrix: sink.add_replicated_region(Region::new(matrix.clone(), encoding)),
+        scales: sink.add_whole_vector(scales)?,
+        biases: sink.add_whole_vector(biases)?,
+    })
+}
+
 fn split_layer<S: WeightSink>(
     sink: &mut S,
     tensors: &LayerTensors,
@@ -90,8 +105,13 @@ fn split_layer<S: WeightSink>(
         tensors.output_bias.as_ref().map(|tensor| sink.read_values(tensor, 0..tensor.column_count)).transpose()?;
     let output_bias = output_bias
         .map(|values| sink.store_vector(values.iter().map(|value| value * config.residual_multiplier).collect()));
+    let streams = match &tensors.streams {
+        Some([attention, mlp]) => Some([add_stream_projection(sink, attention)?, add_stream_projection(sink, mlp)?]),
+        None => None,
+    };
 
     Ok(LayerWeights {
+        streams,
         attention_norm: sink.add_whole_vector(&tensors.attention_norm)?,
         mixer,
         output_bias,
@@ -249,12 +269,16 @@ pub(super) struct AssembledModel {
 
 fn compute_replicated_checksum(model: &SplitModel<Matrix>) -> u64 {
     let mut hasher = blake3::Hasher::new();
-    for LayerWeights { attention_norm, output_bias, ffn_norm, router, .. } in &model.layers {
+    for LayerWeights { attention_norm, output_bias, ffn_norm, router, streams, .. } in &model.layers {
         let selection_bias = router.as_ref().and_then(|router| router.selection_bias.as_ref());
-        for vector in [attention_norm, ffn_norm].into_iter().chain(output_bias).chain(selection_bias) {
+        let streams = streams.iter().flatten();
+        let stream_vectors = streams.clone().flat_map(|stream| [&stream.scales, &stream.biases]);
+        for vector in
+            [attention_norm, ffn_norm].into_iter().chain(output_bias).chain(selection_bias).chain(stream_vectors)
+        {
             hasher.update(bytemuck::cast_slice(vector));
         }
-        if let Some(Router { matrix, .. }) = router {
+        for matrix in router.iter().map(|router| &router.matrix).chain(streams.map(|stream| &stream.matrix)) {
             let layout = matrix.get_layout().get_unit_layout();
             hasher.update(&matrix.get_bytes()[layout.locate_checksums(0..layout.unit_count)]);
         }

@@ -83,6 +83,13 @@ pub struct PredictionWeights<M = Matrix> {
     pub projection: M,
 }
 
+/// See `StreamTensors`.
+pub struct StreamProjection<M = Matrix> {
+    pub matrix: M,
+    pub scales: Vector,
+    pub biases: Vector,
+}
+
 pub struct LayerWeights<M = Matrix> {
     pub attention_norm: Vector,
     pub mixer: MixerWeights<M>,
@@ -94,6 +101,8 @@ pub struct LayerWeights<M = Matrix> {
     pub router: Option<Router<M>>,
     /// Empty if the layer is dense or the rank owns no slice of the experts.
     pub experts: Vec<Mlp<M>>,
+    /// Of the attention stage and of the MLP stage.
+    pub streams: Option<[StreamProjection<M>; 2]>,
 }
 
 pub struct RankWeights {
