@@ -44,4 +44,7 @@ operator's revocation is the cause, and one right clock or one absent node preve
 
 Timeouts, leases, request expiry, quarantine and the KV cache use monotonic time.
 
+**Wrong guess.** An open call read the clock at each poll, and its comment gave the cancellation as the reason. A plain timer then
+let the generic 401 overtake the one that names the request, so that read stays.
+
 **Tests.** `crates/caldera/tests/operations/clocks.rs`.

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::http::header::{HOST, ORIGIN};
@@ -97,9 +98,13 @@ impl AccessPolicy {
             let is_revoked =
                 |keys: &Arc<KeyList>| key_hash.as_ref().is_some_and(|hash| keys.get_unrevoked_record(hash).is_none());
             let expiry = async {
-                while !limits.has_expired() {
-                    tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
-                }
+                let mut timer = tokio::time::interval(EXPIRY_POLL_INTERVAL);
+                // Each poll reads the clock, so that a handler, whose error names its request, precedes `guard_request`.
+                let poll_expiry = |context: &mut Context| {
+                    while timer.poll_tick(context).is_ready() {}
+                    if limits.has_expired() { Poll::Ready(()) } else { Poll::Pending }
+                };
+                std::future::poll_fn(poll_expiry).await;
             };
             let message = tokio::select! {
                 true = async { keys.wait_for(is_revoked).await.is_ok() } => "the API key was revoked",

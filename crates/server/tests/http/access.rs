@@ -120,13 +120,15 @@ async fn revocation_ends_streams_and_cancels_the_requests_of_an_owner_without_a_
 }
 
 #[tokio::test]
-async fn expiry_of_a_key_ends_its_open_stream() {
+async fn expiry_of_a_key_ends_its_open_calls_with_their_position() {
     let server = TestServer::start(Setup::new(&["a", "b"])).await;
     server.lock_script().stall_index = Some(1);
     let expires_unix_s = Some(std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5);
     let limits = caldera_server::KeyLimits { expires_unix_s, ..Default::default() };
     let key = KeyFile::new(server.directory.path()).update(|keys| keys.create_limited_key("a", None, limits)).unwrap();
-    let stream = EventStream::open(server.post(COMPLETIONS, json!({"stream": true})).bearer_auth(key)).await;
+    let stream = EventStream::open(server.post(COMPLETIONS, json!({"stream": true})).bearer_auth(&key)).await;
+    let result = fetch_json(server.post(COMPLETIONS, json!({})).bearer_auth(key), 401).await;
+    assert!(result["error"]["request_id"].is_string(), "{result}");
     let error = stream.read_to_end().await.pop().unwrap()["error"].take();
     assert_eq!((&error["code"], &error["last_delivered_index"]), (&json!("invalid_api_key"), &json!(0)));
     assert!(limits.has_expired());
