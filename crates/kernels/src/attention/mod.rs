@@ -8,6 +8,7 @@
 mod byte_span;
 #[allow(unsafe_code)]
 mod cache;
+mod delta;
 #[allow(unsafe_code)]
 mod execute;
 mod format;
@@ -33,13 +34,17 @@ mod winograd;
 mod worker;
 
 pub use cache::{KvCache, KvCommitter, KvImportError, KvLayer, KvShape};
+pub use delta::{
+    DeltaBatch, DeltaInput, DeltaParameters, DeltaSequence, DeltaShape, StateCache, StatePages, StatePair, StateShape,
+    find_last_boundary,
+};
 pub use execute::AttentionInput;
 pub use format::{KvType, KvTypeError};
 pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};
 pub use rope::{Rope, RopeLayout};
 pub use token_major::{
-    AttendedTokens, HeadLayout, HeadSource, IndexQueries, MAX_TOKEN_MAJOR_SIZE, Norm, RopeTable, TokenBatch,
-    TokenInput, TokenMajorShape, TokenQueries, TokenSelections, TokenSequence,
+    AttendedTokens, HeadLayout, HeadSource, INDEX_POOL_SIZES, IndexQueries, MAX_TOKEN_MAJOR_SIZE, Norm, PoolGates,
+    RopeTable, TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSelections, TokenSequence,
 };
 
 use crate::simd::Line;

@@ -1,6 +1,7 @@
 //! Attention: accuracy, bit equality across batches, threads and kernel sets, and the KV cache's page operations.
 
 mod bit_flips;
+mod delta;
 mod fixture;
 mod token_major;
 

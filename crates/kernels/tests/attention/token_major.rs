@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use caldera_kernels::{
     ActivationForms, Activations, AttendedTokens, HeadLayout, HeadSource, IndexQueries, Kernels, KvCache, KvLayer,
-    KvShape, KvType, PAGE_TOKEN_COUNT, TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSelections,
-    TokenSequence,
+    KvShape, KvType, PAGE_TOKEN_COUNT, PoolGates, TokenBatch, TokenInput, TokenMajorShape, TokenQueries,
+    TokenSelections, TokenSequence,
 };
 use caldera_system::{PoolOptions, ThreadPool};
 use rand::{RngExt, SeedableRng};
@@ -35,12 +35,31 @@ const ROW_WIDTH: usize = INDEX_QUERIES + HEAD_COUNT * HEAD_SIZE;
 enum Kind {
     Latent,
     Sparse,
+    /// Sparse attention with pools of this size, whose only key is the value.
+    Pooled(usize),
     /// With sinks.
     Window(usize),
 }
 
+impl Kind {
+    fn is_sparse(self) -> bool {
+        matches!(self, Self::Sparse | Self::Pooled(_))
+    }
+
+    fn get_pool_size(self) -> usize {
+        if let Self::Pooled(size) = self { size } else { 1 }
+    }
+
+    fn get_key_size(self) -> usize {
+        if self.get_pool_size() > 1 { 0 } else { HEAD_SIZE }
+    }
+}
+
 const KV_TYPES: [KvType; 3] = [KvType::K12V8, KvType::K8V8, KvType::K16V16];
 const KINDS: [Kind; 4] = [Kind::Latent, Kind::Sparse, Kind::Window(129), Kind::Window(3000)];
+const POOLED_KINDS: [Kind; 2] = [Kind::Pooled(2), Kind::Pooled(4)];
+/// Pooled kinds have no key, so its columns hold their gates. The biases are the first inputs.
+const POOL_GATES: usize = KEY;
 
 struct Driver {
     kind: Kind,
@@ -55,16 +74,18 @@ impl Driver {
     fn new(kind: Kind, kv_type: KvType, kernels: Kernels, thread_count: usize) -> Self {
         let shape = TokenMajorShape {
             head_count: 1,
-            key_size: HEAD_SIZE,
+            key_size: kind.get_key_size(),
             value_size: HEAD_SIZE,
             is_value_in_key: !matches!(kind, Kind::Window(_)),
-            index_key_size: if kind == Kind::Sparse { HEAD_SIZE } else { 0 },
+            index_key_size: if kind.is_sparse() { HEAD_SIZE } else { 0 },
+            index_pool_size: kind.get_pool_size(),
         };
         let shape = KvShape { kv_type, kv_head_count: 1, layers: vec![KvLayer::TokenMajor(shape)] };
         let mut cache = KvCache::new(shape, list_pages().len()).unwrap();
         list_pages().into_iter().for_each(|page| cache.poison_page(page));
         let pool = ThreadPool::new(&PoolOptions::with_parked_threads(thread_count));
-        Self { kind, kernels, pool, cache, batch: TokenBatch::default(), selections: TokenSelections::new(TOP_K) }
+        let selections = TokenSelections::with_pools(TOP_K, kind.get_pool_size());
+        Self { kind, kernels, pool, cache, batch: TokenBatch::default(), selections }
     }
 
     fn store_tokens(&mut self, inputs: &[f32], positions: Range<usize>) {
@@ -77,8 +98,11 @@ impl Driver {
             query_rows: 0..positions.len(),
             query_heads: 0..HEAD_COUNT,
         }]);
-        let index_keys = (self.kind == Kind::Sparse).then(|| get_source(INDEX_KEY));
-        let tokens = TokenInput { keys: get_source(KEY), values: get_source(VALUE), index_keys };
+        let index_keys = self.kind.is_sparse().then(|| get_source(INDEX_KEY));
+        let pool_gates =
+            (self.kind.get_pool_size() > 1).then(|| PoolGates { gates: get_source(POOL_GATES), biases: inputs });
+        let keys = HeadSource { size: self.kind.get_key_size(), ..get_source(KEY) };
+        let tokens = TokenInput { keys, values: get_source(VALUE), index_keys, pool_gates };
         self.kernels.store_tokens(&self.pool, &mut self.batch, &mut self.cache, 0, tokens);
     }
 
@@ -90,7 +114,7 @@ impl Driver {
         let tokens = match self.kind {
             Kind::Latent => AttendedTokens::All,
             Kind::Window(length) => AttendedTokens::Window(length),
-            Kind::Sparse => {
+            Kind::Sparse | Kind::Pooled(_) => {
                 let queries = IndexQueries {
                     queries: get_source(INDEX_QUERIES),
                     weights: HeadSource { size: HEAD_COUNT, ..get_source(INDEX_WEIGHTS) },
@@ -145,7 +169,11 @@ fn compute_naive_head(kind: Kind, inputs: &[f32], position: usize, head: usize, 
     let mut output = vec![0.0; HEAD_SIZE];
     let mut sum = if is_windowed { libm::exp(SINKS[head].into()) } else { 0.0 };
     for &token in tokens {
-        let mut dot = compute_dot(inputs, [position, KEY_QUERIES, head], [token, KEY]);
+        let mut dot = if kind.get_key_size() > 0 {
+            compute_dot(inputs, [position, KEY_QUERIES, head], [token, KEY])
+        } else {
+            0.0
+        };
         if !is_windowed {
             dot += compute_dot(inputs, [position, VALUE_QUERIES, head], [token, VALUE]);
         }
@@ -162,7 +190,7 @@ fn compute_naive_head(kind: Kind, inputs: &[f32], position: usize, head: usize, 
 fn outputs_are_close_to_naive_attention() {
     let inputs = generate_values(1, TOKEN_COUNT * ROW_WIDTH);
     for (kv_type, tolerance) in [(KvType::K8V8, 0.04), (KvType::K12V8, 0.03), (KvType::K16V16, 0.001)] {
-        for kind in KINDS {
+        for kind in KINDS.into_iter().chain(POOLED_KINDS) {
             let mut driver = Driver::new(kind, kv_type, Kernels::detect(), 3);
             let outputs = driver.compute_outputs(&inputs, QUERY_POSITIONS.len());
             for (index, actual) in outputs.chunks(HEAD_SIZE).enumerate() {
@@ -171,7 +199,11 @@ fn outputs_are_close_to_naive_attention() {
                 let tokens: Vec<_> = match kind {
                     Kind::Latent => (0..=position).collect(),
                     Kind::Window(length) => (position + 1 - length..=position).collect(),
-                    Kind::Sparse => driver.selections.get_row(row).iter().map(|&token| token as usize).collect(),
+                    Kind::Sparse | Kind::Pooled(_) => {
+                        let (size, pools) = (kind.get_pool_size(), driver.selections.get_row(row).iter());
+                        let tokens = pools.flat_map(|&pool| (pool as usize * size..).take(size));
+                        tokens.chain((position + 1) / size * size..=position).collect()
+                    }
                 };
                 let expected = compute_naive_head(kind, &inputs, position, head, &tokens);
                 let errors = actual.iter().zip(&expected).map(|(&left, right)| f64::from(left) - right);
@@ -201,7 +233,7 @@ fn every_kernel_set_gives_the_golden_values() {
 fn bits_do_not_depend_on_kernels_threads_or_chunks() {
     let inputs = generate_values(2, TOKEN_COUNT * ROW_WIDTH);
     for kv_type in [KvType::K12V8, KvType::K16V16] {
-        for kind in KINDS {
+        for kind in KINDS.into_iter().chain(POOLED_KINDS) {
             let expected = Driver::new(kind, kv_type, Kernels::detect(), 1).compute_outputs(&inputs, 7);
             for kernels in Kernels::list_available() {
                 for (thread_count, chunk_length) in [(2, 7), (6, 1)] {
@@ -215,22 +247,44 @@ fn bits_do_not_depend_on_kernels_threads_or_chunks() {
     }
 }
 
+/// Returns the index key of each pool.
+fn compute_naive_index_keys(inputs: &[f32], pool_size: usize) -> Vec<Vec<f64>> {
+    let compute_channel = |pool: &[f32], channel: usize| {
+        let (mut sum, mut weight_sum) = (0.0, 0.0);
+        for (token, row) in pool.chunks(ROW_WIDTH).enumerate() {
+            let weight = libm::exp(f64::from(row[POOL_GATES + channel] + inputs[token * HEAD_SIZE + channel]));
+            (sum, weight_sum) = (sum + weight * f64::from(row[INDEX_KEY + channel]), weight_sum + weight);
+        }
+        sum / weight_sum
+    };
+    let pools = inputs.chunks_exact(pool_size * ROW_WIDTH);
+    pools.map(|pool| (0..HEAD_SIZE).map(|channel| compute_channel(pool, channel)).collect()).collect()
+}
+
 #[test]
 fn indexer_selects_the_greatest_scores() {
     let inputs = generate_values(3, TOKEN_COUNT * ROW_WIDTH);
-    for (kv_type, tolerance) in [(KvType::K12V8, 1.5), (KvType::K16V16, 0.03)] {
-        let mut driver = Driver::new(Kind::Sparse, kv_type, Kernels::detect(), 3);
+    let kinds = [Kind::Sparse].into_iter().chain(POOLED_KINDS);
+    for (kind, kv_type, tolerance) in kinds.flat_map(|kind| [(kind, KvType::K12V8, 1.5), (kind, KvType::K16V16, 0.03)])
+    {
+        let (mut driver, keys) =
+            (Driver::new(kind, kv_type, Kernels::detect(), 3), compute_naive_index_keys(&inputs, kind.get_pool_size()));
         driver.compute_outputs(&inputs, QUERY_POSITIONS.len());
         for (row, position) in QUERY_POSITIONS.enumerate() {
-            let compute_score = |token| -> f64 {
+            let compute_score = |token: usize| -> f64 {
                 let weights = inputs[position * ROW_WIDTH + INDEX_WEIGHTS..][..HEAD_COUNT].iter().enumerate();
-                let compute_term = |head| compute_dot(&inputs, [position, INDEX_QUERIES, head], [token, INDEX_KEY]);
+                let compute_term = |head: usize| -> f64 {
+                    let query = &inputs[position * ROW_WIDTH + INDEX_QUERIES + head * HEAD_SIZE..];
+                    query.iter().zip(&keys[token]).map(|(&left, right)| f64::from(left) * right).sum()
+                };
                 weights.map(|(head, &weight)| f64::from(weight) * compute_term(head).max(0.0)).sum()
             };
-            let mut scores: Vec<_> = (0..=position).map(compute_score).collect();
+            let mut scores: Vec<_> = (0..(position + 1) / kind.get_pool_size()).map(compute_score).collect();
             scores.sort_by(|left, right| right.total_cmp(left));
             let selection = driver.selections.get_row(row);
-            assert!(selection.is_sorted_by(|left, right| left < right) && selection[TOP_K - 1] as usize <= position);
+            assert!(
+                selection.is_sorted_by(|left, right| left < right) && (selection[TOP_K - 1] as usize) < scores.len()
+            );
             for &token in selection {
                 let shortfall = scores[TOP_K - 1] - compute_score(token as usize);
                 assert!(shortfall < tolerance, "{kv_type:?}: token {token} is {shortfall} below the threshold");
@@ -250,10 +304,10 @@ fn indexer_prefers_the_earliest_of_equal_scores() {
 
 #[test]
 fn erased_slots_do_not_depend_on_their_tokens() {
-    let export_erased_page = |seed| {
+    let export_erased_page = |kind, seed| {
         let mut inputs = generate_values(seed, PAGE_TOKEN_COUNT * ROW_WIDTH);
         inputs[..21 * ROW_WIDTH].fill(0.5);
-        let (mut driver, page) = (Driver::new(Kind::Sparse, KvType::K12V8, Kernels::detect(), 1), list_pages()[0]);
+        let (mut driver, page) = (Driver::new(kind, KvType::K12V8, Kernels::detect(), 1), list_pages()[0]);
         driver.store_tokens(&inputs, 0..PAGE_TOKEN_COUNT);
         [22, 21, 20].map(|first_token| {
             let mut bytes = Vec::new();
@@ -262,8 +316,10 @@ fn erased_slots_do_not_depend_on_their_tokens() {
             bytes
         })
     };
-    let (first, second) = (export_erased_page(5), export_erased_page(6));
-    assert!(first[0] != second[0] && first[1] == second[1] && first[1] != first[2]);
+    for kind in [Kind::Sparse].into_iter().chain(POOLED_KINDS) {
+        let (first, second) = (export_erased_page(kind, 5), export_erased_page(kind, 6));
+        assert!(first[0] != second[0] && first[1] == second[1] && first[1] != first[2], "{kind:?}");
+    }
 }
 
 #[test]
@@ -325,4 +381,30 @@ fn every_flipped_bit_of_a_page_is_reported_or_changes_no_output() {
             driver.cache.get_bytes_mut()[start + offset] ^= 1 << bit;
         }
     }
+}
+
+#[test]
+fn flipped_bit_in_the_slot_of_an_incomplete_pool_is_reported_or_changes_no_key() {
+    let inputs = generate_values(9, 4 * ROW_WIDTH);
+    let mut driver = Driver::new(Kind::Pooled(4), KvType::K12V8, Kernels::detect(), 1);
+    let page_byte_count = driver.cache.get_shape().get_page_byte_count();
+    let (start, mut mismatch_count) = (list_pages()[0] as usize * page_byte_count, 0);
+    driver.store_tokens(&inputs, 0..4);
+    let expected = driver.cache.get_bytes()[start..].to_vec();
+    for offset in 0..page_byte_count {
+        driver.cache.get_bytes_mut()[start..].copy_from_slice(&expected);
+        driver.cache.get_bytes_mut()[start + offset] ^= 0x40;
+        driver.store_tokens(&inputs, 3..4);
+        let has_mismatch = driver.cache.get_mismatch_flag().take_mismatch();
+        let is_unchanged = || driver.cache.get_bytes()[start..] == expected;
+        // The last 60 bytes are padding.
+        assert!(
+            has_mismatch
+                || !driver.cache.is_page_intact(list_pages()[0])
+                || is_unchanged()
+                || offset + 60 >= page_byte_count
+        );
+        mismatch_count += usize::from(has_mismatch);
+    }
+    assert_eq!(mismatch_count, 3 * (4 * HEAD_SIZE + 12));
 }

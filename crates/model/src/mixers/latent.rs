@@ -65,6 +65,7 @@ pub fn get_kv_layer(config: &ModelConfig, index_key_size: usize) -> KvLayer {
         value_size: latent.latent_size,
         is_value_in_key: true,
         index_key_size,
+        index_pool_size: 1,
     })
 }
 
@@ -115,6 +116,7 @@ impl CompressedRows {
                 ..self.select_columns(self.latent_column, latent.latent_size)
             },
             index_keys: None,
+            pool_gates: None,
         }
     }
 }

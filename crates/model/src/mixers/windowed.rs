@@ -36,6 +36,7 @@ fn get_kv_layer(config: &ModelConfig, layer_index: usize) -> KvLayer {
         value_size: config.value_size,
         is_value_in_key: false,
         index_key_size: 0,
+        index_pool_size: 1,
     })
 }
 
@@ -108,6 +109,7 @@ impl TokenMixer for WindowedAttention {
             keys: get_rotated_heads(*key_column),
             values: HeadSource::new(&values[*value_column..], *row_width, config.value_size),
             index_keys: None,
+            pool_gates: None,
         };
         kernels.store_tokens(context.pool, &mut self.batch, states.get_kv_cache_mut(), layer_index, tokens);
         let queries = TokenQueries {

@@ -18,7 +18,7 @@ use super::format::{PageLayout, VectorFormat};
 use super::heads::{HeadLayout, HeadSource, Integers};
 use super::run_jobs;
 use super::scores::interleave_queries;
-use super::select::TokenSelections;
+use super::select::{RowSelection, TokenSelections};
 use super::span::{
     BlockQueries, MAX_QUERY_COUNT, SpanKernel, SpanScratch, clear_state, compute_output_factor, merge_state,
 };
@@ -235,10 +235,10 @@ impl Kernels {
 impl Call<'_> {
     /// Returns the selected positions of `row`, if it has any.
     #[inline(always)]
-    fn get_selection(&self, sequence: &TokenSequence, row: usize) -> Option<&[u32]> {
+    fn get_selection(&self, sequence: &TokenSequence, row: usize) -> Option<RowSelection<'_>> {
         match self.input.tokens {
             AttendedTokens::Selected(selections) if selections.is_sparse(sequence.get_position(row)) => {
-                Some(selections.get_row(row))
+                Some(selections.select_row(row, sequence.get_position(row)))
             }
             _ => None,
         }
@@ -247,7 +247,7 @@ impl Call<'_> {
     /// Returns the entries of its token list that `row` attends to.
     #[inline(always)]
     fn get_entries(&self, sequence: &TokenSequence, row: usize) -> Range<usize> {
-        let end = self.get_selection(sequence, row).map_or(sequence.get_position(row) + 1, <[u32]>::len);
+        let end = self.get_selection(sequence, row).map_or(sequence.get_position(row) + 1, RowSelection::count_tokens);
         match self.input.tokens {
             AttendedTokens::Window(length) => end.saturating_sub(length)..end,
             _ => 0..end,
@@ -295,7 +295,7 @@ impl Call<'_> {
         queries.scales.resize(padded_count, [0.0; 2]);
         let parts = [(Some(self.input.key_queries), self.layout.key), (self.input.value_queries, self.layout.value)];
         for (part, (source, VectorFormat { block_count, is_wide })) in parts.into_iter().enumerate() {
-            let Some(source) = source else { continue };
+            let Some(source) = source.filter(|_| block_count > 0) else { continue };
             let format = VectorFormat { block_count, is_wide: true };
             let factor = self.input.score_scale / get_hadamard_order(block_count * BLOCK_WIDTH) as f32;
             queries.integers[part].resize(padded_count * block_count, Integers::zeroed());
@@ -322,8 +322,8 @@ impl Call<'_> {
         let locate_token =
             |page_start: usize, token: usize| self.layout.locate_token(head, token).map(|offset| page_start + offset);
         match (selection, clip_to_span(block.entries.clone(), span_index)) {
-            (Some(positions), tokens) => span.set_tokens(tokens, |token| {
-                let position = positions[first_entry + token] as usize;
+            (Some(selection), tokens) => span.set_tokens(tokens, |token| {
+                let position = selection.get_position(first_entry + token);
                 locate_token(get_page_start(position / PAGE_TOKEN_COUNT), position % PAGE_TOKEN_COUNT)
             }),
             (None, tokens) if tokens.len() == SPAN_LENGTH => span.set_page(locate_token(get_page_start(span_index), 0)),

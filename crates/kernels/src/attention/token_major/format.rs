@@ -3,13 +3,16 @@
 //! Each stored head has the two `f32` scales of each token, followed by one record for each token: its key, then its
 //! value. Then come the checksums, one for each token's scales and record, since sparse attention reads single tokens.
 //!
-//! The index keys come last: one `f32` scale for each token, then one line for each 16 tokens and 4 bytes of a key, with
-//! the token in its lane, then one line that starts with the checksum of all those. 8-bit index keys have a bias of 128.
+//! With pooled index keys, each token then has a slot of `pool`.
+//!
+//! The index keys come last: one `f32` scale for each key, then one line for each 16 keys and 4 bytes of a key, with
+//! each key in its lane, then one line that starts with the checksum of all those. 8-bit index keys have a bias of 128.
 
 use std::ops::Range;
 
 use super::super::{KvType, PAGE_TOKEN_COUNT};
 use super::heads::Integers;
+use super::pool::get_slot_byte_count;
 use crate::activations::BLOCK_WIDTH;
 use crate::checksum::{
     CHECKSUM_BYTE_COUNT, compute_term, read_word, replace_word, sum_bytes, update_checksum, weight_term,
@@ -17,7 +20,6 @@ use crate::checksum::{
 use crate::simd::{LANE_COUNT, Simd, VECTOR_BYTE_COUNT};
 
 pub(super) const SCALE_PAIR_BYTE_COUNT: usize = 2 * size_of::<f32>();
-pub(super) const INDEX_SCALE_BYTE_COUNT: usize = PAGE_TOKEN_COUNT * size_of::<f32>();
 /// The bytes of an index key that share a lane.
 pub(super) const UNIT_BYTE_COUNT: usize = 4;
 
@@ -25,12 +27,15 @@ pub(super) const UNIT_BYTE_COUNT: usize = 4;
 pub struct TokenMajorShape {
     /// The heads that one KV head of the cache holds. It exceeds 1 if other layers have fewer KV heads.
     pub head_count: usize,
+    /// It may be 0 if `is_value_in_key`.
     pub key_size: usize,
     pub value_size: usize,
     /// Whether a token's value is also a second part of its key, as in latent attention.
     pub is_value_in_key: bool,
     /// 0 if the layer has no indexer.
     pub index_key_size: usize,
+    /// The tokens that share an index key: 1, or one of `INDEX_POOL_SIZES` with an `index_key_size` that is a multiple of 32.
+    pub index_pool_size: usize,
 }
 
 /// The integers of one key, value or query.
@@ -115,11 +120,29 @@ impl PageLayout {
         ]
     }
 
+    /// Returns the number of index keys in a page.
+    #[inline(always)]
+    pub(super) fn count_index_keys(&self) -> usize {
+        PAGE_TOKEN_COUNT >> self.shape.index_pool_size.trailing_zeros()
+    }
+
+    /// Returns the bytes from which the keys of the pools with `tokens` are computed. It is empty without pools.
+    #[inline(always)]
+    pub(super) fn locate_pool_slots(&self, tokens: Range<usize>) -> Range<usize> {
+        let TokenMajorShape { head_count, index_key_size, index_pool_size, .. } = self.shape;
+        let (start, byte_count) = (
+            self.get_head_offset(head_count),
+            if index_pool_size > 1 { get_slot_byte_count(index_key_size) } else { 0 },
+        );
+        start + tokens.start * byte_count..start + tokens.end * byte_count
+    }
+
     /// Returns the bytes of the index scales and keys.
     #[inline(always)]
     pub(super) fn get_index_range(&self) -> Range<usize> {
-        let (start, key_byte_count) = (self.get_head_offset(self.shape.head_count), self.index_key.get_byte_count());
-        start..start + usize::from(key_byte_count > 0) * INDEX_SCALE_BYTE_COUNT + PAGE_TOKEN_COUNT * key_byte_count
+        let (start, key_byte_count) =
+            (self.locate_pool_slots(0..PAGE_TOKEN_COUNT).end, self.index_key.get_byte_count());
+        start..start + self.count_index_keys() * (usize::from(key_byte_count > 0) * size_of::<f32>() + key_byte_count)
     }
 
     pub(in super::super) fn get_byte_count(&self) -> usize {
@@ -136,6 +159,10 @@ impl PageLayout {
                 let record = &page[record..][..self.get_record_byte_count()];
                 visit(checksum, sum_bytes(simd, record).wrapping_add(sum_scales(&page[scales..])));
             }
+        }
+        for token in (0..PAGE_TOKEN_COUNT).filter(|_| self.shape.index_pool_size > 1) {
+            let Range { start, end } = self.locate_pool_slots(token..token + 1);
+            visit(end - CHECKSUM_BYTE_COUNT, sum_bytes(simd, &page[start..end - CHECKSUM_BYTE_COUNT]));
         }
         let index_range = self.get_index_range();
         if !index_range.is_empty() {
@@ -161,10 +188,10 @@ impl PageLayout {
         replace_word(&mut page[checksum_offset..], checksum);
     }
 
-    /// Writes the index key of `token`. `bytes` is the output of `VectorFormat::encode_integers`.
+    /// Writes the index key of `token`, or of the pool with that index. `bytes` is the output of `VectorFormat::encode_integers`.
     #[inline(always)]
     pub(super) fn store_index_key(&self, page: &mut [u8], token: usize, scale: f32, bytes: &[u8]) {
-        let (scales, keys) = page[self.get_index_range()].split_at_mut(INDEX_SCALE_BYTE_COUNT);
+        let (scales, keys) = page[self.get_index_range()].split_at_mut(self.count_index_keys() * size_of::<f32>());
         let mut difference = replace_word(&mut scales[token * size_of::<f32>()..], scale.to_bits());
         let units = bytes[..self.index_key.get_byte_count()].as_chunks::<UNIT_BYTE_COUNT>().0;
         let lines = &mut keys.as_chunks_mut::<VECTOR_BYTE_COUNT>().0[token / LANE_COUNT * units.len()..];
@@ -184,8 +211,9 @@ impl PageLayout {
             std::iter::zip(starts, ends).for_each(|(start, end)| page[start..end].fill(0));
         }
         let zeros = vec![0; self.index_key.get_byte_count()];
-        for token in (first_token..PAGE_TOKEN_COUNT).filter(|_| !zeros.is_empty()) {
-            self.store_index_key(page, token, 0.0, &zeros);
+        page[self.locate_pool_slots(first_token..PAGE_TOKEN_COUNT)].fill(0);
+        for index in (first_token / self.shape.index_pool_size..self.count_index_keys()).filter(|_| !zeros.is_empty()) {
+            self.store_index_key(page, index, 0.0, &zeros);
         }
     }
 }

@@ -117,7 +117,13 @@ impl<'a> HeadSource<'a> {
 
     /// Returns the head in `lines`, normalized, rotated and padded with zeros to a multiple of 32 channels.
     #[inline(always)]
-    fn load_head<'b, S: Simd>(&self, simd: S, row: usize, head: usize, lines: &'b mut Vec<Line>) -> &'b mut [Line] {
+    pub(super) fn load_head<'b, S: Simd>(
+        &self,
+        simd: S,
+        row: usize,
+        head: usize,
+        lines: &'b mut Vec<Line>,
+    ) -> &'b mut [Line] {
         let line_count = self.size.next_multiple_of(BLOCK_WIDTH) / LANE_COUNT;
         grow_lines(lines, line_count);
         let lines = &mut lines[..line_count];
@@ -171,12 +177,39 @@ impl<'a> HeadSource<'a> {
 }
 
 #[inline(always)]
-fn sum_squares<S: Simd>(simd: S, lines: &[Line]) -> f32 {
+pub(in super::super) fn sum_squares<S: Simd>(simd: S, lines: &[Line]) -> f32 {
     let mut sums = simd.splat_f32(0.0);
     for line in lines {
         sums = simd.fma_f32(simd.load_f32(&line.0), simd.load_f32(&line.0), sums);
     }
     simd.reduce_sum_f32(sums)
+}
+
+/// The 16-bit integers of one line.
+pub(in super::super) type WideLine = [i16; LANE_COUNT];
+
+/// Rounds `lines` to the whole range of `i16`, and returns the scale, which is NaN if a value is not finite.
+#[inline(always)]
+pub(in super::super) fn quantize_lines<S: Simd>(simd: S, lines: &[[f32; LANE_COUNT]], targets: &mut [WideLine]) -> f32 {
+    let mut maxima = simd.splat_i32(0);
+    for line in lines {
+        maxima = simd.max_i32(maxima, simd.to_magnitude_bits(simd.load_f32(line)));
+    }
+    let magnitude = f32::from_bits(simd.reduce_max_i32(maxima) as u32);
+    if !(MIN_MAGNITUDE..f32::INFINITY).contains(&magnitude) {
+        targets.fill([0; LANE_COUNT]);
+        return if magnitude < MIN_MAGNITUDE { 0.0 } else { f32::NAN };
+    }
+    let factor = simd.splat_f32(f32::from(i16::MAX) / magnitude);
+    for (target, line) in targets.iter_mut().zip(lines) {
+        *target = simd.narrow_to_i16(simd.round_to_i32(simd.mul_f32(simd.load_f32(line), factor)));
+    }
+    magnitude / f32::from(i16::MAX)
+}
+
+#[inline(always)]
+pub(in super::super) fn dequantize_line<S: Simd>(simd: S, integers: &WideLine, scale: S::F32) -> S::F32 {
+    simd.mul_f32(simd.convert_to_f32(simd.widen_i16(integers)), scale)
 }
 
 /// Normalizes the first `size` channels of `lines`. The others are zero.

@@ -28,12 +28,18 @@
 //! order and with `fma`, of `f32(max(dot, 0)) * (head weight * q_scale)`. The `top_k` greatest scores are selected.
 //! Ties go to the earlier position, and NaN counts as the least score. A row with at most `top_k` positions attends to
 //! all of them.
+//!
+//! With pools of `n` aligned tokens, a token's normalized key and its gates are rounded like a vector of the delta rule's
+//! log. For each channel, `w = exp(gate + bias - their greatest in the pool)`, and the pool's key is the sum of `w * key`,
+//! in order and with `fma`, divided by the sum of `w`. A row selects `top_k / n` of its complete pools, and its list is
+//! their tokens followed by those of the incomplete pool.
 
 #[allow(unsafe_code)]
 mod attend;
 mod batch;
 mod format;
 mod heads;
+mod pool;
 mod scores;
 #[allow(unsafe_code)]
 mod select;
@@ -52,6 +58,8 @@ pub use batch::{TokenBatch, TokenSequence};
 pub(super) use format::PageLayout;
 pub use format::TokenMajorShape;
 pub use heads::{HeadLayout, HeadSource, Norm, RopeTable};
+pub(super) use heads::{WideLine, dequantize_line, quantize_lines, sum_squares};
+pub use pool::{INDEX_POOL_SIZES, PoolGates};
 pub use select::{IndexQueries, TokenSelections};
 pub use store::TokenInput;
 
@@ -59,7 +67,7 @@ pub use store::TokenInput;
 pub const MAX_TOKEN_MAJOR_SIZE: usize = 2048;
 
 /// Calls `run_job` once for each index below `job_count`, in about ascending order, with its thread's scratch.
-fn run_jobs<S: Default + Send>(
+pub(super) fn run_jobs<S: Default + Send>(
     pool: &ThreadPool,
     scratches: &mut Vec<S>,
     job_count: usize,

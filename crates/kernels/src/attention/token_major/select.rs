@@ -8,7 +8,7 @@ use caldera_system::{SharedSlice, ThreadPool};
 use super::super::cache::PageMap;
 use super::super::{KvCache, Line, PAGE_TOKEN_COUNT};
 use super::batch::{TokenBatch, TokenSequence};
-use super::format::{INDEX_SCALE_BYTE_COUNT, PageLayout, UNIT_BYTE_COUNT};
+use super::format::{PageLayout, UNIT_BYTE_COUNT};
 use super::heads::{HeadSource, Integers};
 use super::run_jobs;
 use crate::checksum::{MismatchFlag, read_word};
@@ -26,24 +26,60 @@ const PASS_SCORE_COUNT: usize = 4 << 20;
 /// The threshold that prunes the candidates is estimated from one score in this many.
 const SAMPLE_STRIDE: usize = 32;
 
-/// The positions that each row attends to. A row with at most `top_k` positions attends to all, and has no entries.
+/// The pools of tokens that each row attends to, besides its incomplete one. A row with at most `top_k` complete pools
+/// attends to all tokens, and has no entries. Without pooled index keys, a pool is one token.
 pub struct TokenSelections {
     top_k: usize,
+    /// The base-2 logarithm of the tokens in a pool.
+    pool_shift: u32,
     positions: Vec<u32>,
+}
+
+/// The token list of a row that has a selection.
+#[derive(Clone, Copy)]
+pub(super) struct RowSelection<'a> {
+    pools: &'a [u32],
+    pool_shift: u32,
+    /// The row's position plus 1.
+    context_length: usize,
+}
+
+impl RowSelection<'_> {
+    #[inline(always)]
+    pub(super) fn count_tokens(self) -> usize {
+        (self.pools.len() << self.pool_shift) + self.context_length % (1 << self.pool_shift)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_position(self, entry: usize) -> usize {
+        let incomplete_pool = self.context_length >> self.pool_shift;
+        let pool = self.pools.get(entry >> self.pool_shift).map_or(incomplete_pool, |&pool| pool as usize);
+        (pool << self.pool_shift) + entry % (1 << self.pool_shift)
+    }
 }
 
 impl TokenSelections {
     pub fn new(top_k: usize) -> Self {
-        Self { top_k, positions: Vec::new() }
+        Self::with_pools(top_k, 1)
+    }
+
+    /// Each row selects `top_k` pools of `pool_size` tokens, which is `TokenMajorShape::index_pool_size`.
+    pub fn with_pools(top_k: usize, pool_size: usize) -> Self {
+        Self { top_k, pool_shift: pool_size.ilog2(), positions: Vec::new() }
+    }
+
+    #[inline(always)]
+    pub(super) fn select_row(&self, row: usize, position: usize) -> RowSelection<'_> {
+        RowSelection { pools: self.get_row(row), pool_shift: self.pool_shift, context_length: position + 1 }
     }
 
     /// Returns whether the row at `position` needs a selection.
     #[inline(always)]
     pub fn is_sparse(&self, position: usize) -> bool {
-        position >= self.top_k
+        (position + 1) >> self.pool_shift > self.top_k
     }
 
-    /// Returns the `top_k` ascending positions of `row`.
+    /// Returns the `top_k` ascending pool indexes of `row`.
     #[inline(always)]
     pub fn get_row(&self, row: usize) -> &[u32] {
         &self.positions[row * self.top_k..][..self.top_k]
@@ -67,7 +103,8 @@ pub struct IndexQueries<'a> {
 struct ScoredRow {
     row: usize,
     sequence_index: usize,
-    token_count: usize,
+    /// The index keys that it scores.
+    key_count: usize,
     first_line: usize,
 }
 
@@ -118,13 +155,15 @@ impl Kernels {
             mismatch_flag: cache.get_mismatch_flag(),
             input,
         };
+        assert_eq!(1 << selections.pool_shift, pass.layout.shape.index_pool_size, "the pool sizes differ");
         let (mut rows, mut line_count) = (Vec::new(), 0);
         for (index, row) in input.rows.iter().map(|&row| row as usize).enumerate() {
             let sequence_index = batch.sequences.partition_point(|sequence| sequence.rows.end <= row);
-            let token_count = batch.sequences[sequence_index].get_position(row) + 1;
-            assert!(selections.is_sparse(token_count - 1), "row {row} attends to all of its {token_count} tokens");
-            rows.push(ScoredRow { row, sequence_index, token_count, first_line: line_count });
-            line_count += token_count.div_ceil(PAGE_TOKEN_COUNT) * PAGE_LINE_COUNT;
+            let position = batch.sequences[sequence_index].get_position(row);
+            assert!(selections.is_sparse(position), "row {row} at position {position} attends to all tokens");
+            let key_count = (position + 1) >> selections.pool_shift;
+            rows.push(ScoredRow { row, sequence_index, key_count, first_line: line_count });
+            line_count += key_count.next_multiple_of(pass.layout.count_index_keys()) / LANE_COUNT;
             if line_count * LANE_COUNT >= PASS_SCORE_COUNT || index + 1 == input.rows.len() {
                 super::super::grow_lines(&mut batch.select_buffers.scores, line_count);
                 pass.score_rows(pool, &rows, &mut batch.select_buffers);
@@ -161,11 +200,13 @@ impl Pass<'_> {
             dispatch!(self.kernels, |simd| self.prepare_queries(simd, rows[index].row, scratch, target));
         });
 
+        let (page_key_count, page_line_count) =
+            (self.layout.count_index_keys(), self.layout.count_index_keys() / LANE_COUNT);
         let (mut jobs, mut first_index): (Vec<(Range<usize>, usize)>, _) = (Vec::new(), 0);
         let sequence_rows = rows.chunk_by(|left, right| left.sequence_index == right.sequence_index);
         for job_rows in sequence_rows.flat_map(|rows| rows.chunks(JOB_ROW_COUNT)) {
             let indexes = first_index..first_index + job_rows.len();
-            let page_count = job_rows[job_rows.len() - 1].token_count.div_ceil(PAGE_TOKEN_COUNT);
+            let page_count = job_rows[job_rows.len() - 1].key_count.div_ceil(page_key_count);
             jobs.extend((0..page_count).step_by(JOB_PAGE_COUNT).map(|first_page| (indexes.clone(), first_page)));
             first_index = indexes.end;
         }
@@ -178,10 +219,10 @@ impl Pass<'_> {
                 let mut next_keys = pages.get(page_index + 1).map_or(&[][..], |&page| get_keys(page));
                 let checksum = &self.cache[self.page_map.get_range(0, page)][self.layout.get_index_range().end..];
                 caldera_system::prefetch_into_l1(checksum);
-                for index in indexes.clone().filter(|&index| page_index * PAGE_TOKEN_COUNT < rows[index].token_count) {
-                    let first_line = rows[index].first_line + page_index * PAGE_LINE_COUNT;
+                for index in indexes.clone().filter(|&index| page_index * page_key_count < rows[index].key_count) {
+                    let first_line = rows[index].first_line + page_index * page_line_count;
                     // SAFETY: each row has its own lines, and each of its pages belongs to one job.
-                    let target = unsafe { scores.get_mut(first_line..first_line + PAGE_LINE_COUNT) };
+                    let target = unsafe { scores.get_mut(first_line..first_line + page_line_count) };
                     let (keys, queries) = ([get_keys(page), std::mem::take(&mut next_keys)], &queries[index]);
                     match self.layout.index_key.is_wide {
                         true => dispatch!(self.kernels, |simd| score_page::<_, true>(simd, queries, keys, target)),
@@ -227,15 +268,15 @@ impl Pass<'_> {
         selections.get_row_mut(rows[rows.len() - 1].row);
         let positions = SharedSlice::new(&mut selections.positions);
         run_jobs(pool, &mut buffers.scratches, rows.len(), |scratch, index| {
-            let ScoredRow { row, token_count, first_line, .. } = rows[index];
+            let ScoredRow { row, key_count, first_line, .. } = rows[index];
             // SAFETY: the rows are distinct.
             let target = unsafe { positions.get_mut(row * top_k..(row + 1) * top_k) };
-            select_top_positions(&bytemuck::cast_slice(&scores[first_line..])[..token_count], scratch, target);
+            select_top_positions(&bytemuck::cast_slice(&scores[first_line..])[..key_count], scratch, target);
         });
     }
 }
 
-/// Scores the 64 tokens of `keys`, and prefetches `next_keys`.
+/// Writes the scores of the `keys` of a page to the lines of `target`, and prefetches `next_keys`.
 #[inline(always)]
 fn score_page<S: Simd, const IS_WIDE: bool>(
     simd: S,
@@ -243,10 +284,10 @@ fn score_page<S: Simd, const IS_WIDE: bool>(
     [keys, next_keys]: [&[u8]; 2],
     target: &mut [Line],
 ) {
-    if const { S::REGISTER_COUNT >= 32 } {
+    if const { S::REGISTER_COUNT >= 32 } && target.len() == PAGE_LINE_COUNT {
         return score_lines::<S, IS_WIDE, PAGE_LINE_COUNT>(simd, queries, [keys, next_keys], 0, target);
     }
-    for line_index in 0..PAGE_LINE_COUNT {
+    for line_index in 0..target.len() {
         let next_keys = if line_index == 0 { next_keys } else { &[] };
         score_lines::<S, IS_WIDE, 1>(simd, queries, [keys, next_keys], line_index, target);
     }
@@ -261,9 +302,10 @@ fn score_lines<S: Simd, const IS_WIDE: bool, const COUNT: usize>(
     first_line: usize,
     target: &mut [Line],
 ) {
-    let (scales, keys) = keys.split_at(INDEX_SCALE_BYTE_COUNT);
+    let (scales, keys) = keys.split_at(size_of_val(target));
     let keys = keys.as_chunks::<VECTOR_BYTE_COUNT>().0;
-    let (unit_count, tile_heads) = (keys.len() / PAGE_LINE_COUNT, queries.heads.as_chunks::<TILE_HEAD_COUNT>().0);
+    let (unit_count, tile_heads) =
+        (keys.len() >> target.len().trailing_zeros(), queries.heads.as_chunks::<TILE_HEAD_COUNT>().0);
     let mut line_keys = [&keys[..unit_count]; COUNT];
     for (index, line_keys) in line_keys.iter_mut().enumerate() {
         *line_keys = &keys[(first_line + index) * unit_count..][..unit_count];

@@ -129,7 +129,9 @@ impl<S: Simd> SpanKernel<'_, S> {
         let key_kernel =
             ScoreKernel { simd, span, format: key, byte_offset: 0, queries: &queries.integers[0], query_count };
         // The longer of the two products prefetches.
-        key_kernel.compute_dots((!shape.is_value_in_key).then_some(&mut first_half), &mut scratch.dots[0]);
+        if key.block_count > 0 {
+            key_kernel.compute_dots((!shape.is_value_in_key).then_some(&mut first_half), &mut scratch.dots[0]);
+        }
         if shape.is_value_in_key {
             ScoreKernel {
                 format: value,

@@ -7,6 +7,7 @@ use super::super::{KvCache, Line};
 use super::batch::{PageWrite, TokenBatch};
 use super::format::PageLayout;
 use super::heads::{HeadSource, Integers};
+use super::pool::{PoolGates, compute_pool_key, store_slot};
 use super::{MAX_TOKEN_MAJOR_SIZE, run_jobs};
 use crate::activations::BLOCK_WIDTH;
 use crate::kernel_set::{Kernels, dispatch};
@@ -19,6 +20,8 @@ pub struct TokenInput<'a> {
     pub values: HeadSource<'a>,
     /// One head for each KV head of the cache. Required if the layer has an indexer.
     pub index_keys: Option<HeadSource<'a>>,
+    /// Required if the index keys are pooled.
+    pub pool_gates: Option<PoolGates<'a>>,
 }
 
 #[derive(Default)]
@@ -26,10 +29,11 @@ pub(super) struct StoreScratch {
     lines: Vec<Line>,
     integers: Vec<Integers>,
     bytes: Vec<u8>,
+    pool_key: Vec<Line>,
 }
 
 impl Kernels {
-    /// Sets the mismatch flag of `cache` if the RoPE table of the keys is damaged.
+    /// Sets the mismatch flag of `cache` if the RoPE table of the keys or the slot of a pool is damaged.
     ///
     /// Panics if layer `layer_index` of `cache` is not token-major, or if its shape differs from that of `input`.
     pub fn store_tokens(
@@ -42,6 +46,7 @@ impl Kernels {
     ) {
         let (layout, page_map) = (cache.get_token_major_layout(layer_index), cache.get_page_map(layer_index));
         assert_eq!(input.index_keys.map_or(0, |keys| keys.size), layout.shape.index_key_size, "wrong index key size");
+        assert_eq!(input.pool_gates.is_some(), layout.shape.index_pool_size > 1, "wrong pool_gates for {layout:?}");
         let (kv_head_count, writes) = (cache.get_shape().kv_head_count, &batch.writes);
         let (bytes, mismatch_flag) = cache.split_bytes_and_flag();
         let bytes = SharedSlice::new(bytes);
@@ -49,7 +54,8 @@ impl Kernels {
             let (write, kv_head) = (&writes[job_index / kv_head_count], job_index % kv_head_count);
             // SAFETY: `set_sequences` checked that the pages of the writes are distinct.
             let page = unsafe { bytes.get_mut(page_map.get_range(kv_head, write.page)) };
-            dispatch!(self, |simd| scratch.store_rows(simd, &layout, &input, write, kv_head, page));
+            mismatch_flag
+                .record_check(dispatch!(self, |simd| scratch.store_rows(simd, &layout, &input, write, kv_head, page)));
             if let (0, Some((table, _))) = (kv_head, input.keys.rope) {
                 mismatch_flag.record_check(table.are_rows_intact(self, write.rows.clone()));
             }
@@ -58,6 +64,7 @@ impl Kernels {
 }
 
 impl StoreScratch {
+    /// Returns whether the slots that it has read are intact.
     #[inline(always)]
     fn store_rows<S: Simd>(
         &mut self,
@@ -67,8 +74,8 @@ impl StoreScratch {
         write: &PageWrite,
         kv_head: usize,
         page: &mut [u8],
-    ) {
-        let Self { lines, integers, bytes } = self;
+    ) -> bool {
+        let (Self { lines, integers, bytes, pool_key }, mut is_intact) = (self, true);
         integers.resize(MAX_TOKEN_MAJOR_SIZE / BLOCK_WIDTH, Integers::zeroed());
         bytes.resize(layout.index_key.get_byte_count().max(layout.get_record_byte_count()), 0);
         for (token, row) in (write.first_token..).zip(write.rows.clone()) {
@@ -86,11 +93,21 @@ impl StoreScratch {
                 let scales = if scales[1].is_nan() { [f32::NAN; 2] } else { scales };
                 layout.store_token(simd, page, [head, token], scales, &bytes[..offset]);
             }
-            if let Some(keys) = &input.index_keys {
-                let scale = keys.quantize_head(simd, [row, kv_head], layout.index_key, lines, integers);
-                layout.index_key.encode_integers(integers, bytes);
-                layout.store_index_key(page, token, scale, bytes);
+            let Some(mut keys) = input.index_keys else { continue };
+            let (mut source, mut key_index) = ([row, kv_head], token);
+            if let Some(PoolGates { gates, biases }) = &input.pool_gates {
+                store_slot(simd, (layout, page, token), ([&keys, gates], source), lines);
+                if !(token + 1).is_multiple_of(layout.shape.index_pool_size) {
+                    continue;
+                }
+                (source, key_index) = ([0, 0], token / layout.shape.index_pool_size);
+                is_intact &= compute_pool_key(simd, (layout, page, key_index), biases, pool_key);
+                keys = HeadSource::new(bytemuck::cast_slice(pool_key), 0, keys.size);
             }
+            let scale = keys.quantize_head(simd, source, layout.index_key, lines, integers);
+            layout.index_key.encode_integers(integers, bytes);
+            layout.store_index_key(page, key_index, scale, bytes);
         }
+        is_intact
     }
 }
