@@ -10,6 +10,7 @@ use caldera_system::{NodeSet, ThreadPool, WaitPolicy, get_monotonic_ns};
 use crate::broadcast::Broadcaster;
 use crate::calibration::{combine_measurements, measure_links};
 use crate::channel::{Channel, Wait, poll_channels};
+use crate::choices::LinkChoices;
 use crate::error::{CollectiveError, LinkError};
 use crate::reduction::packing::Packer;
 use crate::routes::Routes;
@@ -187,6 +188,11 @@ impl Communicator {
         Ok(())
     }
 
+    /// Applies to the following operations. All ranks call it with equal `choices` while no operation is unfinished.
+    pub fn set_choices(&mut self, choices: LinkChoices) {
+        self.transport.choices = choices;
+    }
+
     /// Returns the name of the schedule that `all_reduce` uses for `value_count` values.
     pub fn get_schedule_name(&self, value_count: usize) -> &str {
         &self.routes.plans[self.select_plan(value_count)].name
@@ -359,9 +365,10 @@ impl Communicator {
     }
 
     fn select_plan(&self, value_count: usize) -> usize {
-        let forced_index = self
-            .forced_plan_index
-            .filter(|&index| self.routes.estimator.costs[index].supports_value_count(value_count));
+        let forced_index =
+            self.forced_plan_index.or(self.transport.choices.schedule.get_schedule_index()).filter(|&index| {
+                self.routes.estimator.costs.get(index).is_some_and(|cost| cost.supports_value_count(value_count))
+            });
         forced_index.unwrap_or_else(|| self.routes.estimator.select_schedule(value_count))
     }
 }

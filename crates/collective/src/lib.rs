@@ -11,6 +11,7 @@ mod broadcast;
 mod bytes;
 mod calibration;
 mod channel;
+mod choices;
 mod communicator;
 mod error;
 mod loopback;
@@ -28,6 +29,7 @@ mod transport;
 
 pub use all_gather::{GatheredRows, RowDecoder};
 pub use channel::Wait;
+pub use choices::{LinkChoices, ScheduleChoice};
 pub use communicator::{Communicator, CommunicatorOptions, MAX_VALUE_COUNT};
 pub use error::{CollectiveError, LinkError};
 pub use loopback::{

@@ -116,8 +116,11 @@ impl MessageRouter {
             };
             let links = &mut later_rounds[0][..];
             match pool {
-                Some(pool) => pool.run_with(split_links(connections, pool).zip(split_links(links, pool)), run_thread),
-                None => run_thread(0, (&mut *connections, links)),
+                Some(pool) if !context.choices.has_one_link_thread => {
+                    let count = pool.get_thread_count();
+                    pool.run_with(split_links(connections, count).zip(split_links(links, count)), run_thread);
+                }
+                _ => run_thread(0, (&mut *connections, links)),
             }
             context.check_running()?;
         }

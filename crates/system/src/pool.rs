@@ -16,6 +16,7 @@ pub const MAX_THREAD_COUNT: usize = 256;
 /// Polls for the next task before a worker parks: a few milliseconds, which spans the gap between two steps.
 const SPIN_POLL_COUNT: u32 = 200_000;
 const PARK_POLL_COUNT: u32 = 4;
+const GENERATION_STRIDE: u64 = 2 * MAX_THREAD_COUNT as u64;
 
 #[derive(Clone, Debug)]
 pub struct PoolOptions {
@@ -38,13 +39,14 @@ type Task<'a> = &'a (dyn Fn(usize) + Sync);
 /// What the driver publishes to the workers, in one cache line.
 #[derive(Default)]
 struct Dispatch {
+    /// The generation times `GENERATION_STRIDE`, plus the number of threads that run its task.
     generation: AtomicU64,
     /// `None` terminates the workers.
     task: UnsafeCell<Option<Task<'static>>>,
 }
 
-// SAFETY: only the driver writes `task`, and only while every worker has completed the current generation. A worker
-// reads it only after it observes the next generation.
+// SAFETY: only the driver writes `task`, and only while every active worker has completed the current generation. A
+// worker reads it only after it observes a later generation in which it is active.
 unsafe impl Sync for Dispatch {}
 
 struct SharedState {
@@ -64,6 +66,7 @@ pub struct ThreadPool {
     options: PoolOptions,
     /// Also makes the pool `!Sync`, so only the driver can call `run`.
     generation: Cell<u64>,
+    active_thread_count: Cell<usize>,
     /// Detects a task on the driver that calls `run` again, for example through a thread-local pool.
     is_running: Cell<bool>,
 }
@@ -89,8 +92,14 @@ impl ThreadPool {
             builder.spawn(run).expect("cannot spawn a compute thread")
         };
         let workers = (1..options.thread_count).map(spawn_worker).collect();
-        let pool =
-            Self { state, workers, options: options.clone(), generation: Cell::new(0), is_running: Cell::new(false) };
+        let pool = Self {
+            state,
+            workers,
+            options: options.clone(),
+            generation: Cell::new(0),
+            active_thread_count: Cell::new(options.thread_count),
+            is_running: Cell::new(false),
+        };
         // Waits until every worker has pinned itself.
         pool.run(|_| {});
         pool
@@ -101,9 +110,27 @@ impl ThreadPool {
         pin_current_thread(self.options.cores.first().copied());
     }
 
+    /// Returns the number of active threads.
     #[inline]
     pub fn get_thread_count(&self) -> usize {
-        self.options.thread_count
+        self.active_thread_count.get()
+    }
+
+    /// Calls `work` while the pool consists of at most its first `thread_count` threads. The others park, which leaves
+    /// their cores to other programs. Nothing that depends on the thread count may be kept across either change.
+    pub fn limit_threads<T>(&self, thread_count: usize, work: impl FnOnce() -> T) -> T {
+        let previous_count = self.get_thread_count();
+        self.set_active_thread_count(thread_count.clamp(1, previous_count));
+        let result = work();
+        self.set_active_thread_count(previous_count);
+        result
+    }
+
+    fn set_active_thread_count(&self, thread_count: usize) {
+        assert!(!self.is_running.get(), "a task changed the thread count of its own pool");
+        if self.active_thread_count.replace(thread_count) != thread_count {
+            self.state.barrier.reset_thread_count(thread_count);
+        }
     }
 
     #[inline]
@@ -157,7 +184,7 @@ impl ThreadPool {
         let generation = self.publish_task(Some(unsafe { std::mem::transmute::<Task<'_>, Task<'static>>(task) }));
         run_or_abort(task, 0);
         let mut backoff = Backoff::new(self.options.wait_policy);
-        for completed_generation in &self.state.completed_generations {
+        for completed_generation in &self.state.completed_generations[..self.get_thread_count() - 1] {
             while completed_generation.load(Ordering::Acquire) != generation {
                 backoff.wait();
             }
@@ -166,16 +193,19 @@ impl ThreadPool {
     }
 
     fn publish_task(&self, task: Option<Task<'static>>) -> u64 {
-        let generation = self.generation.get() + 1;
+        let (previous_generation, thread_count) = (self.generation.get(), self.get_thread_count());
+        let generation = (previous_generation / GENERATION_STRIDE + 1) * GENERATION_STRIDE + thread_count as u64;
         self.generation.set(generation);
-        // SAFETY: the pool is `!Sync`, `is_running` excludes re-entry, and the previous `run_parallel` waited for all
+        // SAFETY: the pool is `!Sync`, `is_running` excludes re-entry, and the previous `run_parallel` waited for its
         // workers, so none reads `task`.
         self.state.dispatch.task.with_mut(|slot| unsafe { *slot = task });
         self.state.dispatch.generation.store(generation, Ordering::Release);
         // With the fence in `run_worker`: either the worker sees the generation or we see it as parked.
         fence(Ordering::SeqCst);
-        if self.state.parked_count.load(Ordering::Relaxed) > 0 {
-            self.workers.iter().for_each(|worker| worker.thread().unpark());
+        let has_count_changed = previous_generation != 0 && generation != previous_generation + GENERATION_STRIDE;
+        if has_count_changed || self.state.parked_count.load(Ordering::Relaxed) > 0 {
+            let worker_count = if has_count_changed { self.workers.len() } else { thread_count - 1 };
+            self.workers[..worker_count].iter().for_each(|worker| worker.thread().unpark());
         }
         generation
     }
@@ -183,6 +213,7 @@ impl ThreadPool {
 
 impl Drop for ThreadPool {
     fn drop(&mut self) {
+        self.active_thread_count.set(self.options.thread_count);
         self.publish_task(None);
         for worker in self.workers.drain(..) {
             worker.join().expect("a worker aborts instead of unwinding");
@@ -198,8 +229,9 @@ fn run_or_abort(task: Task<'_>, thread_index: usize) {
 
 fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
     let poll_limit = if policy == WaitPolicy::Spin { SPIN_POLL_COUNT } else { PARK_POLL_COUNT };
-    for generation in 1.. {
-        let is_published = || state.dispatch.generation.load(Ordering::Acquire) == generation;
+    let (read_generation, mut generation) = (|| state.dispatch.generation.load(Ordering::Acquire), 0);
+    loop {
+        let is_published = || read_generation() != generation;
         let mut backoff = Backoff::new(policy);
         while !is_published() {
             if backoff.get_wait_count() < poll_limit {
@@ -212,6 +244,12 @@ fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
                 thread::park();
             }
             state.parked_count.fetch_sub(1, Ordering::Relaxed);
+        }
+        generation = read_generation();
+        // An inactive worker does not count as parked, so only a change of the thread count wakes it.
+        while thread_index as u64 >= generation % GENERATION_STRIDE {
+            thread::park();
+            generation = read_generation();
         }
         // SAFETY: the driver wrote `task` before `generation`, and does not write it again before the store below.
         let Some(task) = state.dispatch.task.with(|slot| unsafe { *slot }) else { return };

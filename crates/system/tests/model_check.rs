@@ -93,3 +93,14 @@ fn barrier_hands_each_element_to_the_next_thread_and_back() {
         });
     });
 }
+
+#[test]
+fn an_inactive_worker_runs_no_task_and_returns_with_the_next_full_one() {
+    for wait_policy in [WaitPolicy::Spin, WaitPolicy::Park] {
+        check_model(2, wait_policy, |pool, cells| {
+            pool.limit_threads(1, || pool.run(|thread_index| cells[thread_index].add_value(1)));
+            pool.run(|thread_index| cells[thread_index].add_value(10));
+            assert_eq!([cells[0].read_value(), cells[1].read_value()], [11, 10]);
+        });
+    }
+}

@@ -42,3 +42,23 @@ fn barrier_separates_phases() {
         }
     });
 }
+
+#[test]
+fn a_limited_pool_runs_and_synchronizes_only_its_first_threads() {
+    for wait_policy in [WaitPolicy::Spin, WaitPolicy::Park] {
+        let pool = ThreadPool::new(&PoolOptions { thread_count: 4, wait_policy, cores: Vec::new() });
+        for thread_count in [2, 4, 1, 3, 3, 9, 2].repeat(20) {
+            let (thread_bits, expected_count) = (AtomicUsize::new(0), thread_count.min(4));
+            pool.limit_threads(thread_count, || {
+                assert_eq!(pool.get_thread_count(), expected_count);
+                let barrier = pool.get_barrier();
+                pool.run(|thread_index| {
+                    thread_bits.fetch_add(1 << thread_index, Ordering::Relaxed);
+                    barrier.wait();
+                    assert_eq!(thread_bits.load(Ordering::Relaxed), (1 << expected_count) - 1);
+                });
+            });
+            assert_eq!(pool.get_thread_count(), 4);
+        }
+    }
+}

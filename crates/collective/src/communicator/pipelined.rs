@@ -128,7 +128,8 @@ impl Communicator {
         self.check_argument(size <= MAX_PAYLOAD_BYTE_COUNT / 2, describe)?;
         let max_row_count = rows.row_bounds.windows(2).fold(1, |count, bounds| count.max(bounds[1] - bounds[0]));
         let estimator = &self.routes.estimator;
-        let (plan_index, split) = (estimator.costs.len() + 1, estimator.split_all_gather(size, max_row_count));
+        let max_range_count = if self.transport.choices.has_one_range { 1 } else { max_row_count };
+        let (plan_index, split) = (estimator.costs.len() + 1, estimator.split_all_gather(size, max_range_count));
         let (operation, round_count) = (Operation::AllGather, self.count_rounds(plan_index));
         let shape = OperationShape { operation, plan_index, round_count, split, stripe_count: 0, size };
         let result = self.advance_operation(pool, channel, shape, Content::Rows(rows, max_row_count), wait)?;
@@ -160,7 +161,7 @@ impl Communicator {
             [] => (Operation::AllReduce, self.select_plan(size)),
             _ => (Operation::ReduceScatter, estimator.costs.len()),
         };
-        let split = match shape.is_row_major {
+        let split = match shape.is_row_major || self.transport.choices.has_one_range {
             true => RangeSplit { range_count: 1, early_range_count: 0 },
             false => estimator.split_reduction(plan_index, size, shape.get_panel_count()),
         };
@@ -271,9 +272,7 @@ impl Communicator {
             return Ok(CallResult::default());
         }
         let plan = &mut self.routes.plans[shape.plan_index];
-        if plan.thread_links.len() != pool.get_thread_count() {
-            plan.assign_links(pool.get_thread_count());
-        }
+        plan.assign_links(pool.get_thread_count(), self.transport.choices.count_link_threads(pool.get_thread_count()));
         let (plan, OperationShape { split, stripe_count, .. }, generation) = (&*plan, shape, channel.generation);
         let end_phase = Some(phases.end).filter(|&phase| phase < shape.get_phase_count());
         let call = PipelineCall { plan, split, id: pending.id, generation, end_phase, idle: wait.get_idle_callback() };

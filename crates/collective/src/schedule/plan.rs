@@ -58,6 +58,8 @@ pub(crate) struct RankPlan {
     pub(crate) thread_links: Vec<Range<usize>>,
     /// The threads that run tasks, in ascending order. Set by `assign_links`.
     pub(crate) task_threads: Vec<usize>,
+    /// That of the last `assign_links`.
+    link_thread_count: usize,
 }
 
 struct SchedulePlanner<'a> {
@@ -131,6 +133,7 @@ impl RankPlan {
             final_sums,
             thread_links: Vec::new(),
             task_threads: Vec::new(),
+            link_thread_count: 0,
         }
     }
 
@@ -144,8 +147,13 @@ impl RankPlan {
         first_round + self.rounds[first_round..].iter().take_while(|round| round.receives[link].is_empty()).count()
     }
 
-    /// Gives each thread consecutive links, such that the fewest send calls follow each other.
-    pub(crate) fn assign_links(&mut self, thread_count: usize) {
+    /// Gives consecutive links to each of the first `link_thread_count` threads, such that the fewest send calls follow each
+    /// other.
+    pub(crate) fn assign_links(&mut self, thread_count: usize, link_thread_count: usize) {
+        if (self.thread_links.len(), self.link_thread_count) == (thread_count, link_thread_count) {
+            return;
+        }
+        self.link_thread_count = link_thread_count;
         let rounds = &self.rounds;
         let link_count = rounds.first().map_or(0, |round| round.sends.len());
         let is_used = |&link: &usize| self.find_send_round(link, 0) < rounds.len();
@@ -153,14 +161,16 @@ impl RankPlan {
         // `count_links(thread_index)` is the number of used links of the earlier threads.
         let split_links = |count_links: &dyn Fn(usize) -> usize| -> Vec<_> {
             let get_bound = |thread_index| match count_links(thread_index) {
-                0 if thread_index < thread_count => 0,
+                0 if thread_index < link_thread_count => 0,
                 count => used_links.get(count).copied().unwrap_or(link_count),
             };
-            (0..thread_count).map(|thread_index| get_bound(thread_index)..get_bound(thread_index + 1)).collect()
+            (0..link_thread_count).map(|thread_index| get_bound(thread_index)..get_bound(thread_index + 1)).collect()
         };
-        let count_links = |thread_index| split_evenly(used_links.len(), thread_count, thread_index).start;
-        let candidates =
-            [split_links(&|index| used_links.len() - count_links(thread_count - index)), split_links(&count_links)];
+        let count_links = |thread_index| split_evenly(used_links.len(), link_thread_count, thread_index).start;
+        let candidates = [
+            split_links(&|index| used_links.len() - count_links(link_thread_count - index)),
+            split_links(&count_links),
+        ];
         let count_serial_sends = |thread_links: &Vec<Range<usize>>| -> usize {
             let count_sends = |sends: &[Vec<usize>]| sends.iter().filter(|sums| !sums.is_empty()).count();
             let get_maximum =
@@ -168,8 +178,10 @@ impl RankPlan {
             rounds.iter().filter_map(get_maximum).sum()
         };
         self.thread_links = candidates.into_iter().min_by_key(count_serial_sends).expect("there are two candidates");
+        self.thread_links.resize(thread_count, link_count..link_count);
         // Tasks would only delay the links if enough threads have none. Those of a reduction mostly follow its last frames.
-        let min_thread_count = used_links.len() * if self.final_sums.iter().any(Sum::is_computed) { 3 } else { 2 };
+        let min_thread_count =
+            used_links.len().min(link_thread_count) * if self.final_sums.iter().any(Sum::is_computed) { 3 } else { 2 };
         let runs_tasks = |&index: &usize| thread_count < min_thread_count || self.thread_links[index].is_empty();
         self.task_threads = (0..thread_count).filter(|index| used_links.is_empty() || runs_tasks(index)).collect();
     }

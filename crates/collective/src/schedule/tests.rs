@@ -159,7 +159,7 @@ fn the_links_of_a_round_are_spread_over_the_threads() {
         let schedule = generate_schedules(&topology).into_iter().find(|schedule| schedule.name == name).unwrap();
         for (rank, thread_count) in (0..8).flat_map(|rank| [(rank, 3), (rank, 4), (rank, 9)]) {
             let mut plan = RankPlan::new(&schedule, &topology, rank);
-            plan.assign_links(thread_count);
+            plan.assign_links(thread_count, thread_count);
             assert!(plan.thread_links.iter().cloned().flatten().eq(0..topology.get_neighbors(rank).len()));
             for (round, links) in
                 plan.rounds.iter().flat_map(|round| plan.thread_links.iter().map(move |links| (round, links)))

@@ -34,6 +34,7 @@ use self::frame::{BROADCAST_CHANNEL, CHANNEL_COUNT, LinkKeys};
 use self::monitor::LinkMonitor;
 pub use self::stream::{Interest, LinkStream, PollSet};
 use self::wait::{LinkWait, WaitContext, Waiter};
+use crate::choices::LinkChoices;
 use crate::error::CollectiveError;
 use crate::prefetch::{IdleCallback, IdleWork};
 
@@ -54,14 +55,15 @@ pub(crate) struct Transport {
     connections: Vec<CachePadded<Connection>>,
     pub(crate) monitor: Arc<LinkMonitor>,
     pub(crate) wait_policy: WaitPolicy,
+    pub(crate) choices: LinkChoices,
     step_id: u64,
     /// The total of the links at the last `take_sent_byte_count`.
     sent_byte_count: u64,
 }
 
-/// Returns the part of `links` that each thread of `pool` serves.
-pub(crate) fn split_links<'a, T>(mut links: &'a mut [T], pool: &ThreadPool) -> impl Iterator<Item = &'a mut [T]> {
-    let (link_count, thread_count) = (links.len(), pool.get_thread_count());
+/// Returns the part of `links` that each of `thread_count` threads serves.
+pub(crate) fn split_links<T>(mut links: &mut [T], thread_count: usize) -> impl Iterator<Item = &mut [T]> {
+    let link_count = links.len();
     (0..thread_count).map_while(move |index| links.split_off_mut(..split_evenly(link_count, thread_count, index).len()))
 }
 
@@ -76,7 +78,7 @@ impl Transport {
         let connections = links.into_iter().map(|link| Connection::new(link, epoch, emulation).map(CachePadded::new));
         let connections = connections.collect::<Result<Vec<_>, _>>()?;
         let monitor = Arc::new(LinkMonitor::new(connections.iter().map(|link| link.create_monitored_link()).collect()));
-        Ok(Self { connections, monitor, wait_policy, step_id: 0, sent_byte_count: 0 })
+        Ok(Self { connections, monitor, wait_policy, choices: LinkChoices::default(), step_id: 0, sent_byte_count: 0 })
     }
 
     pub(crate) fn get_link_count(&self) -> usize {
@@ -89,7 +91,8 @@ impl Transport {
 
     /// Returns how to wait in the current step, and the links. Each link can go to a different thread.
     pub(crate) fn borrow_links(&mut self) -> (WaitContext<'_>, &mut [CachePadded<Connection>]) {
-        (WaitContext { monitor: &self.monitor, policy: self.wait_policy, step_id: self.step_id }, &mut self.connections)
+        let Self { wait_policy: policy, step_id, choices, .. } = *self;
+        (WaitContext { monitor: &self.monitor, policy, step_id, choices }, &mut self.connections)
     }
 
     /// Discards the frames of earlier steps.
@@ -151,7 +154,7 @@ impl Transport {
                 waiter.pause_polling(&mut link_wait, connections, &is_receiving, POLL_TIMEOUT_MS)?;
             }
         };
-        let parts = split_links(connections, pool)
+        let parts = split_links(connections, context.choices.count_link_threads(pool.get_thread_count()))
             .scan(0, |end_link, part| Some((std::mem::replace(end_link, *end_link + part.len()), part)));
         pool.run_with(parts, |thread_index, (first_link, connections)| {
             if let Err(error) = run_thread(thread_index, first_link, connections) {

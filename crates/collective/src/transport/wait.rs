@@ -12,10 +12,13 @@ use crossbeam_utils::CachePadded;
 use super::connection::Connection;
 use super::monitor::LinkMonitor;
 use super::stream::PollSet;
+use crate::choices::LinkChoices;
 use crate::error::CollectiveError;
 
 /// How long `WaitPolicy::Spin` polls before it blocks. Waking up costs about 50 us, which is small beside this.
 const SPIN_DURATION_NS: u64 = 3_000_000;
+/// Replaces it with `LinkChoices::has_long_spin`. Only a paused rank causes a longer wait.
+const LONG_SPIN_DURATION_NS: u64 = 100_000_000;
 /// Linux extends a sleep by up to this timer slack, so a shorter wait yields instead.
 const TIMER_SLACK_NS: u64 = 50_000;
 const MAX_SLEEP_NS: u64 = 1_000_000;
@@ -31,6 +34,7 @@ pub(crate) struct WaitContext<'a> {
     pub(crate) policy: WaitPolicy,
     /// 0 for an operation that belongs to no step.
     pub(crate) step_id: u64,
+    pub(crate) choices: LinkChoices,
 }
 
 impl WaitContext<'_> {
@@ -38,6 +42,11 @@ impl WaitContext<'_> {
     pub(crate) fn check_running(&self) -> Result<(), CollectiveError> {
         self.monitor.check_running()?;
         if self.monitor.is_abandoned(self.step_id) { Err(CollectiveError::StepAbandoned) } else { Ok(()) }
+    }
+
+    fn get_spin_duration_ns(&self) -> u64 {
+        let is_long = self.choices.has_long_spin && self.step_id != 0 && self.policy == WaitPolicy::Spin;
+        if is_long { LONG_SPIN_DURATION_NS } else { SPIN_DURATION_NS }
     }
 
     pub(crate) fn get_max_block_ms(&self) -> i32 {
@@ -111,8 +120,8 @@ impl<'a> Waiter<'a> {
         if self.run_idle() {
             return Ok(());
         }
-        let is_spinning =
-            self.context.policy == WaitPolicy::Spin && get_monotonic_ns() - wait.start_ns < SPIN_DURATION_NS;
+        let is_spinning = self.context.policy == WaitPolicy::Spin
+            && get_monotonic_ns() - wait.start_ns < self.context.get_spin_duration_ns();
         if is_spinning || !block_until_ready(connections, is_receiving, timeout_ms, self.context.policy) {
             wait.backoff.wait();
         }
@@ -133,7 +142,7 @@ impl<'a> Waiter<'a> {
         self.context.check_running()?;
         if !self.run_idle() {
             match get_monotonic_ns() - wait.start_ns {
-                ..SPIN_DURATION_NS => wait.backoff.wait(),
+                elapsed_ns if elapsed_ns < self.context.get_spin_duration_ns() => wait.backoff.wait(),
                 elapsed_ns => std::thread::sleep(Duration::from_nanos((elapsed_ns / 64).min(MAX_SLEEP_NS))),
             }
         }

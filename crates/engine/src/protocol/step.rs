@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use caldera_model::{Assignment, AttentionSplit, ImageRows, Segment};
+use caldera_collective::LinkChoices;
+use caldera_model::{Assignment, AttentionSplit, ImageRows, LayoutChoices, Segment};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
 use caldera_system::{NodeId, NodeSet};
@@ -36,12 +37,22 @@ pub enum LeaderMessage {
     },
 }
 
+/// How the ranks run a step. No choice changes a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepChoices {
+    pub layout: LayoutChoices,
+    pub links: LinkChoices,
+    /// Whether each rank runs the forward pass on half of its threads, rounded up. A chunk and its tasks use all.
+    pub has_half_threads: bool,
+}
+
 /// Executed in the order of its fields.
 #[derive(Default, Serialize, Deserialize)]
 pub struct StepPlan {
     /// Increases with every plan of an epoch, from 1.
     pub step_id: u64,
     pub assignment: Assignment,
+    pub choices: StepChoices,
     /// The draft models erase these sequences' contexts.
     pub released_draft_ids: Vec<GenerationId>,
     pub page_operations: Vec<PageOperation>,

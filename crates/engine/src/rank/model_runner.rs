@@ -150,7 +150,12 @@ impl ModelRunner {
         if plan.chunk_stages.is_none() {
             executor.background =
                 plan.task_ns.map(|task_ns| BackgroundWork { batch: &mut self.chunk, task_ns, timer: &mut task_timer });
-            executor.run_step(&mut self.batch, &segments)?;
+            let (layout, thread_count) =
+                (executor.complete_layout(&segments, plan.choices.layout), context.pool.get_thread_count());
+            let is_halved = plan.choices.has_half_threads && plan.task_ns.is_none();
+            context.pool.limit_threads(if is_halved { thread_count.div_ceil(2) } else { thread_count }, || {
+                executor.run_step_with_layout(&mut self.batch, &segments, layout)
+            })?;
         } else {
             if stages.start == 0 {
                 executor.begin_batch(&mut self.chunk, &segments, executor.choose_layout(&segments));

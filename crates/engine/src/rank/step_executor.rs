@@ -181,6 +181,7 @@ impl StepExecutor {
         self.context.monitor.set_in_step(true);
         communicator.set_excluded_rank(self.context.group.get_excluded_node(plan))?;
         communicator.begin_step(plan.step_id)?;
+        communicator.set_choices(plan.choices.links);
         self.apply_operations(plan);
         if self.context.group.is_participant(plan) {
             self.thread_probe = None;

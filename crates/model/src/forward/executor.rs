@@ -11,7 +11,8 @@ use super::layout::MIN_SPLIT_SEGMENT_ROW_COUNT;
 use super::micro_batch::MicroBatch;
 use super::task::ForwardPass;
 use super::{
-    BackgroundWork, BatchLayout, BatchState, LayoutEstimate, Segment, SegmentDivision, StepTimer, count_stages,
+    BackgroundWork, BatchLayout, BatchState, LayoutChoices, LayoutEstimate, Segment, SegmentDivision, StepTimer,
+    count_stages,
 };
 use crate::layers::{LayerContext, project_prediction_input};
 use crate::{Assignment, LayerStates, ModelShard};
@@ -99,13 +100,19 @@ impl<'a> Executor<'a> {
 
     /// Returns the fastest layout for `segments`. It is equal on all ranks.
     pub fn choose_layout(&self, segments: &[Segment]) -> BatchLayout {
+        self.complete_layout(segments, LayoutChoices::default())
+    }
+
+    /// Like `choose_layout`, among the layouts that have `choices`.
+    pub fn complete_layout(&self, segments: &[Segment], choices: LayoutChoices) -> BatchLayout {
         let Some(communicator) = &self.communicator else { return BatchLayout::default() };
         let segment_lengths: Vec<_> = segments.iter().map(|segment| segment.token_ids.len()).collect();
-        LayoutEstimate::choose_fastest(
+        LayoutEstimate::complete_choices(
             &self.shard.config,
             &self.shard.work,
             communicator.get_estimator(),
             &segment_lengths,
+            choices,
         )
         .layout
     }

@@ -3,6 +3,7 @@
 
 use caldera_checkpoint::ModelConfig;
 use caldera_collective::{AllReduceEstimator, CostEstimate, MAX_VALUE_COUNT};
+use serde::{Deserialize, Serialize};
 
 use crate::cost::{ACTIVATION_VALUE_NS, LayerWork, MachineRates, ModelWork, ProjectionShare, Work};
 
@@ -54,6 +55,14 @@ impl BatchLayout {
             config.hidden_size <= MAX_ROW_MAJOR_WIDTH && row_count * config.hidden_size >= MIN_ROW_MAJOR_VALUE_COUNT;
         Self { split_row, has_scattered_rows, has_joint_experts, has_row_major_sums }
     }
+}
+
+/// What the leader has decided of a layout. The cost model decides each field that is `None`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutChoices {
+    /// It is ignored for a batch that cannot be split, or must be.
+    pub is_split: Option<bool>,
+    pub has_scattered_rows: Option<bool>,
 }
 
 /// The predicted times of one rank in one layer, in microseconds, without attention to the KV cache.
@@ -214,17 +223,30 @@ impl LayoutEstimate {
         estimator: &AllReduceEstimator,
         segment_lengths: &[usize],
     ) -> Self {
+        Self::complete_choices(config, work, estimator, segment_lengths, LayoutChoices::default())
+    }
+
+    /// Like `choose_fastest`, among the layouts that have `choices`.
+    pub fn complete_choices(
+        config: &ModelConfig,
+        work: &ModelWork,
+        estimator: &AllReduceEstimator,
+        segment_lengths: &[usize],
+        choices: LayoutChoices,
+    ) -> Self {
         let (model, row_count): (_, usize) = (LayerModel::new(config, work, estimator), segment_lengths.iter().sum());
         let layouts =
             [(false, false), (false, true), (true, false), (true, true)].map(|(is_split, has_scattered_rows)| {
-                BatchLayout::new(config, segment_lengths, is_split, has_scattered_rows)
+                let is_large = row_count * config.hidden_size > MAX_VALUE_COUNT;
+                let is_split = is_large || choices.is_split.unwrap_or(is_split);
+                BatchLayout::new(
+                    config,
+                    segment_lengths,
+                    is_split,
+                    choices.has_scattered_rows.unwrap_or(has_scattered_rows),
+                )
             });
-        let must_split =
-            layouts.iter().any(|layout| layout.split_row.is_some()) && row_count * config.hidden_size > MAX_VALUE_COUNT;
-        let estimates = layouts
-            .into_iter()
-            .filter(|layout| layout.split_row.is_some() || !must_split)
-            .map(|layout| model.estimate_layout(row_count, layout));
+        let estimates = layouts.into_iter().map(|layout| model.estimate_layout(row_count, layout));
         estimates.min_by(|left, right| left.get_total_us().total_cmp(&right.get_total_us())).expect("there is a layout")
     }
 

@@ -31,7 +31,7 @@ mod times;
 pub use self::batch::BatchState;
 use self::division::SegmentDivision;
 pub use self::executor::Executor;
-pub use self::layout::{BatchLayout, LayoutEstimate};
+pub use self::layout::{BatchLayout, LayoutChoices, LayoutEstimate};
 pub use self::part::SegmentState;
 pub use self::prefill_tasks::{BackgroundWork, has_attention_tasks};
 pub use self::segment::{AttentionSplit, ImageRows, Segment};
