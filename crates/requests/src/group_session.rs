@@ -8,7 +8,7 @@ use caldera_engine::{Generation, GenerationEvent, GenerationId, GroupLimits, Sch
 use serde::{Deserialize, Serialize};
 
 use crate::api::RequestId;
-use crate::leader::prefix_index::{PrefixIndex, hash_prompt_blocks};
+use crate::dispatch::prefix_index::{PrefixIndex, hash_prompt_blocks};
 use crate::options::ServiceSettings;
 use crate::record::{Body, Fingerprint};
 

@@ -1,11 +1,12 @@
 //! The replicated request store, the leader's request coordinator and the token streams.
 //!
-//! `node`, `clients`, `leader`, `merge` and `store` hold the logic and do no I/O, so the simulation and the model
+//! `node`, `clients`, `leader`, `replication`, `dispatch`, `merge` and `store` hold the logic and do no I/O, so the simulation and the model
 //! checker run the production code. `service` drives them with tokio, and `store::worker` with one SQLite thread.
 
 mod api;
 mod catch_up;
 mod clients;
+mod dispatch;
 mod epoch;
 mod group_session;
 mod leader;
@@ -17,6 +18,7 @@ mod message;
 mod node;
 mod options;
 mod record;
+mod replication;
 mod retention;
 mod run_ids;
 mod service;

@@ -39,12 +39,12 @@ impl Leader {
             ref operation if self.damaged_files.blocks_operation(operation) => self.erase_damaged_files(call),
             Operation::ListUsage(ref filter) => {
                 let command = StoreCommand::ListUsage(filter.clone());
-                self.query_store(Pending::ListUsage(call), command);
+                self.replicator.query_store(Pending::ListUsage(call), command);
             }
             Operation::Submit(..) | Operation::Join(_) => self.start_submission(call),
             Operation::FindOrder => {
                 let command = StoreCommand::FindOrigin(call.call.request_id);
-                self.query_store(Pending::FindOrder(call), command);
+                self.replicator.query_store(Pending::FindOrder(call), command);
             }
             Operation::List { .. } => self.start_listing(call),
             Operation::Delete => self.start_deletion(call),
@@ -58,27 +58,25 @@ impl Leader {
     }
 
     pub(super) fn send_reply(&mut self, call: &RankCall, reply: Reply) {
-        self.outbox.push((call.rank, Message::Reply { call_id: call.call.call_id, reply }));
+        self.replicator.send_message(call.rank, Message::Reply { call_id: call.call.call_id, reply });
     }
 
     pub(super) fn send_order(&mut self, RankCall { rank, call }: RankCall, origin: Option<RequestOrigin>) {
         let order = origin.filter(|origin| origin.owner == call.owner).map(|origin| origin.order);
-        self.outbox.push((rank, Message::Order { call_id: call.call_id, order }));
+        self.replicator.send_message(rank, Message::Order { call_id: call.call_id, order });
     }
 
     /// The check precedes the write, so a refusal has nothing to undo. A tombstone for a refused request could return on
     /// an old disk after a retry with the same idempotency key was acknowledged.
     fn check_disk_space(&mut self, submission: RankCall) {
         let (byte_count, unsaved_byte_count) = (count_submission_bytes(&submission), self.count_unsaved_bytes());
-        let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
-        self.pending
-            .insert(correlation_id, Pending::CheckSpace { submission, awaited_count, space: Default::default() });
-        self.broadcast_command(correlation_id, StoreCommand::CheckSpace { byte_count, unsaved_byte_count });
+        let command = StoreCommand::CheckSpace { byte_count, unsaved_byte_count };
+        self.replicator.query_members(Pending::CheckSpace(submission), command);
     }
 
     pub(super) fn start_submission(&mut self, call: RankCall) {
-        if self.awaits_any_group() {
-            return self.groups.absences.held_submissions.push(call);
+        if self.dispatcher.awaits_any_group(self.now) {
+            return self.group_waits.submissions.push(call);
         }
         let Some(&Idempotency { key_hash, .. }) = call.call.operation.get_idempotency() else {
             return self.create_requests(call);
@@ -86,7 +84,7 @@ impl Leader {
         let calls = self.key_calls.entry(key_hash).or_default();
         calls.push(call);
         if calls.len() == 1 {
-            self.query_store(Pending::FindKey(key_hash), StoreCommand::FindKey(key_hash));
+            self.replicator.query_store(Pending::FindKey(key_hash), StoreCommand::FindKey(key_hash));
         }
     }
 
@@ -108,10 +106,10 @@ impl Leader {
             return self.send_reply(&call, Err(RequestError::NotFound));
         };
         let mut requests = std::iter::once(&first_request).chain(later_choices.iter().map(|(_, request)| request));
-        if self.awaits_owner_group(&first_request)
+        if self.dispatcher.awaits_owner_group(&first_request)
             || requests.any(|request| self.compute_max_length(request) > self.max_request_length)
         {
-            return self.groups.absences.held_submissions.push(call);
+            return self.group_waits.submissions.push(call);
         }
         if self.is_subject_to_drain(&call.call) {
             return self.send_reply(&call, Err(RequestError::Draining));
@@ -136,7 +134,8 @@ impl Leader {
 
     /// Returns the record to write.
     fn insert_new_entry(&mut self, id: RequestId, request: Arc<NewRequest>) -> Update {
-        let order = Version { epoch_counter: self.epoch.counter, sequence: self.allocate_sequence() };
+        self.last_sequence += 1;
+        let order = Version { epoch_counter: self.epoch.counter, sequence: self.last_sequence };
         let state = State {
             is_provisional: true,
             released_count: Some(0),
@@ -146,7 +145,7 @@ impl Leader {
         let mut record = Update { body: Some(Arc::new(body)), ..Update::from_state(id, state) };
         let mut entry = Entry::from_record(record.clone()).expect("the record has a body");
         entry.run_stage = RunStage::FirstWrite;
-        entry.state.release_limit = entry.compute_release_limit(self.groups.get_kv_token_capacity());
+        entry.state.release_limit = entry.compute_release_limit(self.dispatcher.get_kv_token_capacity());
         record.state = entry.state.clone();
         self.entries.insert(id, entry);
         record
@@ -300,7 +299,7 @@ impl Leader {
                 self.write_phase(id, Phase::Interrupted { last_delivered_index: -1 })
             }
             Operation::Interrupt | Operation::SaveResumingKey(_) => {
-                self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }))
+                self.replicator.send_message(*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) })
             }
             &Operation::Expire { age_ms, .. } => self.expire_request(id, age_ms),
             Operation::Delete => self.erase_request(id, Erasure::Deletion),
@@ -326,7 +325,7 @@ impl Leader {
             }
             Operation::Prefill(token_ids) => {
                 self.prefill_tokens(id, token_ids);
-                self.outbox.push((*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) }));
+                self.replicator.send_message(*rank, Message::Reply { call_id: call.call_id, reply: Ok(None) });
             }
             Operation::Get => self.send_snapshot(id, *rank, call.call_id),
             Operation::RunInBackground => self.queue_snapshot(id, *rank, call.call_id),

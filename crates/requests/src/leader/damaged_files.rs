@@ -3,13 +3,10 @@
 //! That includes a deletion which matches nothing. A store quarantines a file only between epochs, so one successful
 //! round suffices for an epoch.
 
-use super::{Leader, RankCall};
+use super::{Leader, Pending, RankCall};
 use crate::api::RequestError;
 use crate::message::{Operation, ProtocolError};
 use crate::store::{StoreCommand, StoreReply};
-
-/// Of `StoreCommand::EraseQuarantinedFiles`. `Leader::allocate_sequence` never reaches it.
-pub(super) const ERASURE_CORRELATION_ID: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct DamagedFiles {
@@ -17,8 +14,6 @@ pub(super) struct DamagedFiles {
     pub may_exist: bool,
     /// The deletions that wait for the current round.
     held_calls: Vec<RankCall>,
-    /// `is_erased` of each reply in the current round.
-    results: Vec<bool>,
 }
 
 impl DamagedFiles {
@@ -35,18 +30,18 @@ impl Leader {
     pub(super) fn erase_damaged_files(&mut self, call: RankCall) {
         self.damaged_files.held_calls.push(call);
         if self.damaged_files.held_calls.len() == 1 {
-            self.broadcast_command(ERASURE_CORRELATION_ID, StoreCommand::EraseQuarantinedFiles);
+            self.replicator.query_members(Pending::EraseQuarantinedFiles, StoreCommand::EraseQuarantinedFiles);
         }
     }
 
-    pub(super) fn handle_erasure_reply(&mut self, reply: StoreReply) -> Result<(), ProtocolError> {
-        let StoreReply::QuarantinedFiles { is_erased } = reply else { return Err(ProtocolError) };
-        self.damaged_files.results.push(is_erased);
-        if self.damaged_files.results.len() < self.node_names.len() {
-            return Ok(());
+    pub(super) fn finish_file_erasure(&mut self, replies: Vec<(usize, StoreReply)>) -> Result<(), ProtocolError> {
+        let mut are_all_erased = true;
+        for (_, reply) in replies {
+            let StoreReply::QuarantinedFiles { is_erased } = reply else { return Err(ProtocolError) };
+            are_all_erased &= is_erased;
         }
-        let DamagedFiles { held_calls, results, .. } = std::mem::take(&mut self.damaged_files);
-        if results.contains(&false) {
+        let DamagedFiles { held_calls, .. } = std::mem::take(&mut self.damaged_files);
+        if !are_all_erased {
             self.damaged_files.may_exist = true;
             held_calls.iter().for_each(|call| self.send_reply(call, Err(RequestError::Unavailable)));
         } else {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{BACKGROUND_CORRELATION_ID, BACKUP_INTERVAL, Leader, Pending, RankCall};
+use super::{BACKUP_INTERVAL, Leader, Pending, RankCall};
 use crate::api::{RequestError, RequestId};
 use crate::epoch::ClusterNodes;
 use crate::listing::RequestFilter;
@@ -44,13 +44,13 @@ impl Leader {
         // A purge skips the pages of a running generation.
         self.stop_generation(id);
         self.end_quarantine(id);
-        self.purge_request(id);
+        self.dispatcher.purge_request(id);
         Update::from_erasure(id, state)
     }
 
     /// Every member has synced the tombstone of `id`.
     pub(super) fn finish_erasure(&mut self, id: RequestId) {
-        self.broadcast_message(&Message::Deleted(id));
+        self.replicator.broadcast_message(&Message::Deleted(id));
         let entry = self.entries.remove(&id).expect("an entry stays in memory until its write is confirmed");
         for call in entry.deferred_calls {
             match entry.state.is_deleted {
@@ -62,13 +62,14 @@ impl Leader {
 
     /// Each member has merged the deletions of earlier epochs, and each group purges them before it computes.
     pub(super) fn confirm_deletion(&mut self, RankCall { rank, call }: &RankCall) {
-        self.outbox.push((*rank, Message::AbsentNodes { call_id: call.call_id, names: self.list_unreached_nodes() }));
+        let names = self.list_unreached_nodes();
+        self.replicator.send_message(*rank, Message::AbsentNodes { call_id: call.call_id, names });
     }
 
     /// Returns the nodes whose store or KV a deletion does not reach now.
     pub(super) fn list_unreached_nodes(&self) -> Vec<String> {
         let ClusterNodes { names, store_node_names, .. } = &self.cluster_nodes;
-        let groups = self.list_remote_groups();
+        let groups = self.dispatcher.list_remote_groups();
         let is_absent = |name: &&String| {
             store_node_names.contains(name) && !self.node_names.contains(name)
                 || groups.as_ref().is_some_and(|groups| groups.iter().all(|group| !group.node_names.contains(name)))
@@ -86,7 +87,7 @@ impl Leader {
         }
         let is_unconfirmed =
             |pending: &Pending| matches!(pending, Pending::DeleteTombstones { ids, .. } if ids.contains(&id));
-        let is_unknown = state.is_revivable() || self.pending.values().any(is_unconfirmed);
+        let is_unknown = state.is_revivable() || self.replicator.list_purposes().any(is_unconfirmed);
         self.reply_not_found(call, Some(if is_unknown { self.get_unknown_id_error() } else { RequestError::NotFound }));
     }
 
@@ -99,7 +100,7 @@ impl Leader {
     pub(super) fn continue_tombstone_deletion(&mut self, deletion: TombstoneDeletion) {
         if deletion.next_bucket < BUCKET_COUNT {
             let (filter, first_bucket) = (Arc::clone(&deletion.filter), deletion.next_bucket);
-            self.query_store(
+            self.replicator.query_store(
                 Pending::FindTombstones(deletion),
                 StoreCommand::PrepareTombstoneDeletion { filter, first_bucket },
             );
@@ -112,16 +113,14 @@ impl Leader {
 
     /// Stores execute commands in order, so even an empty write confirms what a concurrent deletion has marked.
     pub(super) fn delete_tombstones(&mut self, deletion: TombstoneDeletion, updates: Vec<Update>) {
-        let (correlation_id, awaited_count) = (self.allocate_sequence(), self.node_names.len());
         let ids = updates.iter().map(|update| update.id).collect();
-        self.pending.insert(correlation_id, Pending::DeleteTombstones { deletion, ids, awaited_count });
-        self.broadcast_command(correlation_id, StoreCommand::Write(updates));
+        self.replicator.start_write(Pending::DeleteTombstones { deletion, ids }, updates);
     }
 
     /// Each store executes commands in order, so no deletion of a full epoch saves a `Marker::DeletedRetry`.
     pub(super) fn complete_upgrade(&mut self) {
         if self.epoch.is_full {
-            self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::CompleteUpgrade);
+            self.replicator.broadcast_command(StoreCommand::CompleteUpgrade);
         }
     }
 
@@ -133,7 +132,7 @@ impl Leader {
         // There may be more markers than one batch.
         self.next_expiry_at = self.now + BACKUP_INTERVAL;
         let tombstones = ids.into_iter().map(|id| Update::from_state(id, State::TOMBSTONE));
-        self.broadcast_command(BACKGROUND_CORRELATION_ID, StoreCommand::Write(tombstones.collect()));
+        self.replicator.broadcast_command(StoreCommand::Write(tombstones.collect()));
     }
 
     /// A deletion erases the duplicates of its request first, so that a repetition after a crash still finds them.
@@ -146,7 +145,7 @@ impl Leader {
         {
             return self.route_call(call);
         }
-        self.query_store(Pending::FindDuplicates(call), StoreCommand::FindDuplicates { id, owner });
+        self.replicator.query_store(Pending::FindDuplicates(call), StoreCommand::FindDuplicates { id, owner });
     }
 
     /// Takes the fields of `StoreReply::Duplicates`.
@@ -160,7 +159,7 @@ impl Leader {
             let version = Version { epoch_counter: self.epoch.counter, sequence: 0 };
             let state = State::new(version, Phase::Marker(Marker::DeletedRetry { epoch_id: self.epoch.id }));
             let command = StoreCommand::Write(vec![Update::from_state(marker_id, state)]);
-            self.broadcast_command(BACKGROUND_CORRELATION_ID, command);
+            self.replicator.broadcast_command(command);
         }
         self.route_call(call);
     }

@@ -180,7 +180,7 @@ impl Leader {
         } else {
             StoreCommand::Read(directory.unread_ranges.iter().rev().take(RECORDS_PER_COMMAND).cloned().collect())
         };
-        self.query_store(Pending::Directory, command);
+        self.replicator.query_store(Pending::Directory, command);
     }
 
     pub(super) fn continue_directory(&mut self, reply: StoreReply) -> Result<(), ProtocolError> {
@@ -242,7 +242,7 @@ impl Leader {
                 |listing: &RequestListing| ReadRange { id: listing.id, includes_body: true, first_index: u32::MAX };
             match Vec::from_iter(unlabeled_listings.map(create_range)) {
                 ranges if ranges.is_empty() => self.add_labels(call, page, &[]),
-                ranges => self.query_store(Pending::ReadLabels { call, page }, StoreCommand::Read(ranges)),
+                ranges => self.replicator.query_store(Pending::ReadLabels { call, page }, StoreCommand::Read(ranges)),
             }
         }
     }
@@ -260,6 +260,6 @@ impl Leader {
                 page.listings[index].metadata.labels = encode_value(&body.request.metadata.labels).into();
             }
         }
-        self.outbox.push((rank, Message::Listing { call_id: call.call_id, page }));
+        self.replicator.send_message(rank, Message::Listing { call_id: call.call_id, page });
     }
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use caldera_engine::{Generation, GenerationId, Refusal};
+use caldera_engine::{GenerationId, Refusal};
 
 use super::RankCall;
 use super::runs::RunStage;
 use super::subscription::Subscriber;
 use crate::api::{RequestError, RequestId, RequestInfo, RequestSnapshot, RequestStatus, Token};
+use crate::dispatch::RequestView;
 use crate::message::CallId;
 use crate::options::{ServiceSettings, StopDetector};
 use crate::record::{Body, Phase, State, Update, Version};
@@ -38,7 +39,7 @@ pub(super) struct Entry {
     pub tokens: Vec<Token>,
     /// Tokens that clients may see once they are synced.
     pub released_count: usize,
-    /// Tokens that two disks, or the only one, have synced. See `token_sync`.
+    /// Tokens that two disks, or the only one, have synced. See `replication::token_sync`.
     pub synced_count: usize,
     /// The latest `State::release_limit` that every store has.
     pub confirmed_limit: u32,
@@ -211,12 +212,22 @@ impl Entry {
         (size_of::<Token>() + size_of::<(u32, f32)>() * alternative_count) * self.tokens.len()
     }
 
-    pub fn list_token_ids(&self) -> Vec<u32> {
-        self.tokens.iter().map(|token| token.id).collect()
+    /// Returns the number of tokens that clients may see.
+    pub fn get_visible_count(&self) -> usize {
+        self.released_count.min(self.synced_count)
     }
 
-    pub fn create_generation(&self, id: GenerationId) -> Generation {
-        self.body.create_generation(id, self.id, self.list_token_ids())
+    pub fn create_view(&self) -> RequestView<'_> {
+        RequestView {
+            id: self.id,
+            body: &self.body,
+            tokens: &self.tokens,
+            generation_id: self.generation_id,
+            trial_index: self.get_trial_index(),
+            has_stalled_repeatedly: self.has_stalled_repeatedly(),
+            is_quarantined: self.is_quarantined(),
+            is_run_confirmed: self.run_stage == RunStage::Confirmed,
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! The leader's use of the scheduler: starting and stopping requests, and releasing their tokens.
 
-use caldera_engine::{FinishReason, Generation, GenerationEvent, Refusal};
+use caldera_engine::{FinishReason, GenerationEvent, Refusal};
 
 use super::Leader;
 use super::entry::{Entry, Isolation};
-use super::groups::LOCAL_SESSION_ID;
 use crate::api::{RequestError, RequestId, Token};
-use crate::group_session::{GroupCommand, GroupSessionId, get_generation_id};
+use crate::dispatch::LOCAL_SESSION_ID;
+use crate::group_session::GroupSessionId;
 use crate::message::Event;
 use crate::record::Phase;
 
@@ -19,30 +19,29 @@ impl Leader {
             .then_some(Phase::Failed(error))
     }
 
-    /// Each start gets a new generation ID, so that events that follow a cancellation are ignored.
     fn start_generation(&mut self, id: RequestId, session_id: GroupSessionId) {
-        for earlier_id in self.recall_owner_requests(id, session_id) {
-            self.start_generation(earlier_id, session_id);
-        }
-        let generation_id = self.allocate_sequence();
+        let recalled_ids = self.dispatcher.list_recalled_requests(self.entries[&id].create_view(), session_id);
+        recalled_ids.iter().for_each(|&id| self.stop_generation(id));
+        recalled_ids.into_iter().for_each(|id| self.start_generation(id, session_id));
         let mut stop_detector =
             (self.settings.create_stop_detector)(&self.settings.get_output_options_json(&self.entries[&id].body));
-        let entry = self.get_entry(id);
+        let entry = self.entries.get_mut(&id).expect("a request that starts has an entry");
         if let Some(stop_detector) = &mut stop_detector {
             for token in entry.tokens.iter().skip(entry.body.request.sampling.forced_token_ids.len()) {
                 stop_detector(token.id, false);
             }
         }
         entry.stop_detector = stop_detector;
-        entry.generation_id = Some(generation_id);
-        self.assign_generation(id, generation_id, session_id);
+        let needs_permit = entry.isolation == Isolation::AwaitingStart;
+        entry.generation_id = Some(self.dispatcher.start_generation(&entry.create_view(), session_id, needs_permit));
     }
 
     /// Admits all of `ids` or none.
     pub(super) fn admit_generations(&mut self, ids: &[RequestId]) -> Result<(), RequestError> {
-        let session_id = self.choose_group(ids, true)?;
+        let views = Vec::from_iter(ids.iter().map(|id| self.entries[id].create_view()));
+        let session_id = self.dispatcher.choose_group(&views, true)?;
         self.check_request_memory(ids)?;
-        self.groups.require_sync(session_id);
+        self.dispatcher.require_sync(session_id);
         if self.get_isolated_id().is_none() && !self.resources.is_disk_exhausted {
             ids.iter().for_each(|&id| self.start_generation(id, session_id));
         }
@@ -51,27 +50,14 @@ impl Leader {
 
     /// Has the scheduler cache `token_ids` in spare time, for as long as the request is saved.
     pub(super) fn prefill_tokens(&mut self, id: RequestId, token_ids: &[u32]) {
-        if self.trial_id.is_none()
-            && let Some(session_id) = self.find_caching_group(id)
-        {
-            let Generation { owner, cache_scope, .. } = self.entries[&id].create_generation(0);
-            let command = GroupCommand::Prefill {
-                id: self.allocate_sequence(),
-                request_id: id,
-                owner,
-                cache_scope,
-                prompt: token_ids.into(),
-            };
-            self.send_group_command(session_id, command);
+        if self.trial_id.is_none() {
+            self.dispatcher.prefill_prompt(id, &self.entries[&id].body.request, token_ids.into());
         }
     }
 
     pub(super) fn stop_generation(&mut self, id: RequestId) {
-        if let Some(generation_id) = self.get_entry(id).generation_id.take()
-            && let Some(assignment) = self.generations.remove(&generation_id)
-        {
-            self.groups.remove_assignment(generation_id, &assignment, self.entries[&id].body.request.owner);
-            self.send_group_command(assignment.session_id, GroupCommand::Cancel(generation_id));
+        if let Some(generation_id) = self.get_entry(id).generation_id.take() {
+            self.dispatcher.stop_generation(generation_id);
         }
     }
 
@@ -89,13 +75,14 @@ impl Leader {
             }
         }
         changes.sort();
-        let unassigned_ids = Vec::from_iter(changes.iter().filter_map(|&(may_run, _, id)| may_run.then_some(id)));
-        let waiting_ids = self.select_waiting_requests(&unassigned_ids);
+        let unassigned_ids = changes.iter().filter_map(|&(may_run, _, id)| may_run.then_some(id));
+        let views = Vec::from_iter(unassigned_ids.map(|id| self.entries[&id].create_view()));
+        let waiting_ids = self.dispatcher.select_waiting_requests(&views, self.now);
         for (may_run, _, id) in changes {
             if !may_run {
                 self.stop_generation(id);
             } else if !waiting_ids.contains(&id)
-                && let Ok(session_id) = self.choose_group(&[id], false)
+                && let Ok(session_id) = self.dispatcher.choose_group(&[self.entries[&id].create_view()], false)
             {
                 self.start_generation(id, session_id);
             }
@@ -106,21 +93,11 @@ impl Leader {
     pub fn handle_generation_events(&mut self, events: Vec<GenerationEvent>) {
         for mut event in events {
             if let GenerationEvent::CacheRecovered { request_tags } = &event {
-                self.set_recovered_cache(LOCAL_SESSION_ID, request_tags.iter().copied().map(RequestId).collect());
+                let ids = request_tags.iter().copied().map(RequestId).collect();
+                self.dispatcher.set_recovered_cache(LOCAL_SESSION_ID, ids);
+                self.check_recovered_caches();
             }
-            let Some(&mut generation_id) = get_generation_id(&mut event) else { continue };
-            let Some(assignment) = self.generations.get_mut(&generation_id) else { continue };
-            let id = assignment.request_id;
-            if !matches!(event, GenerationEvent::Queued { .. }) {
-                self.groups.remove_waiting_generation(assignment.session_id, generation_id);
-            }
-            if let GenerationEvent::Progress { processed_token_count, .. } = event {
-                let prompt_length = self.entries[&id].body.request.prompt.len();
-                self.groups
-                    .set_remaining_prefill(assignment, prompt_length.saturating_sub(processed_token_count as usize));
-            } else if let GenerationEvent::Token { .. } = event {
-                self.groups.set_remaining_prefill(assignment, 0);
-            }
+            let Some(id) = self.dispatcher.record_event(&mut event) else { continue };
             match event {
                 GenerationEvent::Progress { cached_token_count, processed_token_count, .. } => {
                     let counter = self.epoch.counter;

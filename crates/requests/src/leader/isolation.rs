@@ -12,9 +12,8 @@ use std::time::Duration;
 
 use super::Leader;
 use super::entry::{Entry, Isolation};
-use super::groups::LOCAL_SESSION_ID;
 use crate::api::{RequestError, RequestId};
-use crate::group_session::GroupCommand;
+use crate::dispatch::LOCAL_SESSION_ID;
 use crate::message::Event;
 use crate::record::{CrashHistory, Phase};
 
@@ -197,10 +196,7 @@ impl Leader {
         if entry.isolation == Isolation::Starting {
             entry.isolation = Isolation::None;
             if let Some(generation_id) = entry.generation_id {
-                self.send_group_command(
-                    self.generations[&generation_id].session_id,
-                    GroupCommand::PermitStart(generation_id),
-                );
+                self.dispatcher.permit_start(generation_id);
             }
         }
     }
@@ -233,7 +229,7 @@ impl Leader {
 
     fn select_quarantined_request(&mut self) {
         let (Some(serving_since), None) = (self.serving_since, self.trial_id) else { return };
-        let Some(stable_since) = self.groups.get_stable_since() else { return };
+        let Some(stable_since) = self.dispatcher.get_stable_since() else { return };
         let (stable_since, has_separate_store) =
             (serving_since.max(stable_since), !self.has_group_session(LOCAL_SESSION_ID));
         let is_due = |history: &CrashHistory| {

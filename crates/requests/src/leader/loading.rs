@@ -42,7 +42,7 @@ impl Leader {
         let ids = Vec::from_iter(loads.waiting_ids.drain(..id_count));
         loads.has_pending_read = true;
         let ranges = ids.iter().map(|&id| ReadRange { id, includes_body: true, first_index: 0 }).collect();
-        self.query_store(Pending::Load(ids), StoreCommand::Read(ranges));
+        self.replicator.query_store(Pending::Load(ids), StoreCommand::Read(ranges));
     }
 
     /// `records` cover a prefix of `ids`, and omit the unknown ones.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::{Leader, RankCall};
 use crate::api::{REPLY_TIMEOUT, RequestError, RequestId};
-use crate::message::{CallId, Message, ProtocolError};
+use crate::message::{CallId, ProtocolError};
 
 /// Once the replies since the last barrier have this size, further reads wait for the next one. Its message follows those
 /// replies on each connection, so a burst of reads delays no heartbeat and fills no send queue.
@@ -34,7 +34,6 @@ pub(super) struct ReadBarrier {
     /// The calls that arrived before the outstanding message was sent.
     covered_calls: Vec<RankCall>,
     later_calls: Vec<RankCall>,
-    awaited_count: usize,
     pub reply_byte_count: usize,
     /// Of the small replies that were sent beyond the limit of `reply_byte_count`, and of cancellations with a small text.
     small_reply_byte_count: usize,
@@ -133,8 +132,7 @@ impl Leader {
     }
 
     pub fn handle_barrier_reply(&mut self) -> Result<(), ProtocolError> {
-        self.barrier.awaited_count = self.barrier.awaited_count.checked_sub(1).ok_or(ProtocolError)?;
-        if self.barrier.awaited_count == 0 {
+        if self.replicator.handle_barrier_reply()? {
             (self.barrier.reply_byte_count, self.barrier.small_reply_byte_count) = (0, 0);
             // A read that has ended with an error is still in the map.
             self.barrier.admitted_reads.retain(|_, id| self.loading_calls.contains_key(id));
@@ -153,10 +151,9 @@ impl Leader {
     pub(super) fn send_barrier(&mut self) {
         let is_loading = self.barrier.admitted_reads.values().any(|id| self.loading_calls.contains_key(id));
         let has_calls = !self.barrier.later_calls.is_empty() || !self.barrier.waiting_reads.is_empty() && !is_loading;
-        if self.barrier.awaited_count == 0 && has_calls {
+        if !self.replicator.has_pending_barrier() && has_calls {
             self.barrier.covered_calls = std::mem::take(&mut self.barrier.later_calls);
-            self.barrier.awaited_count = self.node_names.len();
-            self.broadcast_message(&Message::Barrier);
+            self.replicator.start_barrier();
         }
     }
 }

@@ -11,6 +11,7 @@ use super::entry::Entry;
 use crate::api::{RequestError, RequestId, RequestStatus};
 use crate::message::{CallId, Event, Message, Operation};
 use crate::record::Phase;
+use crate::store::token_log::TokenRun;
 
 /// How far a new limit is ahead of the tokens, and so the most that a cancellation generates beyond the saved ones.
 const HEADROOM_TOKEN_COUNT: u32 = 256;
@@ -94,6 +95,34 @@ impl Leader {
         self.update_subscribers(id);
     }
 
+    /// Logs the released tokens of running requests. Those of a stopped request wait for the write of its state.
+    pub(super) fn log_tokens(&mut self) {
+        let mut runs = Vec::new();
+        let has_unlogged_tokens =
+            |entry: &&mut Entry| entry.state.is_running() && entry.logged_count < entry.released_count;
+        for entry in self.entries.values_mut().filter(has_unlogged_tokens) {
+            let first_index = std::mem::replace(&mut entry.logged_count, entry.released_count);
+            let tokens = entry.tokens[first_index..entry.released_count].to_vec();
+            runs.push(TokenRun { id: entry.id, first_index: first_index as u32, tokens });
+        }
+        if !runs.is_empty() {
+            self.replicator.log_tokens(runs, self.now);
+        }
+    }
+
+    /// Returns whether a step was due.
+    pub(super) fn deliver_synced_steps(&mut self) -> bool {
+        let runs = self.replicator.take_synced_runs(self.now);
+        for &(id, end_index) in &runs {
+            // The request may have ended meanwhile, and then has no unsynced token.
+            if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.synced_count < end_index as usize) {
+                entry.synced_count = end_index as usize;
+                self.update_subscribers(id);
+            }
+        }
+        !runs.is_empty()
+    }
+
     /// If one request is near its limit, raises the limits of all that have unsaved tokens, so that one sync serves all.
     pub(super) fn raise_release_limits(&mut self) {
         // The scheduler reports its cache during formation, whose two writes must be the first of the epoch.
@@ -101,7 +130,7 @@ impl Leader {
             return;
         }
         let candidates = self.entries.values().filter(|entry| entry.can_raise_limit());
-        let is_near_limit = |entry: &Entry| entry.is_near_limit(self.groups.get_kv_token_capacity());
+        let is_near_limit = |entry: &Entry| entry.is_near_limit(self.dispatcher.get_kv_token_capacity());
         if candidates.clone().any(is_near_limit) {
             let entries = candidates.filter(|entry| is_near_limit(entry) || entry.tokens.len() > entry.saved_count);
             let phases = entries.map(|entry| (entry.id, entry.state.phase.clone())).collect();
@@ -150,7 +179,7 @@ impl Leader {
         }
         for (id, (rank, call_id, _)) in due_calls {
             if self.entries[&id].get_status() == RequestStatus::Failed(RequestError::Deleted) {
-                self.outbox.push((rank, Message::Reply { call_id, reply: Err(RequestError::NotFound) }));
+                self.replicator.send_message(rank, Message::Reply { call_id, reply: Err(RequestError::NotFound) });
             } else {
                 self.confirm_cancellation(id, rank, call_id);
             }

@@ -11,7 +11,8 @@ use super::{Leader, Pending, RankCall};
 use crate::api::{NewRequest, RequestError, RequestId, Token};
 use crate::epoch::GroupResources;
 use crate::memory_limits::CallMemoryLimits;
-use crate::message::Operation;
+use crate::message::{Operation, ProtocolError};
+use crate::store::StoreReply;
 
 /// The entry, the sequence, the stream and its connection.
 const FIXED_BYTE_COUNT: usize = 96 << 10;
@@ -72,6 +73,19 @@ pub(super) struct DiskSpace {
     pub scarce_byte_count: Option<u64>,
 }
 
+impl DiskSpace {
+    /// Takes each member's rank and its reply to `StoreCommand::CheckSpace`.
+    pub fn from_replies(replies: Vec<(usize, StoreReply)>) -> Result<Self, ProtocolError> {
+        replies.into_iter().try_fold(Self::default(), |space, (rank, reply)| {
+            let StoreReply::Space { is_nearly_full, scarce_byte_count } = reply else { return Err(ProtocolError) };
+            Ok(Self {
+                full_rank: space.full_rank.or(is_nearly_full.then_some(rank)),
+                scarce_byte_count: space.scarce_byte_count.into_iter().chain(scarce_byte_count).min(),
+            })
+        })
+    }
+}
+
 impl Entry {
     /// Returns about the size of the saved record.
     pub(super) fn count_saved_bytes(&self) -> usize {
@@ -96,12 +110,11 @@ impl Entry {
 impl Leader {
     /// Returns the size of the submissions between their check of the disk space and the confirmation of their first write.
     pub(super) fn count_unsaved_bytes(&self) -> u64 {
-        let checked_calls = self.pending.values().filter_map(|pending| match pending {
-            Pending::CheckSpace { submission, .. } => Some(submission),
+        let checked_calls = self.replicator.list_purposes().filter_map(|pending| match pending {
+            Pending::CheckSpace(submission) => Some(submission),
             _ => None,
         });
-        let calls =
-            checked_calls.chain(self.key_calls.values().flatten()).chain(&self.groups.absences.held_submissions);
+        let calls = checked_calls.chain(self.key_calls.values().flatten()).chain(&self.group_waits.submissions);
         let entries = self.entries.values().filter(|entry| entry.state.is_provisional);
         let entry_byte_counts = entries.map(|entry| count_record_bytes(&entry.body.request, 0) as u64);
         calls.map(count_submission_bytes).chain(entry_byte_counts).sum()

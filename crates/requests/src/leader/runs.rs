@@ -104,7 +104,7 @@ impl Leader {
         let erased_ids = BTreeSet::from_iter(tombstones.iter().map(|tombstone| tombstone.id));
         self.entries.retain(|id, _| !erased_ids.contains(id));
         self.formation.stopped_entries.retain(|entry| !erased_ids.contains(&entry.id));
-        erased_ids.into_iter().for_each(|id| self.purge_request(id));
+        erased_ids.into_iter().for_each(|id| self.dispatcher.purge_request(id));
         let (epoch, rejected_ids, mut updates) = (self.epoch, self.list_rejected_requests(selected_ids), Vec::new());
         for (id, mut phase) in self.assess_running_requests() {
             let entry = self.get_entry(id);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::{Leader, Pending};
-use crate::store::StoreCommand;
 
 /// All nodes write at the same time, because disk work takes cores from the compute threads.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -17,12 +16,7 @@ impl Leader {
         let updates = if self.now >= self.next_save_at { self.take_unsaved_updates() } else { Vec::new() };
         if !updates.is_empty() {
             self.next_save_at = self.now + MAX_SAVE_INTERVAL;
-            let correlation_id = self.allocate_sequence();
-            self.pending.insert(
-                correlation_id,
-                Pending::SaveTokens { started_at: self.now, awaited_count: self.node_names.len() },
-            );
-            self.broadcast_command(correlation_id, StoreCommand::Write(updates));
+            self.replicator.start_write(Pending::SaveTokens { started_at: self.now }, updates);
         }
     }
 

@@ -9,8 +9,8 @@ use caldera_engine::Refusal;
 
 use super::Leader;
 use super::entry::Entry;
-use super::groups::LOCAL_SESSION_ID;
 use crate::api::{NewRequest, RequestError, RequestId};
+use crate::dispatch::LOCAL_SESSION_ID;
 use crate::record::Phase;
 
 impl Leader {
@@ -19,7 +19,7 @@ impl Leader {
     pub(super) fn check_kv_capacity(&self, entry: &Entry) -> Option<Refusal> {
         let length = entry.body.request.prompt.len() + entry.tokens.len();
         let token_count = length + 1;
-        let kv_token_capacity = self.groups.get_kv_token_capacity().max(self.groups.get_absent_kv_capacity());
+        let kv_token_capacity = self.dispatcher.get_kv_token_capacity().max(self.dispatcher.get_absent_kv_capacity());
         (token_count > kv_token_capacity)
             .then_some(Refusal::KvCapacityExceeded { token_count, kv_token_capacity })
             .or_else(|| entry.shortage_refusal.clone())
@@ -28,7 +28,7 @@ impl Leader {
     /// Returns the most tokens, with its prompt, that its own limit and the KV memory allow `request`.
     pub(super) fn compute_max_length(&self, request: &NewRequest) -> usize {
         let length = request.max_token_count.map_or(usize::MAX, |count| request.prompt.len() + count as usize);
-        length.min(self.groups.get_kv_token_capacity())
+        length.min(self.dispatcher.get_kv_token_capacity())
     }
 
     /// See `RequestService::limit_request_length`.
@@ -54,14 +54,14 @@ impl Leader {
 
     /// The scheduler has dropped the request for lack of KV memory.
     pub(super) fn handle_shortage(&mut self, id: RequestId, refusal: Refusal) {
-        let needs_larger_group = self.needs_larger_group(id);
+        let needs_larger_group = self.dispatcher.needs_larger_group(&self.entries[&id].create_view());
         self.stop_generation(id);
         if needs_larger_group {
             return self.update_generations();
         }
-        let (now, kv_token_capacity) = (self.now, self.groups.get_kv_token_capacity());
+        let (now, kv_token_capacity) = (self.now, self.dispatcher.get_kv_token_capacity());
         let (grace_period, absent_capacity) =
-            (self.settings.options.grace_period, self.groups.get_absent_kv_capacity());
+            (self.settings.options.grace_period, self.dispatcher.get_absent_kv_capacity());
         let entry = self.get_entry(id);
         entry.shortage_refusal = Some(refusal);
         // A request that an earlier group has held also shows that more memory exists.
@@ -73,7 +73,7 @@ impl Leader {
 
     /// Does for a group that has started to compute what a new epoch does for a single one.
     pub(super) fn end_shortages(&mut self, kv_token_capacity: usize) {
-        self.delayed_cancellations.append(&mut self.groups.absences.blocked_cancellation_ids);
+        self.delayed_cancellations.append(&mut self.group_waits.cancellation_ids);
         for entry in self.entries.values_mut() {
             if entry.body.request.prompt.len() + entry.tokens.len() < kv_token_capacity {
                 (entry.shortage_deadline, entry.shortage_refusal) = (None, None);
@@ -96,7 +96,7 @@ impl Leader {
                 false => Phase::Interrupted { last_delivered_index },
             };
             if entry.state.is_cancelling && !entry.is_ready_to_cancel() {
-                self.groups.absences.blocked_cancellation_ids.insert(id);
+                self.group_waits.cancellation_ids.insert(id);
             }
             self.write_phase(id, phase);
         }

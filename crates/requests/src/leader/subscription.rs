@@ -5,10 +5,11 @@
 
 use super::entry::Entry;
 use super::read_barrier::MAX_SMALL_REPLY_BYTE_COUNT;
-use super::{Leader, RankCall};
+use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, RequestError, RequestId, RequestSnapshot, RequestStatus};
 use crate::message::{Call, CallId, Event, Message, Operation, SessionIndex, TokenWindow, split_call_id};
 use crate::record::Phase;
+use crate::replication::Replicator;
 
 pub(super) struct Subscriber {
     pub rank: usize,
@@ -53,7 +54,7 @@ impl Leader {
     /// Replies with a snapshot without text and tokens.
     pub(super) fn send_empty_snapshot(&mut self, id: RequestId, rank: usize, call_id: CallId) {
         let snapshot = RequestSnapshot { token_count: 0, ..self.entries[&id].create_snapshot(&self.settings, true) };
-        self.outbox.push((rank, Message::Reply { call_id, reply: Ok(Some(snapshot)) }));
+        self.replicator.send_message(rank, Message::Reply { call_id, reply: Ok(Some(snapshot)) });
     }
 
     /// Replies with the confirmed state. The tokens up to now follow as events.
@@ -86,10 +87,10 @@ impl Leader {
         let snapshot = entry.create_snapshot(&self.settings, omits_text);
         self.barrier.reply_byte_count += snapshot.info.presentation.len() + snapshot.info.output_options_json.len();
         let reply = Message::Reply { call_id: subscriber.call_id, reply: Ok(Some(snapshot)) };
-        self.outbox.push((subscriber.rank, reply));
+        self.replicator.send_message(subscriber.rank, reply);
         let progress = entry.last_progress.clone().filter(|_| subscriber.is_stream() && entry.state.is_running());
-        self.rank_events[subscriber.rank].extend(progress.map(|event| (subscriber.call_id, event)));
-        if entry.send_window(&mut subscriber, &mut self.rank_events) {
+        progress.into_iter().for_each(|event| self.replicator.send_event(subscriber.rank, subscriber.call_id, event));
+        if entry.send_window(&mut subscriber, &mut self.replicator) {
             entry.subscribers.push(subscriber);
         }
     }
@@ -99,7 +100,7 @@ impl Leader {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let Some(mut subscriber) = entry.remove_subscriber(rank, call_id) else { return };
         subscriber.window.end_index = end_index;
-        if entry.send_window(&mut subscriber, &mut self.rank_events) {
+        if entry.send_window(&mut subscriber, &mut self.replicator) {
             entry.subscribers.push(subscriber);
         }
         self.drop_unused_entry(id);
@@ -132,7 +133,7 @@ impl Leader {
             for Subscriber { rank, call_id, .. } in entry.subscribers.extract_if(.., is_waiting) {
                 let status = RequestStatus::Failed(RequestError::Unavailable);
                 let event = Event::Ended { status, cached_token_count: 0, may_have_lost_tokens: false };
-                self.rank_events[rank].push((call_id, event));
+                self.replicator.send_event(rank, call_id, event);
             }
         }
     }
@@ -141,7 +142,7 @@ impl Leader {
     pub(super) fn update_subscribers(&mut self, id: RequestId) {
         let entry = self.entries.get_mut(&id).expect("the caller has the entry");
         let mut subscribers = std::mem::take(&mut entry.subscribers);
-        subscribers.retain_mut(|subscriber| entry.send_window(subscriber, &mut self.rank_events));
+        subscribers.retain_mut(|subscriber| entry.send_window(subscriber, &mut self.replicator));
         entry.subscribers = subscribers;
     }
 
@@ -149,7 +150,7 @@ impl Leader {
     pub(super) fn publish_progress(&mut self, id: RequestId, event: &Event) {
         self.get_entry(id).last_progress = Some(event.clone());
         for subscriber in self.entries[&id].subscribers.iter().filter(|subscriber| subscriber.is_stream()) {
-            self.rank_events[subscriber.rank].push((subscriber.call_id, event.clone()));
+            self.replicator.send_event(subscriber.rank, subscriber.call_id, event.clone());
         }
     }
 }
@@ -161,14 +162,14 @@ impl Entry {
     }
 
     /// Returns whether the subscription continues. `Message::Deleted` ends those of a deleted request.
-    fn send_window(&self, subscriber: &mut Subscriber, rank_events: &mut [Vec<(CallId, Event)>]) -> bool {
+    fn send_window(&self, subscriber: &mut Subscriber, replicator: &mut Replicator<Pending>) -> bool {
         if self.state.is_erased() {
             return true;
         }
         let Subscriber { rank, call_id, window, snapshot_token_count, .. } = subscriber;
         let available_count = snapshot_token_count.unwrap_or(self.get_visible_count() as u32);
         for index in window.first_index..window.end_index.min(available_count) {
-            rank_events[*rank].push((*call_id, Event::Token { index, token: self.tokens[index as usize].clone() }));
+            replicator.send_event(*rank, *call_id, Event::Token { index, token: self.tokens[index as usize].clone() });
             window.first_index = index + 1;
         }
         let is_complete = window.first_index >= available_count;
@@ -183,7 +184,7 @@ impl Entry {
                 _ => self.get_status(),
             };
             let may_have_lost_tokens = self.may_have_lost_tokens();
-            rank_events[*rank].push((*call_id, Event::Ended { status, cached_token_count, may_have_lost_tokens }));
+            replicator.send_event(*rank, *call_id, Event::Ended { status, cached_token_count, may_have_lost_tokens });
         }
         !has_ended
     }
