@@ -6,6 +6,7 @@
 mod activations;
 mod attention;
 mod checksum;
+mod encoder_math;
 mod kernel_set;
 #[allow(unsafe_code)]
 mod matmul;
@@ -23,6 +24,7 @@ mod streams;
 mod sum_checksum;
 mod vector_math;
 mod weight_type;
+mod word_matmul;
 
 pub use activations::{ActivationForms, Activations, BLOCK_WIDTH};
 pub use attention::*;
@@ -35,3 +37,4 @@ pub use residual_sums::ResidualAdder;
 pub use row_transfer::{RowCodec, RowEncoding};
 pub use streams::{STREAM_COEFFICIENT_COUNT, STREAM_COUNT, StreamAddends, StreamQuanta, StreamWeights, Streams};
 pub use weight_type::{WeightType, dequantize_row, is_finite_row};
+pub use word_matmul::{MAX_WORD_ROW_WIDTH, WORD_TILE_ROW_COUNT, WordMatrix, WordRows};

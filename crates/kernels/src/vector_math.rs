@@ -42,7 +42,7 @@ pub(crate) fn compute_sigmoid<S: Simd>(simd: S, input: S::F32) -> S::F32 {
 
 /// Loads fewer than 16 values, with `padding` in the remaining lanes.
 #[inline(always)]
-fn load_padded<S: Simd>(simd: S, values: &[f32], padding: f32) -> S::F32 {
+pub(crate) fn load_padded<S: Simd>(simd: S, values: &[f32], padding: f32) -> S::F32 {
     let mut lanes = [padding; LANE_COUNT];
     lanes[..values.len()].copy_from_slice(values);
     simd.load_f32(&lanes)

@@ -11,3 +11,4 @@ mod streams;
 mod support;
 mod vector_math;
 mod weights;
+mod words;
