@@ -13,6 +13,7 @@ use crate::error::{Result, ensure, refusal};
 use crate::file::{Digest, SourceFile, WeightContent};
 use crate::generate::{GeneratedShape, build_header, is_generated_model};
 use crate::gguf::{self, Metadata};
+use crate::image_encoder::EncoderModel;
 use crate::manifest::Manifest;
 use crate::parallel::{get_core_count, run_in_parallel};
 use crate::part::ModelPart;
@@ -43,6 +44,7 @@ pub(crate) struct ModelFiles {
     pub config: ModelConfig,
     pub tensors: ModelTensors,
     pub prediction_model: Option<BoundModel>,
+    pub image_encoder: Option<EncoderModel>,
     /// Every file that determines the logits, in a fixed order.
     pub files: Vec<Arc<SourceFile>>,
     pub tokenizer: TokenizerSource,
@@ -53,7 +55,9 @@ pub(crate) struct ModelFiles {
 impl ModelFiles {
     fn list_tensors_mut(&mut self) -> impl Iterator<Item = &mut Tensor> {
         let prediction_tensors = self.prediction_model.iter_mut().map(|model| &mut model.tensors);
-        [&mut self.tensors].into_iter().chain(prediction_tensors).flat_map(ModelTensors::list_tensors_mut)
+        let tensors =
+            [&mut self.tensors].into_iter().chain(prediction_tensors).flat_map(ModelTensors::list_tensors_mut);
+        tensors.chain(self.image_encoder.iter_mut().flat_map(EncoderModel::list_tensors_mut))
     }
 
     /// A tensor with several roles, such as a tied embedding, gets one index.
@@ -217,7 +221,7 @@ impl Checkpoint {
         })
     }
 
-    /// Returns each tensor once, those of the multi-token-prediction layer included.
+    /// Returns each tensor once, those of the multi-token-prediction layer and the image encoder included.
     pub fn list_tensors(&self) -> Vec<Tensor> {
         let mut tensors = Vec::new();
         for tensor in self.model.clone().list_tensors_mut() {
@@ -247,6 +251,10 @@ impl Checkpoint {
         Some(self.derive_checkpoint("multi-token prediction", model))
     }
 
+    pub fn get_image_encoder(&self) -> Option<&EncoderModel> {
+        self.model.image_encoder.as_ref()
+    }
+
     /// Returns `part` as a model of at most one layer. Its embedding and output matrices have only the row of token 0,
     /// unless they are the part.
     pub fn select_part(&self, part: ModelPart) -> Self {
@@ -259,6 +267,7 @@ impl Checkpoint {
             config,
             tensors,
             prediction_model: None,
+            image_encoder: None,
             files: self.model.files.clone(),
             tokenizer: self.model.tokenizer.clone(),
             is_reinterpreted: self.model.is_reinterpreted,

@@ -17,6 +17,7 @@ mod fp8_layout;
 mod generate;
 pub mod gguf;
 mod hash;
+mod image_encoder;
 mod manifest;
 mod mixer_tensors;
 mod parallel;
@@ -43,6 +44,7 @@ pub use generate::{
     list_router_gains,
 };
 pub use gguf::{Metadata, MetadataValue};
+pub use image_encoder::{AffineTensors, EncoderConfig, EncoderLayerTensors, EncoderModel, Tiling};
 pub use manifest::Manifest;
 pub use mixer_tensors::*;
 pub use parallel::run_in_parallel;

@@ -370,6 +370,12 @@ impl Tensor {
         Self { offset, row_count: rows.len(), ..self.clone() }
     }
 
+    /// Makes one row of every `count` consecutive ones.
+    pub(crate) fn join_rows(self, count: usize) -> Result<Self> {
+        ensure!(self.scales.is_none(), "tensor {:?} must be F32, F16 or BF16", self.name);
+        Ok(Self { row_count: self.row_count / count, column_count: self.column_count * count, ..self })
+    }
+
     /// Quantized weights become F32, because their blocks cannot be transposed.
     pub(crate) fn transpose(self) -> Self {
         Self {

@@ -21,6 +21,9 @@ const TEXT_FILE_NAMES: [&str; 10] = [
     "tokenizer_config.json",
 ];
 
+/// They say how images are resized. Only a model with an image encoder reads them.
+pub(crate) const PROCESSOR_FILE_NAMES: [&str; 2] = ["processor_config.json", "preprocessor_config.json"];
+
 /// Read once with the headers of the weights, because the directory may later contain another version of the model.
 pub struct TextFiles {
     /// Only for error messages.
@@ -33,8 +36,12 @@ pub struct TextFiles {
 
 impl TextFiles {
     pub fn read_directory(directory: &Path) -> Result<Self> {
+        Self::read_files(directory, &[])
+    }
+
+    pub(crate) fn read_files(directory: &Path, extra_names: &[&str]) -> Result<Self> {
         let (mut contents, mut modification_times) = (BTreeMap::new(), Vec::new());
-        for name in TEXT_FILE_NAMES {
+        for &name in TEXT_FILE_NAMES.iter().chain(extra_names) {
             let path = directory.join(name);
             let read_file = |mut file: File| -> io::Result<()> {
                 let status = file.metadata()?;
@@ -56,7 +63,7 @@ impl TextFiles {
 
     /// Returns the UTF-8 text without its byte order mark, or `None` if the directory had no file `name`.
     pub fn get_text(&self, name: &str) -> Result<Option<&str>> {
-        debug_assert!(TEXT_FILE_NAMES.contains(&name), "{name} is not in TEXT_FILE_NAMES");
+        debug_assert!(TEXT_FILE_NAMES.contains(&name) || PROCESSOR_FILE_NAMES.contains(&name), "{name} is never read");
         let text = self.contents.get(name).map(|bytes| str::from_utf8(bytes)).transpose();
         let text = text.map_err(|error| CheckpointError::Refused(error.to_string()).add_path(&self.get_path(name)))?;
         Ok(text.map(|text| text.trim_start_matches('\u{FEFF}')))

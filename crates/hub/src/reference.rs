@@ -14,7 +14,9 @@ const INDEX_SUFFIX: &str = ".safetensors.index.json";
 /// Most repositories have these, and a model without them behaves differently.
 pub(crate) const COMPANION_NAMES: [&str; 3] =
     ["tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
-const OTHER_OPTIONAL_NAMES: [&str; 5] = [
+const OTHER_OPTIONAL_NAMES: [&str; 7] = [
+    "preprocessor_config.json",
+    "processor_config.json",
     "special_tokens_map.json",
     "chat_template.json",
     "added_tokens.json",

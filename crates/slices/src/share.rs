@@ -1,7 +1,7 @@
 //! Which slices a node keeps.
 
 use anyhow::Result;
-use caldera_checkpoint::Checkpoint;
+use caldera_checkpoint::{Checkpoint, EncoderModel};
 use caldera_model::{Partition, list_share_areas};
 use caldera_system::NodeSet;
 
@@ -53,6 +53,9 @@ impl Share {
         if let Some(prediction_model) = checkpoint.get_prediction_model() {
             replicated |= find_slices(&prediction_model, &[1], 0, NodeSet::EMPTY)?;
         }
+        let encoder_tensors = checkpoint.get_image_encoder().map(EncoderModel::list_tensors).unwrap_or_default();
+        let encoder_areas = encoder_tensors.iter().map(|tensor| tensor.locate_area(0..tensor.column_count));
+        replicated |= grid.find_slices(&Vec::from_iter(encoder_areas));
         let is_cached = |slice: &u32| {
             ((slice / HOLDER_RUN_LENGTH) as usize + self.rank) % rank_count > self.max_missing_count.max(1)
         };

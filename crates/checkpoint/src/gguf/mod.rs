@@ -44,6 +44,7 @@ fn bind_model(split::Parts { stem, metadata, mut table, files, is_realigned }: s
         config,
         tensors,
         prediction_model,
+        image_encoder: None,
         files,
         tokenizer: TokenizerSource::Gguf(Arc::new(metadata)),
         is_reinterpreted: is_realigned,

@@ -5,9 +5,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 use super::attention::read_attention;
-use super::mimo;
 use super::names::{MULTIMODAL_TENSOR_NAMES, TENSOR_NAMES};
 use super::precedence::remove_unused_members;
+use super::{idefics, mimo};
 use crate::architecture::{Architecture, AttentionFamily, Presence};
 use crate::binding::{TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
@@ -56,6 +56,10 @@ pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, Ten
         let (config, schema, _) = read_config(&text_json)?;
         let ignored_prefixes = &["vision_tower.", "mm_projector."];
         return Ok((config, TensorSchema { names: MULTIMODAL_TENSOR_NAMES, ignored_prefixes, ..schema }, false));
+    }
+    if idefics::is_idefics(json) {
+        let (config, schema, _) = read_config(&idefics::convert_config(json)?)?;
+        return Ok((config, TensorSchema { names: idefics::IDEFICS_TENSOR_NAMES, ..schema }, false));
     }
     if model_type == "mimo_v2" {
         let (config, schema, _) = read_config(&mimo::convert_config(json)?)?;

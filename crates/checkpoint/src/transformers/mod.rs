@@ -2,6 +2,7 @@
 
 mod attention;
 mod config;
+mod idefics;
 mod mimo;
 mod names;
 mod precedence;
@@ -23,7 +24,7 @@ use crate::file::{SourceFile, WeightContent};
 use crate::fp8_layout::is_activation_scale;
 use crate::separate_scales::Quantization;
 use crate::tensor::TensorTable;
-use crate::text_files::TextFiles;
+use crate::text_files::{PROCESSOR_FILE_NAMES, TextFiles};
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
 const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
@@ -70,6 +71,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
             contents: manifest.text_files.clone(),
             modification_times: Vec::new(),
         },
+        _ if idefics::is_idefics(&json) => TextFiles::read_files(directory, &PROCESSOR_FILE_NAMES)?,
         _ => TextFiles::read_directory(directory)?,
     };
     ensure!(
@@ -77,6 +79,9 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
         "{}: the model's files were replaced while they were being opened",
         directory.display()
     );
+    let image_encoder =
+        idefics::is_idefics(&json).then(|| idefics::bind_encoder(&json, &config, &text_files, &mut table));
+    let image_encoder = image_encoder.transpose().map_err(|error| error.add_path(directory))?;
     names::detect_expert_names(&table, &mut schema.names);
     let (tensors, prediction_model) =
         bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;
@@ -85,6 +90,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
         config,
         tensors,
         prediction_model,
+        image_encoder,
         files,
         tokenizer: TokenizerSource::Directory(Arc::new(text_files)),
         is_reinterpreted,

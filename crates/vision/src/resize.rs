@@ -1,0 +1,81 @@
+//! Lanczos resampling with integer coefficients. It gives the pixels of Pillow, with which the models were trained.
+
+use std::f64::consts::PI;
+
+use crate::raster::Raster;
+
+const FRACTION_BIT_COUNT: u32 = 22;
+const ROUNDING_TERM: i32 = 1 << (FRACTION_BIT_COUNT - 1);
+/// The radius of the filter, in pixels of the smaller image.
+const LOBE_COUNT: f64 = 3.0;
+
+/// The source pixels of one target pixel along one axis.
+struct Taps {
+    first_index: usize,
+    coefficients: Vec<i32>,
+}
+
+fn evaluate_lanczos(x: f64) -> f64 {
+    let compute_sinc = |x: f64| if x == 0.0 { 1.0 } else { libm::sin(x * PI) / (x * PI) };
+    if (-LOBE_COUNT..LOBE_COUNT).contains(&x) { compute_sinc(x) * compute_sinc(x / LOBE_COUNT) } else { 0.0 }
+}
+
+fn list_taps(source_length: usize, target_length: usize) -> Vec<Taps> {
+    let ratio = source_length as f64 / target_length as f64;
+    let (radius, inverse_width) = (LOBE_COUNT * ratio.max(1.0), 1.0 / ratio.max(1.0));
+    let create_taps = |target_index: usize| {
+        let center = (target_index as f64 + 0.5) * ratio;
+        let indexes = (center - radius + 0.5) as usize..((center + radius + 0.5) as usize).min(source_length);
+        let weights = Vec::from_iter(
+            indexes.clone().map(|index| evaluate_lanczos((index as f64 - center + 0.5) * inverse_width)),
+        );
+        let total: f64 = weights.iter().sum();
+        let convert = |weight: &f64| (weight / total * f64::from(1 << FRACTION_BIT_COUNT)).round() as i32;
+        Taps { first_index: indexes.start, coefficients: weights.iter().map(convert).collect() }
+    };
+    (0..target_length).map(create_taps).collect()
+}
+
+fn convert_sum(sum: i32) -> u8 {
+    (sum >> FRACTION_BIT_COUNT).clamp(0, 255) as u8
+}
+
+fn resize_rows(plane: &[u8], width: usize, all_taps: &[Taps]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(plane.len() / width * all_taps.len());
+    for row in plane.chunks_exact(width) {
+        output.extend(all_taps.iter().map(|taps| {
+            let terms = row[taps.first_index..].iter().zip(&taps.coefficients);
+            convert_sum(terms.fold(ROUNDING_TERM, |sum, (&value, coefficient)| sum + i32::from(value) * coefficient))
+        }));
+    }
+    output
+}
+
+fn resize_columns(plane: &[u8], width: usize, all_taps: &[Taps]) -> Vec<u8> {
+    let (mut output, mut sums) = (Vec::with_capacity(all_taps.len() * width), vec![0; width]);
+    for taps in all_taps {
+        sums.fill(ROUNDING_TERM);
+        for (row, &coefficient) in plane[taps.first_index * width..].chunks_exact(width).zip(&taps.coefficients) {
+            for (sum, &value) in sums.iter_mut().zip(row) {
+                *sum = sum.wrapping_add(i32::from(value).wrapping_mul(coefficient));
+            }
+        }
+        output.extend(sums.iter().copied().map(convert_sum));
+    }
+    output
+}
+
+impl Raster {
+    /// Resizes the rows and then the columns, and rounds to 8 bits after each.
+    pub fn resize(mut self, width: usize, height: usize) -> Self {
+        if width != self.width {
+            let taps = list_taps(self.width, width);
+            self.planes.iter_mut().for_each(|plane| *plane = resize_rows(plane, self.width, &taps));
+        }
+        if height != self.height {
+            let taps = list_taps(self.height, height);
+            self.planes.iter_mut().for_each(|plane| *plane = resize_columns(plane, width, &taps));
+        }
+        Self { width, height, planes: self.planes }
+    }
+}
