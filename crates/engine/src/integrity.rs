@@ -39,6 +39,7 @@ pub enum ErrorLocation {
     Weights(WeightLocation),
     KvPage(PageId),
     PartialSums,
+    ImageEncoder,
     /// The mismatch was transient, or in data that lasts only for a batch.
     Unknown,
 }
@@ -49,6 +50,7 @@ impl std::fmt::Display for ErrorLocation {
             Self::Weights(location) => location.fmt(formatter),
             Self::KvPage(page) => write!(formatter, "KV page {page}"),
             Self::PartialSums => formatter.write_str("the partial sums"),
+            Self::ImageEncoder => formatter.write_str("the image encoder"),
             Self::Unknown => formatter.write_str("an unknown location"),
         }
     }

@@ -10,7 +10,7 @@
 //! | `state` | The **state groups** of a page: which ranks hold each part, and its size |
 //! | `block_manager` | The leader's pages, prefix cache, and commits of tokens |
 //! | `kv_disk`, `kv_store` | A rank's pages on disk and in memory, and their transfers |
-//! | `scheduler` | `Admission`, and the planners of batches, drafts and prefill chunks |
+//! | `scheduler` | `Admission`, and the planners of batches, drafts, images and prefill chunks |
 //! | `rank` | `LeaderLoop`, and the `StepExecutor` with its `ModelRunner` and `RowSampler` |
 //!
 //! The scheduler, the choice of a batch layout and `caldera plan` predict times from the same `LayerWork` and `MachineRates`,
@@ -38,7 +38,7 @@ pub use api::*;
 pub use block_manager::LOOKAHEAD_PAGE_COUNT;
 pub use caldera_model::{Numerics, Precision, StepTimes};
 pub use caldera_sampling::{MAX_TOP_LOGPROB_COUNT, SamplingParameters, TokenLogprobs};
-pub use caldera_vision::{Attachment, Tile};
+pub use caldera_vision::{Attachment, ImageEncoder, Tile};
 pub use control::EpochControl;
 pub use draft::DraftModelOptions;
 pub use error::{EpochError, LoadError};

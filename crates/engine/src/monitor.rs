@@ -33,6 +33,7 @@ pub struct SchedulerStatistics {
     pub cached_page_count: usize,
     pub generated_token_total: u64,
     pub prefill_token_total: u64,
+    pub encoded_tile_total: u64,
     pub cached_token_total: u64,
     pub drafted_token_total: u64,
     pub accepted_draft_token_total: u64,

@@ -10,7 +10,7 @@ use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_cluster::ClusterConfig;
 use caldera_cluster::Settings;
 use caldera_cluster::resources::get_available_memory;
-use caldera_engine::{DraftModelOptions, MAX_STEP_ROW_COUNT, Numerics, RankOptions, SchedulerOptions};
+use caldera_engine::{DraftModelOptions, ImageEncoder, MAX_STEP_ROW_COUNT, Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT};
 use caldera_model::{Partition, RankWeights, get_kv_shape};
 use caldera_system::{CpuTopology, WaitPolicy};
@@ -158,7 +158,15 @@ ByteSize(self.request_byte_count as u64)
             is_step_retry_enabled: settings.step_retry.unwrap_or(defaults.is_step_retry_enabled),
             ..defaults
         };
-        let used_byte_count = weight_byte_count + buffer_byte_count + settings.kv_memory.unwrap_or_default().0 as usize;
+        let is_local = config.nodes[rank].control.ip().is_loopback();
+        let pool = plan_threads(&mut settings, CpuTopology::detect(), is_local)?;
+        let encoder_byte_count = checkpoint
+            .get_image_encoder()
+            .map_or(0, |model| ImageEncoder::predict_byte_count(model, 1, pool.thread_count));
+        let used_byte_count = weight_byte_count
+            + buffer_byte_count
+            + encoder_byte_count
+            + settings.kv_memory.unwrap_or_default().0 as usize;
         let spare_byte_count = (available_memory.0 as usize).saturating_sub(used_byte_count);
         let draft_model = plan_draft_model(&settings, &models, &scheduler, work_shares.len(), spare_byte_count)?;
         let draft_byte_count = draft_model.as_ref().map_or(Ok(0), DraftModelOptions::predict_byte_count)?;
@@ -166,13 +174,12 @@ ByteSize(self.request_byte_count as u64)
         let kv_type = settings.kv_type.as_deref().map(str::parse::<KvType>).transpose();
         let numerics =
             Numerics::resolve(&checkpoint, precision, kv_type.map_err(|error| anyhow!("kv_type: {error}"))?)?;
-        let is_local = config.nodes[rank].control.ip().is_loopback();
         let demand = MemoryDemand {
             checkpoint: &checkpoint,
             work_shares: &work_shares,
             rank,
             kv_type: numerics.kv_type,
-            other_byte_count: buffer_byte_count + draft_byte_count,
+            other_byte_count: buffer_byte_count + draft_byte_count + encoder_byte_count,
             has_draft_tokenizer: draft_model.is_some() && settings.draft_model.is_some(),
             has_kv_disk: settings.kv_disk != Some(ByteSize(0)),
             kv_memory: settings.kv_memory,
@@ -185,7 +192,6 @@ ByteSize(self.request_byte_count as u64)
         let memory = plan_memory(&demand, &settings)?;
         scheduler.max_step_row_count = memory.max_step_row_count;
 
-        let pool = plan_threads(&mut settings, CpuTopology::detect(), is_local)?;
         if is_local && pool.wait_policy == WaitPolicy::Park {
             // The nodes share cores, so every one of them stalls.
             scheduler.stall_limits = None;

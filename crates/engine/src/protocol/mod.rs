@@ -3,6 +3,7 @@
 mod control;
 mod disk;
 mod draft;
+mod encoder;
 mod epoch;
 mod pages;
 mod step;
@@ -14,6 +15,7 @@ use serde::de::DeserializeOwned;
 pub use self::control::*;
 pub use self::disk::*;
 pub use self::draft::*;
+pub use self::encoder::*;
 pub use self::epoch::*;
 pub use self::pages::*;
 pub use self::step::*;

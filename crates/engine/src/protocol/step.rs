@@ -10,8 +10,8 @@ use caldera_system::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, GenerationId, OptionalTransfers, PageId,
-    PageOperation, PageTail, PageTransfer, TransferOutcome,
+    DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, EncoderPlan, GenerationId, OptionalTransfers,
+    PageId, PageOperation, PageTail, PageTransfer, TileRows, TransferOutcome,
 };
 
 /// The most rows in one step.
@@ -65,6 +65,8 @@ pub struct StepPlan {
     pub chunk_stages: Option<Range<usize>>,
     /// `Some` if each wait for the links computes a task of about this duration of the paused chunk's next stage.
     pub task_ns: Option<u64>,
+    /// `None` leaves the unfinished tiles as they are. Only a step without segments encodes.
+    pub encoder: Option<EncoderPlan>,
 }
 
 /// Consecutive positions of one request.
@@ -150,6 +152,7 @@ pub struct StepOutcome {
     pub transfers: TransferOutcome,
     pub disk_reports: Vec<(NodeId, DiskReport)>,
     pub segments: Vec<SegmentOutcome>,
+    pub finished_tiles: Vec<(NodeId, TileRows)>,
     /// By node, and all zero for one that is no participant. Empty for a step without segments.
     pub loads: Vec<NodeLoad>,
     pub draft_times: Vec<DraftTimes>,

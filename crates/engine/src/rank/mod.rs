@@ -16,6 +16,7 @@ mod standby;
 mod step_executor;
 mod succession;
 mod thread_probe;
+mod tile_runner;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{Communicator, LinkModel};
 use caldera_kernels::{Kernels, KvCache};
-use caldera_model::{LoadOptions, Numerics, Partition, RankWeights, StandbyWeights};
+use caldera_model::{LoadOptions, ModelError, Numerics, Partition, RankWeights, StandbyWeights};
 use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns, inject_thread_stalls};
 
 pub use self::benchmark::{
@@ -38,6 +39,7 @@ pub use self::standby::StandbyLoader;
 use self::standby::is_standby_loaded;
 use self::step_executor::StepExecutor;
 pub use self::succession::RetiredRank;
+use self::tile_runner::TileRunner;
 use crate::api::{GenerationEvent, GroupLimits, SchedulerPort};
 use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
@@ -149,6 +151,7 @@ impl Rank {
         let shard =
             load_shard(checkpoint, &partition, options.rank, (options.kernels, options.numerics), load_options)?;
         let draft_model = load_draft_model(&options, shard.config.vocabulary_size)?;
+        let tile_runner = TileRunner::load(checkpoint, options.kernels, load_thread_count).map_err(ModelError::from)?;
 
         let pool = ThreadPool::new(&options.pool);
         let monitor = Arc::new(RankMonitor::new(&pool));
@@ -169,7 +172,7 @@ impl Rank {
         let (members, max_step_row_count) = (NodeSet::from_count(rank_count), options.scheduler.max_step_row_count);
         let group = EpochGroup::new(runner.get_shard(), members, partition, max_step_row_count);
         Ok(Self {
-            executor: StepExecutor::new(RankContext { pool, monitor, group }, runner, kv_store),
+            executor: StepExecutor::new(RankContext { pool, monitor, group }, runner, kv_store, tile_runner),
             leader_loop: LeaderLoop::new(options.scheduler, cost_models),
             cache_directory: options.cache_directory,
             work_shares: options.work_shares,
@@ -208,6 +211,10 @@ impl Rank {
 
     pub fn get_weights(&self) -> &RankWeights {
         &self.executor.get_runner().get_shard().weights
+    }
+
+    pub fn get_image_encoder(&self) -> Option<&caldera_vision::ImageEncoder> {
+        self.executor.get_tile_runner().get_encoder()
     }
 
     pub fn get_kv_cache(&self) -> &KvCache {

@@ -12,13 +12,15 @@ use super::row_sampler::RowSampler;
 use super::run_delay::RunDelayMeter;
 use super::standby::is_standby_loaded;
 use super::thread_probe::ThreadProbe;
+use super::tile_runner::TileRunner;
 use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::error::EpochError;
 use crate::integrity::{ErrorLocation, get_scrub_byte_count};
 use crate::kv_store::KvStore;
 use crate::protocol::{
-    ExcludedStatus, LeaderMessage, NodeLoad, StepOutcome, StepPlan, StepReport, decode_message, encode_message,
+    EncoderPlan, ExcludedStatus, LeaderMessage, NodeLoad, StepOutcome, StepPlan, StepReport, decode_message,
+    encode_message,
 };
 use crate::scheduler::SchedulerOptions;
 
@@ -26,6 +28,7 @@ pub struct StepExecutor {
     context: RankContext,
     runner: ModelRunner,
     kv_store: KvStore,
+    tile_runner: TileRunner,
     sampler: RowSampler,
     /// On the leader, the encoded report of each rank.
     reports: Vec<Vec<u8>>,
@@ -37,7 +40,7 @@ pub struct StepExecutor {
 }
 
 impl StepExecutor {
-    pub fn new(context: RankContext, runner: ModelRunner, kv_store: KvStore) -> Self {
+    pub fn new(context: RankContext, runner: ModelRunner, kv_store: KvStore, tile_runner: TileRunner) -> Self {
         let shard = runner.get_shard();
         Self {
             sampler: RowSampler::new(&context, shard.kernels, shard.config.vocabulary_size),
@@ -49,6 +52,7 @@ impl StepExecutor {
             context,
             runner,
             kv_store,
+            tile_runner,
         }
     }
 
@@ -58,6 +62,10 @@ impl StepExecutor {
 
     pub fn get_runner(&self) -> &ModelRunner {
         &self.runner
+    }
+
+    pub fn get_tile_runner(&self) -> &TileRunner {
+        &self.tile_runner
     }
 
     pub fn get_kv_store(&self) -> &KvStore {
@@ -90,12 +98,14 @@ impl StepExecutor {
         self.context.monitor.set_in_step(false);
         (self.control, self.thread_probe) = (None, None);
         self.runner.release_all_draft_contexts();
+        self.tile_runner.retain_planned_job(&EncoderPlan::default(), self.context.group.rank);
     }
 
     /// Fails if damaged weights, KV or own sums were read since the last `repair_memory`.
     pub fn check_integrity(&self) -> Result<(), EpochError> {
         let has_mismatch = self.runner.get_shard().weights.has_mismatch()
             || self.runner.has_damaged_sums()
+            || self.tile_runner.has_mismatch()
             || self.kv_store.get_states().has_mismatch();
         if has_mismatch { Err(EpochError::DamagedMemory) } else { Ok(()) }
     }
@@ -122,15 +132,17 @@ impl StepExecutor {
         has_diverged: bool,
     ) -> Result<Vec<ErrorLocation>, ModelError> {
         let sums = self.runner.take_sum_mismatch().then_some(ErrorLocation::PartialSums);
+        let encoder = self.tile_runner.repair_weights(checkpoint, self.runner.get_shard().kernels)?;
+        let other_locations = sums.into_iter().chain(encoder.then_some(ErrorLocation::ImageEncoder));
         // The next pass clears the sums. New buffers could put a stuck bit into activations, which nothing checks.
         if !has_diverged && self.check_integrity().is_ok() {
-            return Ok(Vec::from_iter(sums));
+            return Ok(other_locations.collect());
         }
         let pool = &self.context.pool;
         let pages = self.kv_store.remove_damaged_pages(pool).into_iter().map(ErrorLocation::KvPage);
         let weights = self.runner.repair_model(checkpoint, pool, has_diverged)?;
         self.runner.allocate_buffers(pool, self.kv_store.begin_segments(pool, &StepPlan::default()), options);
-        Ok(weights.into_iter().map(ErrorLocation::Weights).chain(pages).chain(sums).collect())
+        Ok(weights.into_iter().map(ErrorLocation::Weights).chain(pages).chain(other_locations).collect())
     }
 
     /// Sends `message` from the leader to the followers.
@@ -155,6 +167,7 @@ impl StepExecutor {
     pub fn apply_operations(&mut self, plan: &StepPlan) {
         self.runner.release_draft_contexts(&plan.released_draft_ids);
         self.kv_store.apply_operations(&self.context, plan);
+        plan.encoder.iter().for_each(|encoder| self.tile_runner.retain_planned_job(encoder, self.context.group.rank));
     }
 
     /// Returns `None` if the step was abandoned.
@@ -196,7 +209,7 @@ impl StepExecutor {
         let transfers = self.kv_store.move_pages(&self.context, communicator, plan)?;
         self.check_integrity()?;
         let outcome = if plan.segments.is_empty() {
-            self.gather_disk_reports(communicator, plan)?
+            self.run_without_segments(communicator, plan)?
         } else {
             self.run_segments(communicator, plan)?
         };
@@ -218,18 +231,32 @@ impl StepExecutor {
         self.control.iter().for_each(|control| control.report_status(ExcludedStatus { step_id, undisturbed_ns }));
     }
 
-    /// Ends a step without segments. It tells the leader that every participant has applied the page operations.
-    fn gather_disk_reports(
+    /// Encodes the tiles of a step without segments, and ends it. That tells the leader that every participant has applied the page operations.
+    fn run_without_segments(
         &mut self,
         communicator: &mut Communicator,
         plan: &StepPlan,
     ) -> Result<StepOutcome, EpochError> {
+        let mut tile_rows = None;
+        if let Some(encoder_plan) = plan.encoder.as_ref().filter(|encoder_plan| encoder_plan.max_duration_ns > 0) {
+            communicator.flush_links()?;
+            tile_rows = self.tile_runner.advance_tile(&self.context, encoder_plan)?;
+            self.check_integrity()?;
+            // No cost model predicts this step, so its delays must not count against the next one.
+            self.run_delay_meter.take_delay_ns(&self.context.pool);
+        }
         let RankContext { pool, monitor, group } = &self.context;
-        let report = group.is_participant(plan).then(|| encode_message(&self.kv_store.take_disk_report(monitor)));
+        let report =
+            group.is_participant(plan).then(|| encode_message(&(self.kv_store.take_disk_report(monitor), tile_rows)));
         communicator.gather(pool, &report.unwrap_or_default(), &mut self.reports)?;
-        let nodes = group.get_participants(plan).iter().filter(|_| group.is_leader());
-        let disk_reports = nodes.map(|node| Ok((node, decode_message(&self.reports[node], node)?)));
-        Ok(StepOutcome { disk_reports: disk_reports.collect::<Result<_, EpochError>>()?, ..StepOutcome::default() })
+        let mut outcome = StepOutcome::default();
+        for node in group.get_participants(plan).iter().filter(|_| group.is_leader()) {
+            let (disk_report, tile_rows): (_, Option<_>) =
+                decode_message(&std::mem::take(&mut self.reports[node]), node)?;
+            outcome.disk_reports.push((node, disk_report));
+            outcome.finished_tiles.extend(tile_rows.map(|rows| (node, rows)));
+        }
+        Ok(outcome)
     }
 
     fn run_segments(&mut self, communicator: &mut Communicator, plan: &StepPlan) -> Result<StepOutcome, EpochError> {

@@ -3,6 +3,7 @@
 use caldera_checkpoint::{Checkpoint, ModelConfig, ModelPart};
 use caldera_kernels::{PAGE_TOKEN_COUNT, PANEL_WIDTH};
 use caldera_model::{Numerics, Partition, RankWeights, SegmentState, get_kv_shape, predict_mixer_row_byte_count};
+use caldera_vision::ImageEncoder;
 
 use super::CHUNK_ROW_COUNT;
 use super::replay::{Sample, get_max_branch_row_count};
@@ -46,6 +47,8 @@ pub struct ReferenceMemory<'a> {
     parts: Vec<ModelSize>,
     thread_count: usize,
     constraint_byte_count: usize,
+    /// With one job on each thread.
+    encoder_byte_count: usize,
 }
 
 impl<'a> ReferenceMemory<'a> {
@@ -66,6 +69,9 @@ impl<'a> ReferenceMemory<'a> {
             parts,
             thread_count,
             constraint_byte_count,
+            encoder_byte_count: checkpoint
+                .get_image_encoder()
+                .map_or(0, |model| ImageEncoder::predict_byte_count(model, thread_count, thread_count)),
         })
     }
 
@@ -93,9 +99,11 @@ impl<'a> ReferenceMemory<'a> {
             + size_of::<f32>() * (config.hidden_size + head_value_count + score_count)
             + size_of::<i64>() * config.hidden_size
             + predict_mixer_row_byte_count(config, config.head_count);
+        let image_row_count: usize = generation.attachments.iter().map(|image| image.get_positions().len()).sum();
         SESSION_BYTE_COUNT
             + self.constraint_byte_count
             + CHUNK_ROW_COUNT * row_byte_count
+            + image_row_count * config.hidden_size * size_of::<f32>()
             + (logit_row_count + SAMPLER_ROW_COUNT) * model.vocabulary_size * size_of::<f32>()
             + token_count.div_ceil(PAGE_TOKEN_COUNT) * model.page_byte_count
     }
@@ -107,7 +115,7 @@ impl<'a> ReferenceMemory<'a> {
             generations.iter().map(|generation| self.predict_session_byte_count(model, generation, 1)).collect();
         session_byte_counts.sort_unstable();
         let session_byte_count: usize = session_byte_counts.iter().rev().take(self.thread_count).sum();
-        model.weight_byte_count + self.predict_thread_byte_count() + session_byte_count
+        model.weight_byte_count + self.encoder_byte_count + self.predict_thread_byte_count() + session_byte_count
     }
 
     /// Returns the memory of a `StreamingReference` for any subset of `generations`, without `predict_record_byte_count`.
@@ -121,7 +129,7 @@ impl<'a> ReferenceMemory<'a> {
         let byte_counts = self.parts.iter().filter_map(|part| {
             Some(part.weight_byte_count + self.predict_session_byte_count(part, longest?, logit_row_count))
         });
-        byte_counts.max().unwrap_or(0) + self.predict_thread_byte_count()
+        byte_counts.max().unwrap_or(0) + self.encoder_byte_count + self.predict_thread_byte_count()
     }
 
     /// Returns what a `StreamingReference` keeps of `generation` between the parts.

@@ -9,10 +9,12 @@ use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_collective::CollectiveError;
 use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
 use caldera_model::{
-    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, Segment, StepTimer,
+    AttentionSplit, BatchState, Executor, ImageRows, LayerStates, LoadOptions, ModelError, ModelShard, Numerics,
+    Partition, Segment, StepTimer,
 };
 use caldera_sampling::{LogitsProcessor, Lookahead, RowSampling, SampledToken, Sampler};
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
+use caldera_vision::{Attachment, ImageEncoder};
 
 pub use self::divergence::{Divergence, DivergenceMeasurement};
 pub use self::memory::ReferenceMemory;
@@ -20,7 +22,7 @@ pub use self::replay::RecordedGeneration;
 pub use self::streaming::{StreamingProgress, StreamingReference};
 use crate::api::{Generation, GroupLimits, Refusal};
 use crate::error::LoadError;
-use crate::shard::load_shard;
+use crate::shard::{load_encoder, load_shard};
 
 const CHUNK_ROW_COUNT: usize = 256;
 
@@ -48,6 +50,20 @@ fn assert_memory_is_intact(
     );
 }
 
+/// Panics unless `attachments` were prepared for the model of `encoder`, and after a memory error.
+fn encode_attachments(encoder: Option<&ImageEncoder>, attachments: &[Attachment], pool: &ThreadPool) -> Vec<ImageRows> {
+    let encode_attachment = |attachment: &Attachment| {
+        let encoder = encoder.expect("only a model with an encoder accepts images");
+        let values = encoder.encode_tile(&attachment.tile, pool).ok();
+        let values = values.filter(|_| !encoder.get_mismatch_flag().has_mismatch());
+        ImageRows {
+            first_position: attachment.get_positions().start,
+            values: values.expect("this machine has a memory error"),
+        }
+    };
+    attachments.iter().map(encode_attachment).collect()
+}
+
 fn sample_row(sampler: &mut Sampler, logits: &[f32], row: &RowSampling) -> Result<SampledToken, Refusal> {
     let sets = row.wait_for_token_sets(None).map_err(|_| Refusal::ConstraintFailed)?;
     sampler.sample_token(logits, row, &sets).ok_or(Refusal::NonFiniteValue)
@@ -56,6 +72,7 @@ fn sample_row(sampler: &mut Sampler, logits: &[f32], row: &RowSampling) -> Resul
 /// Holds the whole model. Several threads may run one request each.
 pub struct Reference {
     shard: ModelShard,
+    encoder: Option<ImageEncoder>,
 }
 
 /// The state of one request.
@@ -65,6 +82,7 @@ struct ReferenceSession<'a> {
     states: LayerStates,
     pages: Vec<u32>,
     batch: BatchState,
+    image_rows: Vec<ImageRows>,
     position: usize,
 }
 
@@ -79,6 +97,7 @@ impl<'a> ReferenceSession<'a> {
             states,
             pages: (0..page_count as u32).collect(),
             batch: BatchState::default(),
+            image_rows: Vec::new(),
             position: 0,
         })
     }
@@ -89,7 +108,7 @@ impl<'a> ReferenceSession<'a> {
         for chunk in token_ids.chunks(CHUNK_ROW_COUNT) {
             let end_position = self.position + chunk.len();
             let segment = Segment {
-                image_rows: &[],
+                image_rows: &self.image_rows,
                 token_ids: chunk,
                 first_position: std::mem::replace(&mut self.position, end_position),
                 pages: &self.pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],
@@ -118,7 +137,8 @@ impl Reference {
     ) -> Result<Self, LoadError> {
         let partition = Partition::new(checkpoint.get_config(), 1)?;
         let options = LoadOptions { cache_directory: None, thread_count, progress: &|_, _| {} };
-        Ok(Self { shard: load_shard(checkpoint, &partition, 0, (kernels, numerics), options)? })
+        let encoder = load_encoder(checkpoint, kernels, thread_count).map_err(ModelError::from)?;
+        Ok(Self { shard: load_shard(checkpoint, &partition, 0, (kernels, numerics), options)?, encoder })
     }
 
     /// Returns the tokens that follow `generation.generated`.
@@ -127,6 +147,7 @@ impl Reference {
         let context_length = self.shard.config.context_length;
         let mut session =
             ReferenceSession::new(&self.shard, generation.get_kv_length_limit(context_length), thread_count)?;
+        session.image_rows = encode_attachments(self.encoder.as_ref(), &generation.attachments, &session.pool);
         let (mut sampler, mut processor) = (Sampler::new(self.shard.kernels), LogitsProcessor::default());
         let (mut current, mut lookahead) = (generation.clone(), Lookahead::default());
         while current.get_finish_reason(context_length).is_none() {

@@ -39,7 +39,7 @@ pub(super) struct Chunk {
 }
 
 pub(super) struct Replay<'a> {
-    generation: Generation,
+    pub generation: Generation,
     /// The recorded tokens that are the input of a row.
     input_ids: &'a [u32],
     context_length: usize,

@@ -2,14 +2,17 @@
 
 use caldera_checkpoint::{Checkpoint, ModelPart};
 use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
-use caldera_model::{AttentionSplit, BatchState, Executor, LayerStates, ModelShard, Numerics, Segment, StepTimer};
+use caldera_model::{
+    AttentionSplit, BatchState, Executor, LayerStates, ModelError, ModelShard, Numerics, Segment, StepTimer,
+};
 use caldera_sampling::Sampler;
 use caldera_system::{MAX_THREAD_COUNT, WaitPolicy, release_free_memory};
 
 use super::replay::{Chunk, RecordedGeneration, Replay};
-use super::{Reference, assert_memory_is_intact, create_pool};
+use super::{Reference, assert_memory_is_intact, create_pool, encode_attachments};
 use crate::api::Refusal;
 use crate::error::LoadError;
+use crate::shard::load_encoder;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StreamingProgress {
@@ -67,6 +70,10 @@ impl StreamingReference<'_> {
         let (part, last_layer) = (progress.part, ModelPart::Layer(self.checkpoint.get_config().layer_count - 1));
         let keeps_all_rows = part != last_layer && part != ModelPart::OutputHead;
         let shard = self.load_part(part)?;
+        let has_images =
+            part == ModelPart::Embedding && replays.iter().any(|replay| !replay.generation.attachments.is_empty());
+        let encoder = has_images.then(|| load_encoder(self.checkpoint, self.kernels, self.thread_count));
+        let encoder = encoder.transpose().map_err(ModelError::from)?.flatten();
         let page_count = replays.iter().flat_map(|replay| &replay.chunks).map(count_pages).max().unwrap_or(0);
         let mut states = allocate_states(&shard, page_count)?;
         let pages = Vec::from_iter(0..page_count as u32);
@@ -75,9 +82,13 @@ impl StreamingReference<'_> {
         let (mut batch, mut sampler) = (BatchState::default(), Sampler::new(self.kernels));
         for replay in replays.iter_mut().filter(|replay| !replay.chunks.is_empty()) {
             let mut chunks = std::mem::take(&mut replay.chunks);
+            // Later passes have only generated tokens.
+            let attachments =
+                if has_images && progress.pass_index == 0 { &replay.generation.attachments[..] } else { &[] };
+            let image_rows = encode_attachments(encoder.as_ref(), attachments, &pool);
             for chunk in &mut chunks {
                 let segment = Segment {
-                    image_rows: &[],
+                    image_rows: &image_rows,
                     token_ids: &chunk.token_ids,
                     first_position: chunk.first_position,
                     pages: &pages[..count_pages(chunk)],

@@ -105,13 +105,20 @@ impl Chunk {
             let (id, first_position) = (sequence.generation.id, sequence.computed_count);
             sequence.has_had_chunk = true;
             let token_ids = sequence.token_ids[first_position..][..row_count].to_vec();
+            let image_rows = sequence.list_image_rows(row_count);
             let pages = workload.blocks.allocate_slots(id, first_position + row_count).to_vec();
             let missing_nodes = workload.blocks.get_missing_nodes(id);
             let work = AttentionWork { pages: &pages, context_length: first_position, row_count, missing_nodes };
             // Micro-batches and tasks cut the chunk by rows, so each part has to be balanced by itself.
             let attention_split = assigner.assign_attention(&[work])[0];
-            let segment =
-                PlannedSegment { token_ids, first_position, pages, attention_split, ..PlannedSegment::default() };
+            let segment = PlannedSegment {
+                token_ids,
+                image_rows,
+                first_position,
+                pages,
+                attention_split,
+                ..PlannedSegment::default()
+            };
             ChunkPart { id, start_order: sequence.get_start_order(), segment }
         };
         Self {

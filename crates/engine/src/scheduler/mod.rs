@@ -11,6 +11,7 @@ mod batch_planner;
 mod chunk;
 mod drafts;
 mod forced_tokens;
+mod images;
 mod options;
 mod participants;
 mod prefill;
@@ -36,6 +37,7 @@ pub use self::assignment::{Assigner, AttentionWork, GroupPlacement, StallLimits}
 use self::batch::Batch;
 use self::batch_planner::{BatchPlanner, BatchTimes, plan_segments};
 use self::drafts::DraftPlanner;
+use self::images::ImagePlanner;
 pub use self::options::SchedulerOptions;
 use self::participants::Participants;
 use self::prefill::PrefillPlanner;
@@ -94,6 +96,7 @@ impl CostModels {
 enum StepWork {
     Batch(Batch),
     Chunk(Range<usize>),
+    Images,
 }
 
 pub struct Scheduler<'a> {
@@ -102,6 +105,7 @@ pub struct Scheduler<'a> {
     batch_planner: BatchPlanner<'a>,
     draft_planner: DraftPlanner,
     prefill_planner: PrefillPlanner<'a>,
+    image_planner: ImagePlanner,
     time_share: TimeShare,
     repair_budget: RepairBudget,
     participants: Participants,
@@ -138,6 +142,7 @@ impl<'a> Scheduler<'a> {
                 group.has_attention_tasks,
                 chunk_costs,
             ),
+            image_planner: ImagePlanner::default(),
             time_share: TimeShare::default(),
             repair_budget: RepairBudget::new(group.layer_count),
             participants: Participants::new(&group.placement, options.stall_limits),
@@ -262,7 +267,17 @@ impl<'a> Scheduler<'a> {
     fn plan_work(&mut self, now_ns: u64) -> (StepWork, StepPlan) {
         let Self { workload, batch_planner, draft_planner, prefill_planner, time_share, .. } = self;
         let (assigner, mut plan) = (self.participants.get_assigner_mut(), StepPlan::default());
-        let work = match prefill_planner.plan_chunk_step(workload, assigner, time_share) {
+        let participants = assigner.get_participants();
+        plan.encoder = self.image_planner.release_jobs(workload, participants);
+        let unencoded_indexes = prefill_planner.find_prompts_to_encode(workload);
+        if let Some(indexes) = unencoded_indexes.as_ref().filter(|_| !workload.should_only_load(now_ns))
+            && let encoder @ Some(_) = self.image_planner.plan_step(workload, indexes, participants, time_share)
+        {
+            return (StepWork::Images, StepPlan { assignment: assigner.get_assignment(false), encoder, ..plan });
+        }
+        let chunk_step =
+            unencoded_indexes.is_none().then(|| prefill_planner.plan_chunk_step(workload, assigner, time_share));
+        let work = match chunk_step.flatten() {
             _ if workload.should_only_load(now_ns) => StepWork::Batch(Batch::default()),
             Some((segments, stages)) => {
                 (plan.segments, plan.chunk_stages) = (segments, Some(stages.clone()));
@@ -314,11 +329,13 @@ impl<'a> Scheduler<'a> {
             && !disk.is_active
             && !has_transfers
             && plan.segments.is_empty()
+            && plan.encoder.is_none()
         {
             return None;
         }
         workload.statistics.copied_page_total += transfers.len() as u64;
-        self.step = (!plan.segments.is_empty()).then_some((work, !has_transfers && !disk.has_load));
+        let has_work = !plan.segments.is_empty() || matches!(work, StepWork::Images);
+        self.step = has_work.then_some((work, !has_transfers && !disk.has_load));
         let step_id = self.participants.allocate_step_id();
         Some(StepPlan { step_id, released_draft_ids, page_operations, transfers, optional_transfers, disk, ..plan })
     }
@@ -335,8 +352,17 @@ impl<'a> Scheduler<'a> {
         let elapsed_ns = end_ns - start_ns;
         self.repair_budget.record_step(&work, elapsed_ns - outcome.transfers.duration_ns);
         let duration_ns = is_timed.then_some(elapsed_ns as f64);
-        self.participants.record_loads(&outcome.loads, elapsed_ns, matches!(work, StepWork::Chunk(_)));
+        if !matches!(work, StepWork::Images) {
+            self.participants.record_loads(&outcome.loads, elapsed_ns, matches!(work, StepWork::Chunk(_)));
+        }
         match work {
+            StepWork::Images => {
+                time_share.record_chunk_step(elapsed_ns as f64);
+                if workload.has_batch() {
+                    time_share.spend_chunk_credit(elapsed_ns as f64);
+                }
+                self.image_planner.complete_step(workload, outcome.finished_tiles);
+            }
             StepWork::Batch(batch) => self.complete_batch(&batch, outcome, duration_ns, end_ns),
             StepWork::Chunk(stages) => {
                 time_share.record_chunk_step(elapsed_ns as f64);

@@ -246,6 +246,19 @@ impl<'a> PrefillPlanner<'a> {
         mean_ns
     }
 
+    /// Returns the long prompts that have their pages, in the order of service.
+    fn list_ready_prompts(&self, workload: &Workload) -> Vec<usize> {
+        let is_ready = |sequence: &Sequence| sequence.is_running() && workload.blocks.is_ready(sequence.generation.id);
+        self.queue.list_prompts(&workload.sequences, is_ready)
+    }
+
+    /// Returns `list_ready_prompts` if the next chunk has to wait for the images of the first.
+    pub fn find_prompts_to_encode(&self, workload: &Workload) -> Option<Vec<usize>> {
+        let is_possible = self.chunk.is_none() && workload.sequences.iter().any(Sequence::needs_encoding);
+        let indexes = is_possible.then(|| self.list_ready_prompts(workload))?;
+        workload.sequences[*indexes.first()?].needs_encoding().then_some(indexes)
+    }
+
     /// Returns the largest chunk of the next long prompts whose steps need not take more than `max_step_ns`.
     fn create_chunk(
         &self,
@@ -254,8 +267,9 @@ impl<'a> PrefillPlanner<'a> {
         max_step_ns: f64,
         has_streams: bool,
     ) -> Option<Chunk> {
-        let is_ready = |sequence: &Sequence| sequence.is_running() && workload.blocks.is_ready(sequence.generation.id);
-        let mut indexes = self.queue.list_prompts(&workload.sequences, is_ready).into_iter();
+        let mut indexes = self.list_ready_prompts(workload);
+        indexes.retain(|&index| !workload.sequences[index].needs_encoding());
+        let mut indexes = indexes.into_iter();
         let sequence_index = indexes.next()?;
         let sequence = &workload.sequences[sequence_index];
         let (id, first_position) = (sequence.generation.id, sequence.computed_count);
@@ -316,6 +330,7 @@ impl<'a> PrefillPlanner<'a> {
     ) -> Vec<GenerationId> {
         let mut chunk = self.chunk.take().expect("the step had a chunk");
         chunk.is_timed &= duration_ns.is_some();
+        chunk.parts.iter_mut().for_each(|part| part.segment.image_rows.clear());
         let duration_ns = duration_ns.unwrap_or(chunk.predict_step_ns(stages.end, self.layer_count));
         let work_ns = duration_ns + std::mem::take(&mut chunk.background_ns);
         chunk.elapsed_ns += work_ns;

@@ -3,6 +3,7 @@
 use caldera_sampling::{LogitsProcessor, Lookahead};
 
 use super::drafts::SequenceDrafts;
+use super::images::EncodedTiles;
 use crate::api::{Generation, GenerationEvent, ServiceClass};
 use crate::monitor::SessionStatistics;
 
@@ -53,6 +54,7 @@ pub struct Sequence {
     /// Its tokens follow `token_ids`. Like drafts, they have no valid KV between steps.
     pub lookahead: Lookahead,
     pub drafts: SequenceDrafts,
+    pub encoded_tiles: EncodedTiles,
     /// When the last `Progress` event was sent, and the cached and computed token counts at that time.
     last_progress: Option<(u64, usize, usize)>,
     /// `None` until its first token after it started.
@@ -75,6 +77,7 @@ impl Sequence {
             token_ids: [&generation.prompt[..], &generation.generated].concat(),
             drafts: SequenceDrafts::new(generation.sampling.temperature),
             generation,
+            encoded_tiles: EncodedTiles::new(),
             computed_count: 0,
             start: None,
             has_slot: false,
@@ -125,7 +128,7 @@ impl Sequence {
 
     /// Returns the rows of a long prompt that chunks have still to compute.
     pub fn count_chunk_rows(&self) -> usize {
-        self.get_pending_count() - self.final_row_count
+        self.get_pending_count().saturating_sub(self.final_row_count).max(self.count_pending_image_rows())
     }
 
     pub fn has_tentative_tokens(&self) -> bool {
@@ -138,7 +141,7 @@ impl Sequence {
         } else {
             MAX_SHORT_PROMPT_TOKEN_COUNT
         };
-        !self.has_slot && self.get_pending_count() > max_short_count
+        !self.has_slot && (self.get_pending_count() > max_short_count || self.count_pending_image_rows() > 0)
     }
 
     pub fn needs_prefill_time(&self) -> bool {

@@ -67,7 +67,7 @@ impl Workload {
     }
 
     pub fn is_in_batch(&self, sequence: &Sequence) -> bool {
-        sequence.has_slot && self.blocks.is_ready(sequence.generation.id)
+        sequence.has_slot && sequence.count_pending_image_rows() == 0 && self.blocks.is_ready(sequence.generation.id)
     }
 
     pub fn has_batch(&self) -> bool {
@@ -133,9 +133,11 @@ impl Workload {
                 self.statistics.cached_token_total += (computed_count - sequence.computed_count) as u64;
                 sequence.record_match(computed_count);
                 // It got its slot for pages on disk, which could not all be read.
-                sequence.has_slot &=
-                    self.blocks.is_loading(id) || sequence.get_pending_count() <= MAX_SHORT_PROMPT_TOKEN_COUNT;
+                sequence.has_slot &= self.blocks.is_loading(id)
+                    || sequence.get_pending_count() <= MAX_SHORT_PROMPT_TOKEN_COUNT
+                        && sequence.count_pending_image_rows() == 0;
             }
+            sequence.release_encoded_tiles();
         }
     }
 

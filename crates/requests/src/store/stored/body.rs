@@ -26,7 +26,7 @@ struct StoredRequest {
     #[serde(rename = "p", alias = "prompt")]
     #[serde(with = "crate::store::packed::token_ids")]
     prompt: Vec<u32>,
-    #[serde(with = "attachment_list", default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(rename = "att", with = "attachment_list", default, skip_serializing_if = "Vec::is_empty")]
     attachments: Vec<Attachment>,
     #[serde(rename = "s", alias = "sampling")]
     #[serde(with = "StoredSampling")]
