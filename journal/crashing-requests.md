@@ -54,7 +54,7 @@ tenth page, of all nodes, the leader or a follower, with one or all pages writte
 
 1. After an epoch without progress, a request starts only once every node has saved that it has left the queue, which
    delays one step by a sync.
-2. After two such starts without progress, the request is a **suspect**. A request that only waits in the queue never
+2. After two such starts without progress, the request is a **suspect**. A [planned end](false-faults.md) withdraws its start. A request that only waits in the queue never
    is.
 3. The leader holds a suspect back for a **control period** of 2 s, to see whether the group also fails without it. It
    then runs the suspect alone for a **trial** of 0.5 s, while the other streams pause. Trials run one after another.

@@ -54,6 +54,6 @@ precondition. With both cables of that node cut, its stream received all 1,500 t
 | `fault` | Evidence |
 |---|---|
 | `down` | No heartbeat for 1 s, during which streams wait |
-| `lossy` | Five retransmissions or missed heartbeats in 13 s, and four times as many as on the node's other cables |
+| `lossy` | Five missed heartbeats in 13 s, and four times as many as on the node's other cables. Or as many retransmissions, and then [timeouts of echoes](false-faults.md) |
 | `slow` | At both ends, 15 probes in a row took three times as long as on their other cables, and over 0.5 ms for a round trip or 1 ms for 128 KiB |
 | `recovering` | The fault has ended. The cable returns after 1 s, doubled for each recent failure, up to 5 minutes |

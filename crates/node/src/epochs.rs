@@ -188,7 +188,7 @@ impl EpochRunner {
             has_joined.store(true, Ordering::Relaxed);
             self.membership.report_joined(epoch_id);
             if let Some(scheduler) = scheduler {
-                ended.run_until_cancelled(client.offer_scheduler(&self.requests, scheduler, members)).await;
+                client.offer_scheduler(&self.requests, scheduler, members, &ended).await;
             }
             false
         };
@@ -279,7 +279,7 @@ impl EpochRunner {
         let end_token = ended.clone();
         let report_planned_end = async {
             end_token.cancelled().await;
-            if self.config.whole_cluster.is_some() && self.membership.is_last_end_planned() {
+            if self.membership.is_last_end_planned() {
                 self.requests.report_planned_end();
             }
             std::future::pending().await

@@ -90,6 +90,8 @@ pub(crate) enum GroupReport {
     Events(Vec<GenerationEvent>),
     Synced,
     Draining(bool),
+    /// The last message, if the group's epoch has ended without a fault. The store's leader then closes the link.
+    PlannedEnd,
 }
 
 impl Body {

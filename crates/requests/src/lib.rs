@@ -38,7 +38,7 @@ pub use listing::{
 };
 pub use memory_limits::CallMemoryLimits;
 pub use options::RequestOptions;
-pub use service::{RelayEnd, RelayLink, RequestService};
+pub use service::{GroupOffer, RelayEnd, RelayLink, RequestService};
 pub use store::StoreError;
 pub use store::finalization::{
     MERGED_EPOCH_FILE_NAME, OriginIds, flag_legacy_directory, is_unmerged_legacy_store, scan_origin_ids,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use caldera_system::{NodeId, NodeSet, get_monotonic_ns};
+use futures_util::FutureExt;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -32,7 +33,8 @@ const MAX_ECHO_DURATION: Duration = Duration::from_millis(40);
 const MIN_SLOW_DURATIONS: ProbeDurations = [Duration::from_micros(500), Duration::from_millis(1)];
 /// The ratio of a slow cable's fastest probe to the median probe of the other cables.
 const SLOW_RATIO: u32 = 3;
-/// A cable is lossy if it had a loss in this many of the last 64 ticks, and `LOSSY_RATIO` times the median cable's count.
+/// A cable is lossy if it was interrupted in this many of the last 64 ticks, and `LOSSY_RATIO` times the median cable's
+/// count. As many ticks with retransmissions only start `confirm_loss`, since reordering causes those too.
 const MIN_LOSSY_TICK_COUNT: u32 = 5;
 const LOSSY_RATIO: u32 = 4;
 /// Each heartbeat that a cable misses adds more than this to its lag.
@@ -45,9 +47,14 @@ type ProbeDurations = [Duration; 2];
 #[derive(Default)]
 pub struct CableHealth {
     is_slow: bool,
-    /// One bit for each recent tick, set if the cable lagged or retransmitted data.
-    loss_history: u64,
+    /// One bit for each recent tick, set if the cable's heartbeats lagged.
+    interruption_history: u64,
+    /// Likewise, if it retransmitted data.
+    retransmission_history: u64,
     retransmission_count: u32,
+    loss_check: Option<AbortOnDropHandle<bool>>,
+    /// The result of the last `loss_check`.
+    has_timeouts: bool,
     lag_ns: u64,
     verification: Option<AbortOnDropHandle<Option<ProbeDurations>>>,
     /// Since its failure, the cable has carried a probe, and has opened a data connection.
@@ -95,7 +102,7 @@ impl Membership {
     /// Must be called once for each tick.
     pub(super) fn update_cable_health(self: &Arc<Self>, state: &mut State) {
         let State { formation, reports, channels, .. } = &mut *state;
-        let (mut loss_counts, mut faults) = (Vec::new(), Vec::new());
+        let (mut tick_counts, mut faults) = (Vec::new(), Vec::new());
         for link in &mut reports[self.rank].get_or_insert_default().links {
             let (peer, channel) = (link.peer_rank, channels.get_mut(&ChannelId::for_cable(link.peer_rank)));
             link.is_slow = channel.as_ref().is_some_and(|channel| channel.health.is_slow);
@@ -105,9 +112,10 @@ impl Membership {
             // After a pause of the peer, one tick can fall between the arrivals of its two heartbeats.
             let previous_lag_ns = replace(&mut health.lag_ns, formation.get_cable_lag_ns(peer));
             let is_interrupted = previous_lag_ns > MIN_LAG_NS && health.lag_ns > previous_lag_ns + MIN_LAG_NS;
-            let has_loss = link.retransmission_count > previous_count || is_interrupted;
-            health.loss_history = health.loss_history << 1 | u64::from(has_loss);
-            loss_counts.push((peer, health.loss_history.count_ones()));
+            let has_retransmitted = link.retransmission_count > previous_count;
+            health.interruption_history = health.interruption_history << 1 | u64::from(is_interrupted);
+            health.retransmission_history = health.retransmission_history << 1 | u64::from(has_retransmitted);
+            tick_counts.push((peer, [health.interruption_history, health.retransmission_history].map(u64::count_ones)));
             if !formation.has_cable_failed(peer) {
                 (health.verification, health.is_verified) = (None, false);
                 continue;
@@ -119,14 +127,32 @@ impl Membership {
             health.is_verified |= verification.is_finished() && can_connect;
             faults.extend((!health.is_verified).then_some((peer, CableFault::Recovering)));
         }
-        for &(peer, loss_count) in &loss_counts {
-            let other_counts = loss_counts.iter().filter(|(other, _)| *other != peer).map(|&(_, count)| count);
+        for &(peer, counts) in &tick_counts {
+            let [has_interruptions, has_retransmissions] = std::array::from_fn(|index| {
+                let others = tick_counts.iter().filter(|(other, _)| *other != peer);
+                is_lossy(counts[index], others.map(|(_, counts)| counts[index]))
+            });
+            let has_timeouts = state
+                .find_cable_health(peer)
+                .is_some_and(|health| self.update_loss_check(peer, health, has_retransmissions));
             // To one end alone, a busy peer looks like a slow cable.
             let is_slow = state.reports_slow_cable(self.rank, peer) && state.reports_slow_cable(peer, self.rank);
             faults.extend(is_slow.then_some((peer, CableFault::Slow)));
-            faults.extend(is_lossy(loss_count, other_counts).then_some((peer, CableFault::Lossy)));
+            faults.extend((has_interruptions || has_timeouts).then_some((peer, CableFault::Lossy)));
         }
         self.apply_event(state, |formation, now_ns| formation.handle_cable_faults(&faults, now_ns));
+    }
+
+    /// Returns whether the last check found timeouts. A disabled cable retransmits no data, so it is checked until it has none.
+    fn update_loss_check(self: &Arc<Self>, peer: NodeId, health: &mut CableHealth, has_retransmissions: bool) -> bool {
+        if let Some(check) = health.loss_check.take_if(|check| check.is_finished()) {
+            (health.has_timeouts, health.retransmission_history) = (matches!(check.now_or_never(), Some(Ok(true))), 0);
+        } else if health.loss_check.is_none() && (has_retransmissions || health.has_timeouts) {
+            let (membership, was_lossy) = (Arc::clone(self), health.has_timeouts);
+            let check = async move { membership.confirm_loss(peer, was_lossy).await.unwrap_or(was_lossy) };
+            health.loss_check = Some(AbortOnDropHandle::new(tokio::spawn(check)));
+        }
+        health.has_timeouts
     }
 
     /// Examines this node's cables in turn. While no step runs, it examines only those that are slow.

@@ -4,6 +4,7 @@ mod acceptor;
 mod api_keys;
 mod bulk_window;
 mod cable_health;
+mod cable_loss;
 mod channel;
 mod drain;
 mod drain_holders;

@@ -68,6 +68,8 @@ pub(super) struct Entry {
     pub generation_id: Option<GenerationId>,
     pub stop_detector: Option<StopDetector>,
     pub isolation: Isolation,
+    /// `CrashHistory::stalled_epoch_count` includes its start in the current epoch or session.
+    pub has_counted_start: bool,
     /// The failed trials that `state` omits. See `Leader::withhold_failed_trials`.
     pub withheld_trial_count: u8,
     /// While the request lacks KV memory: when it becomes interrupted. See `shortage`.
@@ -110,6 +112,7 @@ impl Entry {
             generation_id: None,
             stop_detector: None,
             isolation: Isolation::None,
+            has_counted_start: false,
             withheld_trial_count: 0,
             shortage_deadline: None,
             shortage_refusal: None,

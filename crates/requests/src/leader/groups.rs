@@ -53,6 +53,7 @@ impl Leader {
                 self.dispatcher.set_draining(session_id, is_draining)?;
                 self.handle_group_change();
             }
+            (GroupReport::PlannedEnd, true) => self.end_group_session(session_id, true),
             _ => return Err(ProtocolError),
         }
         Ok(())
@@ -64,6 +65,10 @@ impl Leader {
 
     /// Reassigns the session's requests. An unknown `session_id` is ignored.
     pub fn close_group_session(&mut self, session_id: GroupSessionId) {
+        self.end_group_session(session_id, false);
+    }
+
+    fn end_group_session(&mut self, session_id: GroupSessionId, is_planned: bool) {
         let Some(ClosedSession { lost_ids, waiting_writes }) = self.dispatcher.close_session(session_id, self.now)
         else {
             return;
@@ -71,6 +76,9 @@ impl Leader {
         if let Some(ids) = lost_ids {
             ids.iter().for_each(|&id| self.stop_generation(id));
             if self.serving_since.is_some() {
+                if is_planned {
+                    self.disregard_session_end(&ids);
+                }
                 self.assess_lost_requests(ids);
             }
         }

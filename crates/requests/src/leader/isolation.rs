@@ -5,8 +5,8 @@
 //! for a much shorter trial window. A trial fails if the epoch ends inside the window. Unrelated
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
 //! count. If no epoch outlasts the control period, a suspect runs beside the others in every fifth one.
-//! With several groups, the end of a group's session counts as the end of an epoch, and so does an unplanned end of the
-//! store's epoch. See journal/crashing-requests.md, and journal/bug-store-epochs-fail-innocent-request.md.
+//! With several groups, the end of a group's session counts as the end of an epoch, and so does that of the store's
+//! epoch. A planned end withdraws its starts and fails no trial. See journal/crashing-requests.md, and journal/bug-store-epochs-fail-innocent-request.md.
 
 use std::time::Duration;
 
@@ -59,6 +59,15 @@ impl Entry {
         (count > 0).then_some(Phase::Running(*history))
     }
 
+    /// Undoes what `Leader::record_start` and `Leader::start_trial` have counted against it.
+    fn withdraw_start(&mut self) {
+        if let Phase::Running(history) = &mut self.state.phase {
+            let start_count = std::mem::take(&mut self.has_counted_start).into();
+            history.stalled_epoch_count = history.stalled_epoch_count.saturating_sub(start_count);
+            history.is_on_trial = false;
+        }
+    }
+
     /// Returns whether it has started again after a fault, and has met another without any progress.
     pub(super) fn has_stalled_repeatedly(&self) -> bool {
         self.get_crash_history().is_some_and(|history| history.stalled_epoch_count > 1)
@@ -90,14 +99,17 @@ impl Leader {
         self.assess_requests(&Vec::from_iter(self.entries.keys().copied()), self.has_group_session(LOCAL_SESSION_ID))
     }
 
-    /// A planned end of a separate store's epoch neither fails a trial nor resets the count. `end_epoch` saves the result.
+    /// Called at a planned end of this epoch. With a separate store, that also resets no count. `end_epoch` saves the result.
     pub fn disregard_epoch_end(&mut self) {
         for entry in self.entries.values_mut() {
             entry.restore_failed_trials();
-            if let Phase::Running(history) = &mut entry.state.phase {
-                history.is_on_trial = false;
-            }
+            entry.withdraw_start();
         }
+    }
+
+    /// Called at a planned end of the group that computes `assigned_ids`. `assess_lost_requests` saves the result.
+    pub(super) fn disregard_session_end(&mut self, assigned_ids: &[RequestId]) {
+        assigned_ids.iter().for_each(|&id| self.get_entry(id).withdraw_start());
     }
 
     /// Counts the end of a group's session against `assigned_ids`, which it was computing, and starts a control period.
@@ -172,8 +184,12 @@ impl Leader {
             })
             .collect();
         for (id, phase) in &phases {
+            self.get_entry(*id).has_counted_start = false;
             if let Phase::Running(CrashHistory { stalled_epoch_count: count @ 1.., held_epoch_count, .. }) = *phase {
                 let is_held = count >= SUSPECT_EPOCH_COUNT && held_epoch_count <= MAX_HELD_EPOCH_COUNT;
+                if is_held {
+                    tracing::warn!(request_id = %id, "holding back a request that made no progress before repeated faults");
+                }
                 self.get_entry(*id).isolation =
                     if is_held { Isolation::AwaitingTrial } else { Isolation::AwaitingStart };
             }
@@ -186,7 +202,7 @@ impl Leader {
         let entry = self.get_entry(id);
         let mut history = entry.get_crash_history().expect("a request that awaits its start has no new token");
         history.stalled_epoch_count += 1;
-        entry.isolation = Isolation::Starting;
+        (entry.isolation, entry.has_counted_start) = (Isolation::Starting, true);
         self.write_phase(id, Phase::Running(history));
     }
 
@@ -285,6 +301,7 @@ impl Leader {
             && !history.is_on_trial
         {
             let history = CrashHistory { is_on_trial: true, stalled_epoch_count: SUSPECT_EPOCH_COUNT + 1, ..history };
+            self.get_entry(id).has_counted_start = true;
             return self.write_phase(id, Phase::Running(history));
         }
         self.get_entry(id).isolation = Isolation::Started(self.now);

@@ -33,6 +33,9 @@ const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CACHE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CACHE_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a group's next epoch waits for the store to receive `GroupReport::PlannedEnd`.
+const PLANNED_END_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// The receiver of the link reports that it is closed.
 pub(super) fn send_session_message(sender: &UnboundedSender<Vec<u8>>, message: &impl Serialize) {
     let _ = sender.send(encode_value(&(SESSION_VERSION, message)));
@@ -62,6 +65,14 @@ fn decode_session_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, RelayE
     }
 }
 
+/// What one epoch of a group offers to the store.
+pub struct GroupOffer {
+    pub scheduler: LeaderScheduler,
+    pub description: GroupDescription,
+    /// The later values of `GroupDescription::is_draining`.
+    pub drain_states: watch::Receiver<bool>,
+}
+
 /// Closes its session when it is dropped.
 struct GroupSessionGuard<'a>(&'a Shared, GroupSessionId);
 
@@ -89,7 +100,7 @@ impl RequestService {
         self.shared.router.update_clients(|clients, _| clients.get_stream_count())
     }
 
-    /// Reports that the epoch of a separate store has ended without a fault. Call it before `run_epoch` returns.
+    /// Reports that the store's epoch has ended without a fault. Call it before `run_epoch` returns.
     pub fn report_planned_end(&self) {
         self.shared.update_node(|node| node.get_leader_mut().map(Leader::disregard_epoch_end));
     }
@@ -142,8 +153,12 @@ impl RequestService {
                         .map_err(|_| RelayEnd::Protocol)
                 }),
             };
+            let has_ended = reports.as_ref().is_ok_and(|reports| matches!(reports[..], [.., GroupReport::PlannedEnd]));
             if let Err(end) = reports.and_then(|reports| reports.into_iter().try_for_each(handle_report)) {
                 return end;
+            }
+            if has_ended {
+                return RelayEnd::Closed;
             }
             is_open = true;
             // The link's keep-alives share this task.
@@ -151,21 +166,23 @@ impl RequestService {
         }
     }
 
-    /// Runs the group's end of each of `links`, until the scheduler's epoch ends. `drain_states` has the values of
-    /// `GroupDescription::is_draining`. `confirm_members` completes once every member has answered a new message.
+    /// Runs the group's end of each of `links`, until `epoch_end` returns whether the end was planned.
+    /// `confirm_members` completes once every member has answered a new message.
     /// `list_erased_ids` calls the function of that name on any store node, and returns `None` if none answers.
     pub async fn compute_for_store<F: Future<Output = ()>, G: Future<Output = Option<Vec<RequestId>>>>(
         &self,
-        LeaderScheduler { handle, mut events }: LeaderScheduler,
-        description: GroupDescription,
-        mut drain_states: watch::Receiver<bool>,
+        GroupOffer { scheduler: LeaderScheduler { handle, mut events }, description, mut drain_states }: GroupOffer,
         mut links: UnboundedReceiver<RelayLink>,
         confirm_members: impl Fn() -> F,
         list_erased_ids: impl Fn(Vec<RequestId>) -> G,
+        epoch_end: impl Future<Output = bool>,
     ) {
         let mut worker = GroupWorker::new(self.shared.lock_node().node.get_settings(), handle, description);
-        let Some(recovered_cache) = events.recv().await else { return };
-        worker.handle_events(recovered_cache);
+        let mut epoch_end = std::pin::pin!(epoch_end);
+        tokio::select! {
+            Some(recovered_cache) = events.recv() => worker.handle_events(recovered_cache),
+            _ = &mut epoch_end => return,
+        };
         let mut idle_links = FuturesUnordered::new();
         // With the counter of the store's epoch.
         let mut session = None::<(RelayLink, u64)>;
@@ -174,8 +191,9 @@ impl RequestService {
         // Stores without a majority expire requests, and no leader then purges their KV.
         let (mut cache_checks, mut answered_at) = (FuturesUnordered::new(), Instant::now());
         let mut checked_at = answered_at;
-        loop {
+        let is_end_planned = loop {
             let report = tokio::select! {
+                is_planned = &mut epoch_end => break is_planned,
                 () = sleep_until(checked_at + CACHE_CHECK_INTERVAL), if session.is_none() && cache_checks.is_empty() => {
                     cache_checks.push(timeout(CACHE_CHECK_TIMEOUT, list_erased_ids(worker.list_cached_ids())));
                     None
@@ -193,7 +211,7 @@ impl RequestService {
                 }
                 step_events = events.recv() => match step_events {
                     Some(step_events) => worker.handle_events(step_events),
-                    None => return,
+                    None => break epoch_end.await,
                 },
                 Ok(()) = drain_states.changed() => {
                     worker.description.is_draining = *drain_states.borrow_and_update();
@@ -234,6 +252,10 @@ impl RequestService {
             if let Some((report, (link, _))) = report.zip(session.as_ref()) {
                 send_session_message(&link.sender, &report);
             }
+        };
+        if let Some((mut link, _)) = session.filter(|_| is_end_planned) {
+            send_session_message(&link.sender, &GroupReport::PlannedEnd);
+            let _ = timeout(PLANNED_END_TIMEOUT, async { while link.receiver.recv().await.is_some() {} }).await;
         }
     }
 }

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+pub use self::groups::GroupOffer;
 pub use self::relay::{RelayEnd, RelayLink};
 use self::router::{CallRouter, Route, RouteId};
 use crate::clients::Clients;

@@ -595,6 +595,25 @@ fn planned_end_of_the_store_epoch_neither_fails_a_trial_nor_resets_the_count() {
 }
 
 #[test]
+fn planned_ends_of_groups_make_no_suspect() {
+    let mut cluster = Cluster::start_serving();
+    cluster.store.start_submission(1, NewRequest { prompt: vec![1; 10_000], ..create_request(1, 5) }).unwrap();
+    for end_index in 0..20 {
+        let is_running = |group: &ComputeGroup| group.engine.generations.iter().any(|&(_, step_count)| step_count > 0);
+        let index = (0..20).find_map(|_| {
+            cluster.run_step();
+            cluster.groups.iter().position(is_running)
+        });
+        let index = index.unwrap_or_else(|| panic!("the request is held back after {end_index} planned ends"));
+        let session_id = cluster.groups[index].connections.last().unwrap().id;
+        cluster
+            .update_leader(|leader| assert!(leader.handle_group_report(session_id, GroupReport::PlannedEnd).is_ok()));
+        cluster.restart_group(index);
+        cluster.connect_group(index);
+    }
+}
+
+#[test]
 fn fault_of_the_store_in_a_control_period_resets_the_count() {
     assert_eq!(end_store_epochs_during_runs(false, Some(false)), RequestStatus::Running);
 }

@@ -6,6 +6,7 @@ use super::engine::{OWNER, compute_reference, create_request};
 use super::group::{CallHandle, Group};
 use super::scenarios::{COMPLETED, get_status, read_stream, restart_all_nodes};
 use crate::api::*;
+use crate::leader::Leader;
 use crate::message::Operation;
 
 /// Returns a suspect whose prefill takes `step_count` steps, and has been that far before, so that only a token clears it.
@@ -281,4 +282,37 @@ fn submission_that_exceeds_the_kv_memory_of_a_committing_change_is_not_admitted(
     group.form_epoch();
     assert_eq!(get_status(&mut group, super::create_id(4)), Err(RequestError::NotFound));
     group.submit_request(1, create_long_request(41)).unwrap();
+}
+
+fn end_epoch_as_planned(group: &mut Group) {
+    group.update_node(0, |node| node.get_leader_mut().map(Leader::disregard_epoch_end));
+    group.form_epoch();
+}
+
+#[test]
+fn planned_epoch_ends_make_no_suspect() {
+    for fault_count in 0..3 {
+        let mut group = Group::start(3);
+        group.submit_request(1, NewRequest { prompt: vec![1; 10], ..create_request(1, 1) }).unwrap();
+        for epoch_index in 0..30 {
+            group.run_steps(5);
+            assert_eq!(group.engine.as_ref().unwrap().started_tags, [1], "{fault_count} faults, epoch {epoch_index}");
+            if epoch_index < fault_count { group.form_epoch() } else { end_epoch_as_planned(&mut group) }
+        }
+    }
+}
+
+#[test]
+fn planned_epoch_ends_fail_no_trial() {
+    let mut group = Group::start(3);
+    let id = create_suspect(&mut group, 10);
+    for _ in 0..10 {
+        while group.engine.as_ref().unwrap().started_tags.is_empty() {
+            assert_eq!(get_status(&mut group, id), Ok(RequestStatus::Running));
+            group.run_steps(1);
+        }
+        end_epoch_as_planned(&mut group);
+    }
+    group.run_steps(200);
+    assert_eq!(get_status(&mut group, id), Ok(COMPLETED));
 }

@@ -11,13 +11,16 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use caldera_requests::{ClusterMembers, GroupDescription, LeaderScheduler, RelayEnd, RelayLink, RequestService};
+use caldera_requests::{
+    ClusterMembers, GroupDescription, GroupOffer, LeaderScheduler, RelayEnd, RelayLink, RequestService,
+};
 use caldera_system::NodeSet;
 use futures_util::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::time::error::Elapsed;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 pub(super) use self::erasures::answer_erasure_query;
 use self::keys::KeyRounds;
@@ -214,8 +217,14 @@ impl StoreClient {
         }
     }
 
-    /// Offers the scheduler of this group's epoch to whichever node leads the store. It returns when that epoch has ended.
-    pub async fn offer_scheduler(&self, requests: &RequestService, scheduler: LeaderScheduler, members: NodeSet) {
+    /// Offers the scheduler of this group's epoch to whichever node leads the store. It returns when that epoch has `ended`.
+    pub async fn offer_scheduler(
+        &self,
+        requests: &RequestService,
+        scheduler: LeaderScheduler,
+        members: NodeSet,
+        ended: &CancellationToken,
+    ) {
         let nodes = &self.group.config.nodes;
         let description = GroupDescription {
             name: nodes[0].get_group_name().to_owned(),
@@ -258,8 +267,14 @@ impl StoreClient {
             }
         };
         let list_erased_ids = |ids: Vec<_>| async move { self.list_erased_ids(&ids).await.ok() };
+        let epoch_end = async {
+            ended.cancelled().await;
+            self.group.is_last_end_planned()
+        };
+        let offer = GroupOffer { scheduler, description, drain_states };
+        let computation = requests.compute_for_store(offer, links, confirm_members, list_erased_ids, epoch_end);
         tokio::select! {
-            () = requests.compute_for_store(scheduler, description, drain_states, links, confirm_members, list_erased_ids) => {}
+            () = computation => {}
             _ = join_all((0..self.store_config.nodes.len()).map(maintain_link)) => {}
             never = follow_drain => never,
         }
