@@ -4,7 +4,6 @@ use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use caldera_cluster::{ClusterConfig, ClusterStatus, PortReservation};
@@ -27,7 +26,7 @@ pub struct Site {
     cluster_port: PortReservation,
     /// The response bodies and their tokens, for `verify_outputs`.
     records: Vec<Value>,
-    _exclusive_guard: Option<MutexGuard<'static, ()>>,
+    _exclusive_guard: Option<std::fs::File>,
 }
 
 pub fn wait_until(timeout: Duration, description: &str, mut condition: impl FnMut() -> bool) {
@@ -54,10 +53,13 @@ impl Site {
     pub fn install_with_shape(shape: &str, machine_count: usize, topology: &str, settings: &str) -> Self {
         // It is one byte of the addresses, so it wraps. Sites with equal addresses still differ in their ports.
         static NEXT_SITE_INDEX: AtomicU8 = AtomicU8::new(0);
-        // With few cores, only one group runs at a time.
-        static EXCLUSIVE_LOCK: Mutex<()> = Mutex::new(());
+        // With few cores, only one group runs at a time, also if each test is a process.
         let has_few_cores = caldera_cluster::resources::get_core_count() < 8;
-        let _exclusive_guard = has_few_cores.then(|| EXCLUSIVE_LOCK.lock().unwrap_or_else(PoisonError::into_inner));
+        let _exclusive_guard = has_few_cores.then(|| {
+            let file = std::fs::File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/site.lock")).unwrap();
+            file.lock().unwrap();
+            file
+        });
         let (prefix, site_index) = (1 + std::process::id() % 250, NEXT_SITE_INDEX.fetch_add(2, Ordering::Relaxed));
         let site = Self {
             directory: TempDir::new().unwrap(),
