@@ -40,3 +40,16 @@ value or call ends. So a valid call before `Done.` is kept. Counting unmatched e
 
 **No parser meets both.** That reply is a malformed call, a valid one and prose. It is also the start of one call whose value has an unescaped quote and goes on with an end marker and `CALL`.
 Both readings have the same tokens and the same end, whether that is the token limit, a stop string or the end of the turn.
+
+## Ended by a rule in 0.9.0
+
+Four fixes had each left a case, and the last open one had a proof that it was inherent. That proof assumed that a call after a malformed
+one must count. `DecodingVersion::V5` drops the assumption: from the first start marker without a valid call, the reply is content.
+It holds no call back, and asks no question about quotes. The rules above remain only to replay requests of 0.8.0.
+
+**Rejected.** An exception for prose that mentions the marker. `<tool_call>find a="see` and `<tool_call> tags, like "this` differ only in
+their words, so the exception would be the next heuristic.
+
+**Cost.** A valid call after a malformed one, or after such prose, arrives as text, which nobody executes.
+
+**Test.** `after_one_malformed_call_the_rest_of_the_reply_is_content`.

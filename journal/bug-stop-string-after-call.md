@@ -21,3 +21,9 @@ since templates put it between text and the call.
 **Open.** That model also found that a call without an end marker, as in Granite and Llama 3, buffers all later text. A stop string there is found only when the turn or the token limit ends
 the reply, and the text behind it can make the call content. 0.7.0 does the same. Scanning the buffer after its last complete object should fix it, and was not attempted.
 `known_issue_a_stop_string_after_a_call_without_an_end_marker_ends_generation` shows it.
+
+## Fixed in 0.9.0
+
+A block of JSON calls now ends at the first character after its last object that can start no further call. The text from there is
+ordinary content, so stop strings apply. A stop string that follows the object directly ends the block as the end of the turn would.
+The test is `a_stop_string_after_a_call_without_an_end_marker_ends_generation`.

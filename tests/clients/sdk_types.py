@@ -91,7 +91,8 @@ def walk_object(
     if variants:
         type_name = minimal_object.get("type", "")
         if type_name not in variants:
-            yield Member(path, "built_in_tool" if "*" in variants else "unknown_type", wrap_value(minimal_object))
+            verdict = {"built_in_tool": "built_in_tool", "attachment_part": "attachment"}.get(variants.get("*", ""))
+            yield Member(path, verdict or "unknown_type", wrap_value(minimal_object))
             return
         shape_name = variants[type_name]
     if path and SHAPES[shape_name].get("is_open"):

@@ -136,7 +136,11 @@ def test_openai_replies_match_the_response_types(random_group: Group) -> None:
 
 def test_anthropic_replies_match_the_response_types(anthropic_client: anthropic.Anthropic) -> None:
     choice = {"type": "any", "disable_parallel_tool_use": True}
-    call: Any = {"tools": [{"name": "save", "input_schema": SCHEMA}], "tool_choice": choice, "max_tokens": 999}
+    call: Any = {
+        "tools": [{"name": "save", "input_schema": SCHEMA, "strict": True}],
+        "tool_choice": choice,
+        "max_tokens": 999,
+    }
     resources: list[Any] = [anthropic_client.messages, anthropic_client.beta.messages]
     for messages in resources:
         for options, expected_reason in [(call, "tool_use"), ({"max_tokens": 3}, "max_tokens")]:

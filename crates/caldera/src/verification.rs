@@ -154,7 +154,7 @@ fn create_job<'a>(
     let has_one_choice = request.prompts.len() == 1 && request.choices_per_prompt == 1;
     ensure!(has_one_choice && !request.echoes_prompt, "a record must have one prompt and one choice, without `echo`");
     let definition = OnceCell::new();
-    let EncodedPrompt { token_ids: prompt, output_options, constraint_json } = request
+    let EncodedPrompt { token_ids: prompt, output_options, stop_token_ids, constraint_json } = request
         .encode_prompt(endpoint, &request.prompts[0], text_model, grammars, &definition)
         .map_err(|error| anyhow!(error.message))?;
     // One token more than the record has is enough to show that the record ends too early. After an error, that
@@ -168,7 +168,7 @@ fn create_job<'a>(
         prompt: prompt.into(),
         sampling: request.sampling,
         max_token_count: Some(max_token_count),
-        stop_token_ids: if request.ignores_eos { Vec::new() } else { text_model.get_stop_token_ids().to_vec() },
+        stop_token_ids,
         constraint: constraint_json.map(|json| grammars.start_releasable_constraint(json)),
         ..Generation::default()
     };

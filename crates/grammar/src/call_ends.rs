@@ -25,8 +25,7 @@ fn iterate_token_bytes(trie: &TokTrie, token_id: u32) -> impl DoubleEndedIterato
 pub fn list_call_end_tokens(factory: &MaskFactory, format: ToolCallFormat) -> Vec<CallEndTokens> {
     let tag = format.get_call_end_marker().map(|marker| (marker, &factory.tag_token_ids));
     // The arguments are the last member of a JSON call. At a token limit, that call needs no end marker.
-    let has_json_calls = matches!(format, ToolCallFormat::Hermes | ToolCallFormat::Granite | ToolCallFormat::Llama3);
-    let braces = has_json_calls.then_some(("}}", &factory.closing_brace_token_ids));
+    let braces = format.has_json_calls().then_some(("}}", &factory.closing_brace_token_ids));
     tag.into_iter().chain(braces).map(|(marker, ids)| CallEndTokens::new(factory.get_trie(), marker, ids)).collect()
 }
 

@@ -32,8 +32,6 @@ pub struct GrammarInput<'a> {
     pub tools: Cow<'a, [Value]>,
     pub chat: Cow<'a, ChatOutputOptions>,
     pub special_token_ids: Cow<'a, SpecialTokenIds>,
-    /// Applies the schemas of tools that are not strict.
-    pub enforces_all_tools: bool,
 }
 
 impl GrammarInput<'_> {
@@ -52,6 +50,8 @@ pub struct GrammarWriter<'a> {
     pub argument_table: ArgumentTable,
     /// See `OutputRules::rounded_integers`.
     pub rounded_integers: &'a [f64],
+    /// The result of `write_free_object`, which all tools share.
+    pub free_object_rule: Option<String>,
     number_terminal_names: HashMap<Vec<NumberSet>, String>,
 }
 
@@ -170,6 +170,7 @@ pub fn build_grammar(input: &GrammarInput) -> SchemaResult<(String, usize, Argum
         terminals,
         argument_table: ArgumentTable::new(),
         rounded_integers: &rules.rounded_integers,
+        free_object_rule: None,
         number_terminal_names: HashMap::new(),
     };
     let value = rules.json_schema.as_ref().map(|schema| write_json_value(&mut writer, schema)).transpose()?;

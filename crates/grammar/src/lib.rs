@@ -9,6 +9,7 @@ mod arguments;
 mod call_ends;
 mod compilation;
 mod durations;
+mod free_arguments;
 mod json;
 mod lark;
 mod matcher;
@@ -91,8 +92,7 @@ impl ToolChoice {
 impl OutputRules {
     /// Returns whether a request with these rules and `tools` needs a grammar.
     pub fn needs_compilation(&self, tools: &[Value]) -> bool {
-        let restricts_calls = self.tool_choice != ToolChoice::Auto || self.forbids_parallel_calls;
-        self.json_schema.is_some() || tools.iter().any(|tool| restricts_calls || is_strict(tool))
+        self.json_schema.is_some() || tools.iter().any(|tool| self.tool_choice != ToolChoice::Auto || is_strict(tool))
     }
 
     /// Makes the decoder read a reply as the grammar for these rules and `tools` writes it.
@@ -225,6 +225,8 @@ impl GrammarCompiler {
             }
             (grammar, validation) =
                 (Some(source), Some(Validation { schemas, output_options: output_options.clone() }));
+        } else if let Some(chat) = &mut output_options.chat {
+            chat.has_single_call = rules.forbids_parallel_calls && !tools.is_empty();
         }
         let has_reasoning = chat.parses_reasoning || chat.starts_in_reasoning;
         // After a bare tag, which they have never seen in training, models continue to reason or repeat it.
@@ -246,7 +248,6 @@ impl GrammarCompiler {
         Constraint::start(Box::new(GrammarConstraint::new(Arc::clone(self), definition_json.to_owned())))
     }
 
-    /// A tool that is not strict gets its schema too, unless that would refuse the request.
     fn select_grammar(
         &self,
         rules: &OutputRules,
@@ -265,17 +266,10 @@ impl GrammarCompiler {
             special_token_ids: Cow::Borrowed(
                 self.special_token_ids.get_or_init(|| list_special_tokens(&self.text_model)),
             ),
-            enforces_all_tools: true,
         };
-        let mut result = compile_grammar(&input)?;
-        if result.is_err() && !tools.is_empty() {
-            if rules.json_schema.is_some() {
-                compile_grammar(&GrammarInput { tools: Cow::Borrowed(&[]), ..input.clone() })?
-                    .map_err(GrammarError::Schema)?;
-            }
-            if !tools.iter().all(is_strict) {
-                result = compile_grammar(&GrammarInput { enforces_all_tools: false, ..input })?;
-            }
+        let result = compile_grammar(&input)?;
+        if result.is_err() && !tools.is_empty() && rules.json_schema.is_some() {
+            compile_grammar(&GrammarInput { tools: Cow::Borrowed(&[]), ..input })?.map_err(GrammarError::Schema)?;
         }
         let grammar = result.map_err(if tools.is_empty() { GrammarError::Schema } else { GrammarError::ToolSchema })?;
         // This bound selects no other grammar, since a choice's tokens must not depend on the number of choices.

@@ -8,14 +8,22 @@ use serde_json::{Value, json};
 
 use crate::ToolChoice;
 use crate::arguments::{write_dsml_arguments, write_tagged_arguments};
+use crate::free_arguments::write_free_object;
 use crate::json::write_json_value;
 use crate::lark::{GrammarInput, GrammarWriter, quote_alternatives, quote_literal};
 use crate::schema::SchemaResult;
 
 struct Function<'a> {
     name: &'a str,
-    /// The schema to enforce, which allows only objects.
+    is_strict: bool,
+    /// The schema to enforce, which allows only objects. Without `is_strict`, it allows all of them.
     parameters: Value,
+}
+
+impl Function<'_> {
+    fn write_json_arguments(&self, writer: &mut GrammarWriter) -> SchemaResult<String> {
+        if self.is_strict { write_json_value(writer, &self.parameters) } else { write_free_object(writer) }
+    }
 }
 
 pub fn is_strict(tool: &Value) -> bool {
@@ -92,15 +100,15 @@ fn write_call(writer: &mut GrammarWriter, input: &GrammarInput, format: ToolCall
     let mut alternatives = Vec::new();
     let padding = if input.chat.has_unpadded_values { "" } else { QWEN_CODER_TAGS.padding };
     for tool in input.list_allowed_tools() {
-        let (name, is_enforced) = (get_function_name(tool), input.enforces_all_tools || is_strict(tool));
-        let parameters = if is_enforced { get_parameter_schema(tool) } else { json!({"type": "object"}) };
-        let function = Function { name, parameters };
+        let (name, is_strict) = (get_function_name(tool), is_strict(tool));
+        let parameters = if is_strict { get_parameter_schema(tool) } else { json!({"type": "object"}) };
+        let function = Function { name, is_strict, parameters };
         let decode_argument = |key: &str, text: &str| {
             input.chat.tool_types.convert_argument(name, key, text, format == ToolCallFormat::QwenCoder)
         };
         let write_arguments = |writer: &mut GrammarWriter, tags| -> SchemaResult<String> {
             let (rule, syntax) = write_tagged_arguments(writer, &function.parameters, &tags, decode_argument)?;
-            writer.argument_table.extend(is_enforced.then(|| (name.to_owned(), syntax)));
+            writer.argument_table.extend(is_strict.then(|| (name.to_owned(), syntax)));
             Ok(rule)
         };
         alternatives.push(match format {
@@ -155,7 +163,7 @@ fn write_marked_call(
         writer.add_marked_rule("SPACE", &[markers.start]),
         writer.add_marked_rule(&head, &[markers.separator]),
         quote_literal(fences.0),
-        write_json_value(writer, &function.parameters)?,
+        function.write_json_arguments(writer)?,
         writer.add_marked_rule(&closing_fence, &[markers.end])
     ))
 }
@@ -164,5 +172,5 @@ fn write_json_call(writer: &mut GrammarWriter, function: &Function, arguments_ke
     let name = quote_literal(&quote_literal(function.name));
     let head = writer
         .add_terminal(&format!(r#"SPACE "{{" SPACE "\"name\":" SPACE {name} "," SPACE "\"{arguments_key}\":" SPACE"#));
-    Ok(format!(r#"{head} {} SPACE "}}""#, write_json_value(writer, &function.parameters)?))
+    Ok(format!(r#"{head} {} SPACE "}}""#, function.write_json_arguments(writer)?))
 }

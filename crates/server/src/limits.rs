@@ -14,6 +14,7 @@ pub const MAX_NESTING_DEPTH: usize = 64;
 pub const MAX_MEMBER_COUNT: usize = 256;
 /// Bounds the JSON values in each parameter except `prompt`. A parsed value takes about 100 bytes.
 pub const MAX_VALUE_COUNT: usize = 100_000;
+pub const MAX_STOP_TOKEN_COUNT: usize = 256;
 pub const MAX_STOP_STRING_COUNT: usize = 16;
 pub const MAX_STOP_STRING_BYTE_COUNT: usize = 256;
 /// Bounds `n` times the number of prompts.

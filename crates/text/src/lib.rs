@@ -16,6 +16,7 @@ mod token_table;
 mod tokenizer;
 
 pub use chat::{ChatInput, ChatPrompt, TemplateClock, VERBATIM_MEMBER};
+pub use definition::RequestStops;
 pub use definition::plain::{
     CHATML_TEMPLATE, PLAIN_BOS_ID, PLAIN_END_OF_TURN_ID, PLAIN_EOS_ID, PLAIN_FIRST_PIECE_ID, PLAIN_START_OF_TURN_ID,
 };
@@ -32,4 +33,4 @@ pub use saved_floats::restore_parsed_floats;
 
 /// The version of the rules that turn a request body into a prompt and a grammar, and tokens into a reply. Nodes compare
 /// it, and it enters `system_fingerprint`. Raise it in each release that can give one seeded body another reply.
-pub const RENDERING_VERSION: u32 = 5;
+pub const RENDERING_VERSION: u32 = 6;

@@ -10,7 +10,7 @@ use crate::chat::{ChatInput, ChatPrompt, ChatTemplate, TemplateClock};
 use crate::definition::directory::read_directory;
 use crate::definition::gguf::read_metadata;
 use crate::definition::plain::define_plain_vocabulary;
-use crate::definition::{TextDefinition, parse_added_tokens, read_text_file};
+use crate::definition::{RequestStops, TextDefinition, parse_added_tokens, read_text_file};
 use crate::error::{TextError, TextLoadError};
 use crate::output::{DecodingVersion, OutputOptions};
 use crate::sampling::SamplingDefaults;
@@ -31,6 +31,7 @@ pub struct TextModel {
     table: Arc<TokenTable>,
     /// The table of `DecodingVersion::V1`, which lacks the tokens of `tokenizer_config.json`. Usually it is `table`.
     v1_table: Arc<TokenTable>,
+    request_stops: RequestStops,
     prefix_ids: Vec<u32>,
     adds_prefix_to_chat: bool,
     /// By the names of template variables, such as `eos_token`.
@@ -118,6 +119,9 @@ impl TextModel {
             return Err(TextLoadError::InvalidTokenizer(cause));
         }
 
+        let mut request_stops = definition.request_stops;
+        request_stops.token_ids.retain(|&id| (id as usize) < token_count && !table.stop_token_ids.contains(&id));
+
         let mut token_spellings = definition.token_spellings;
         for (name, id) in definition.token_ids {
             if let Some(entry) = table.entries.get(id as usize) {
@@ -134,7 +138,10 @@ impl TextModel {
             [chat_template, tool_template].map(|source| source.map(|source| source.replace("\r\n", "\n")));
         let hashed_sources = [&chat_template, &tool_template]
             .map(|source| source.as_deref().map(|source| source.strip_suffix('\n').unwrap_or(source)));
-        let template_hash = hash_json(&(hashed_sources, &token_spellings, &options.clock));
+        let mut template_hash = hash_json(&(hashed_sources, &token_spellings, &options.clock));
+        if request_stops != RequestStops::default() {
+            template_hash = hash_json(&(template_hash, &request_stops));
+        }
         let compile = |source: String| {
             ChatTemplate::compile(&source, &token_spellings, tokenizer.get_escaper(), options.clock.clone())
         };
@@ -152,6 +159,7 @@ impl TextModel {
             tokenizer,
             table,
             v1_table,
+            request_stops,
             prefix_ids,
             adds_prefix_to_chat,
             token_spellings,
@@ -207,13 +215,17 @@ impl TextModel {
     pub(crate) fn get_table(&self, version: DecodingVersion) -> &Arc<TokenTable> {
         match version {
             DecodingVersion::V1 => &self.v1_table,
-            DecodingVersion::V2 | DecodingVersion::V3 | DecodingVersion::V4 => &self.table,
+            _ => &self.table,
         }
     }
 
     /// Returns the EOS and end-of-turn tokens, in ascending order.
     pub fn get_stop_token_ids(&self) -> &[u32] {
         &self.table.stop_token_ids
+    }
+
+    pub fn get_request_stops(&self) -> &RequestStops {
+        &self.request_stops
     }
 
     /// Returns a token's bytes, which for a control token are its spelling. A padding ID past the vocabulary has none.
@@ -257,7 +269,7 @@ impl TextModel {
         self.encoding_hash
     }
 
-    /// Returns a hash of the chat templates, their special-token variables and their clock.
+    /// Returns a hash of the chat templates, their special-token variables, their clock and the `RequestStops`.
     pub fn get_template_hash(&self) -> [u8; 32] {
         self.template_hash
     }

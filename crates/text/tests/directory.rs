@@ -154,3 +154,19 @@ fn first_character_of_a_control_token_is_not_broken_inside_a_reasoning_tag_or_a_
         assert_eq!(model.encode_chat(&input).unwrap().token_ids, [5, 1]);
     }
 }
+
+#[test]
+fn ends_of_the_configuration_apply_to_new_requests_and_keep_the_fingerprint() {
+    let model = load_model(&[
+        ("generation_config.json", json!({"stop_strings": ["ba", "<s>"]})),
+        ("config.json", json!({"text_config": {"eos_token_id": [4, 99]}})),
+    ]);
+    let RequestStops { token_ids, strings } = model.get_request_stops();
+    assert_eq!((&token_ids[..], &strings[..]), (&[4][..], &["ba", "<s>"].map(String::from)[..]));
+    assert_eq!(model.get_fingerprint(), load_model(&[]).get_fingerprint());
+    assert_ne!(model.get_template_hash(), load_model(&[]).get_template_hash());
+    let files = [("generation_config.json", json!({"stop_strings": [1]}))];
+    assert!(
+        load_files(&files, SamplingDefaults::default()).is_err_and(|error| error.to_string().contains("stop_strings"))
+    );
+}

@@ -30,7 +30,7 @@ use crate::schema::SchemaResult;
 use crate::terminals::CountRange;
 
 /// Allows indented JSON, but not the endless whitespace that a model can fall into when its next token is masked.
-const WHITESPACE: &str = r"[ \t\r\n]{0,64}";
+pub const WHITESPACE: &str = r"[ \t\r\n]{0,64}";
 
 pub struct CompiledSchema {
     /// By `NodeId`.

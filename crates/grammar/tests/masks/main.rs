@@ -1,5 +1,6 @@
 //! Samples random outputs within the masks, and checks them with the output decoder.
 
+mod free_arguments;
 mod patterns;
 mod prefixes;
 mod properties;
@@ -421,7 +422,7 @@ fn calls_follow_the_tool_choice_and_their_schemas_in_every_format() {
                 let is_valid = if name == "chart" {
                     matches_schema(arguments)
                 } else {
-                    is_other_allowed && name == "chart_all" && *arguments == json!({})
+                    is_other_allowed && name == "chart_all" && arguments.is_object()
                 };
                 assert!(is_valid, "{output}");
             }

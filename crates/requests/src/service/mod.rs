@@ -232,7 +232,7 @@ impl RequestService {
         let grammars = GrammarCompiler::new(Arc::clone(&text));
         let create_stop_detector = Arc::new(move |options_json: &str| {
             let options: OutputOptions = serde_json::from_str(options_json).ok()?;
-            (!options.stop_strings.is_empty()).then(|| {
+            options.needs_stop_detector().then(|| {
                 let mut decoder = OutputDecoder::new(&text, &options);
                 contain_panics(move |token_id, is_last| decoder.push(token_id, is_last).is_stopped)
             })

@@ -8,15 +8,16 @@ use serde_json::{Value, json};
 
 use super::content::{
     Omission, append_text_after_call, convert_content, convert_part, count_answered_messages, create_text_part,
-    list_parts,
+    is_instruction, list_parts,
 };
+use super::delivery::is_agent_call;
 use super::fields::Fields;
 use super::messages::{append_to_description, check_allowed_callers, create_tool, create_tool_call, repair_history};
 use super::openai::parse_output_format;
 use super::sampling::parse_token_limit;
 use super::thinking::{create_chat_with_variables, disable_reasoning_by_default, parse_output_effort};
 use super::tool_results::prepend_outcome;
-use super::{Chat, CompletionRequest, OmittedTools, Prompt};
+use super::{Chat, CompletionRequest, Endpoint, OmittedTools, Prompt};
 use crate::codec::decode_signature;
 use crate::error::ApiError;
 
@@ -73,7 +74,7 @@ pub fn parse_message_request(body: &Fields, request: &mut CompletionRequest) -> 
     request.max_token_count = parse_token_limit(body, "max_tokens", 1)?;
     let format = body.get_object("output_config")?.map(|config| config.get_object("format")).transpose()?.flatten();
     if let Some(format) = format.or(body.get_object("output_format")?) {
-        request.rules.json_schema = parse_output_format(&format, &format)?;
+        request.set_output_format(parse_output_format(&format, &format)?);
     }
     Ok(())
 }
@@ -168,6 +169,7 @@ fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTool
     let (answered_count, last_user_index) =
         (count_answered_messages(&roles), roles.iter().rposition(|&role| role == "user"));
     let last_text_index = sources.iter().rposition(|(role, source)| role == "user" && has_text(source));
+    let is_claude_code = is_agent_call(Endpoint::Messages, body);
     for (index, (role, source)) in sources.iter().enumerate() {
         if source.get_raw("tool_calls")?.is_some() {
             return Err(ApiError::unsupported_parameter(&source.get_path("tool_calls"), "use `tool_use` blocks"));
@@ -178,7 +180,8 @@ fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTool
             _ => return Err(source.create_error("clear_at", "`never`, or `next_user_message` in a system message")),
         };
         if !is_cleared {
-            convert_message(source, role, index < answered_count, Some(index) <= last_text_index, &mut conversation)?;
+            let is_superseded = index < answered_count || !is_instruction(role) && Some(index) < last_text_index;
+            convert_message(source, role, is_superseded, is_claude_code, &mut conversation)?;
         }
         conversation.effort = parse_output_effort(source)?.or(conversation.effort);
     }
@@ -188,21 +191,22 @@ fn parse_conversation(body: &Fields, tools: &[Tool], omitted_tools: &OmittedTool
 
 /// Returns whether the content of the message `source` is a string, or has a text block.
 fn has_text(source: &Fields) -> bool {
-    let is_text = |json: &&RawValue| {
-        let block_type = Fields::parse_object(json, String::new()).and_then(|block| block.get_keyword("type"));
-        matches!(block_type.as_ref().map(Option::as_deref), Ok(Some("text")))
-    };
     let Ok(Some(content)) = source.get_raw("content") else { return false };
     content.get().starts_with('"')
-        || serde_json::from_str(content.get()).is_ok_and(|blocks: Vec<&RawValue>| blocks.iter().any(is_text))
+        || serde_json::from_str(content.get()).is_ok_and(|blocks: Vec<&RawValue>| blocks.iter().any(is_text_block))
+}
+
+fn is_text_block(json: &&RawValue) -> bool {
+    let block_type = Fields::parse_object(json, String::new()).and_then(|block| block.get_keyword("type"));
+    matches!(block_type.as_ref().map(Option::as_deref), Ok(Some("text")))
 }
 
 /// Each tool result becomes a message of its own, before the rest of the user's message.
 fn convert_message(
     source: &Fields,
     role: &str,
-    is_answered: bool,
-    are_results_superseded: bool,
+    is_superseded: bool,
+    is_claude_code: bool,
     Conversation { messages, loaded_tool_names, deferred_definitions, .. }: &mut Conversation,
 ) -> Result<(), ApiError> {
     let mut message = json!({"role": role, "name": source.get_string("name")?});
@@ -216,6 +220,10 @@ fn convert_message(
     };
     let (first_index, mut parts, mut calls, mut thoughts) = (messages.len(), Vec::new(), Vec::new(), Vec::new());
     let mut follows_call = false;
+    // A client may add its user's next text to a refused message. An attachment that precedes all text is the usual form of
+    // a new question, except from Claude Code.
+    let last_text_index = blocks.iter().rposition(is_text_block).filter(|_| role == "user");
+    let first_text_index = blocks.iter().position(is_text_block).filter(|_| !is_claude_code);
     for (index, json) in blocks.into_iter().enumerate() {
         let path = source.get_path(&format!("content[{index}]"));
         let block = Fields::parse_object(json, path.clone())?;
@@ -232,6 +240,8 @@ fn convert_message(
             }
             // Only Anthropic can decrypt it.
             Some("redacted_thinking") => {}
+            // It only records which model has written the following blocks.
+            Some("fallback") => {}
             Some("tool_use") => {
                 // The text of the input keeps the digits of its numbers.
                 let arguments = block.get_raw("input")?.map(RawValue::get);
@@ -243,7 +253,7 @@ fn convert_message(
                 let content = get_value("content")?;
                 let references = content.as_array().into_iter().flatten().filter_map(|part| part["tool_name"].as_str());
                 let mut definitions = Vec::from_iter(references.filter_map(&mut load_tool));
-                let omission = Omission::select_for_message(is_answered, are_results_superseded);
+                let omission = Omission::select_for_part(is_superseded || last_text_index.is_some());
                 let mut content = convert_content(content, &block.get_path("content"), omission)?;
                 content.as_array_mut().into_iter().for_each(|parts| parts.append(&mut definitions));
                 let content = prepend_outcome(content, &get_value("is_error")?, &get_value("status")?, &path)?;
@@ -259,7 +269,9 @@ fn convert_message(
             }
             _ => {
                 let part = json.get().parse().map_err(|_| ApiError::invalid_parameter(&path, "valid JSON"))?;
-                let later_parts = convert_part(part, &path, Omission::select_for_message(is_answered, false))?;
+                let precedes_next_text = first_text_index < Some(index) && Some(index) < last_text_index;
+                let later_parts =
+                    convert_part(part, &path, Omission::select_for_part(is_superseded || precedes_next_text))?;
                 match calls.last().filter(|_| std::mem::take(&mut follows_call)) {
                     Some(call) => append_text_after_call(&mut parts, call, later_parts),
                     None => parts.extend(later_parts),

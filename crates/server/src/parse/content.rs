@@ -1,8 +1,9 @@
-//! Converts the content parts of every API to text parts. A part whose text cannot reach the prompt is refused.
+//! Converts the content parts of every API to text parts. A part without text is refused or becomes a note.
 
 use serde_json::{Value, json};
 
 use super::fields::normalize_object;
+use super::text_files::decode_text_file;
 use crate::delivery::presentation::is_v3_call_id;
 use crate::error::ApiError;
 
@@ -13,24 +14,20 @@ const OMITTED_ATTACHMENT_TEXT: &str = "[An attachment was omitted, because only 
 /// (member, label) of the texts that precede the content of a document or a search result.
 const HEADER_MEMBERS: [(&str, &str); 3] = [("title", "Title"), ("context", "Context"), ("source", "Source")];
 
-/// The parts of a message that become a note. Any other part without text is refused.
+/// Whether a part without text becomes a note. Otherwise it is refused.
+///
+/// Only the newest input is refused, since its author can still change it. Clients keep a refused message in the history, where
+/// a refusal would block all later turns.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Omission {
     Nothing,
-    /// So that a conversation with another model can continue.
-    Images,
-    /// Images, audio and files. Agents never remove a tool result, so a refusal would block all later turns.
     Attachments,
 }
 
 impl Omission {
-    /// `is_answered`: a reply follows the message. `is_superseded_result`: it is a tool result that a user's text follows.
-    pub fn select_for_message(is_answered: bool, is_superseded_result: bool) -> Self {
-        match (is_answered, is_superseded_result) {
-            (_, true) => Self::Attachments,
-            (true, false) => Self::Images,
-            (false, false) => Self::Nothing,
-        }
+    /// `is_superseded`: a reply or later text of the user follows the part.
+    pub fn select_for_part(is_superseded: bool) -> Self {
+        if is_superseded { Self::Attachments } else { Self::Nothing }
     }
 }
 
@@ -39,15 +36,24 @@ pub fn list_omissions(roles: &[&str]) -> Vec<Omission> {
     let (answered_count, last_user_index) =
         (count_answered_messages(roles), roles.iter().rposition(|&role| role == "user"));
     let select_omission = |(index, &role)| {
-        Omission::select_for_message(index < answered_count, role == "tool" && Some(index) < last_user_index)
+        Omission::select_for_part(index < answered_count || !is_instruction(role) && Some(index) < last_user_index)
     };
     roles.iter().enumerate().map(select_omission).collect()
+}
+
+/// A program writes these messages anew for each call, so a user's text does not supersede them.
+pub fn is_instruction(role: &str) -> bool {
+    role == "system" || role == "developer"
 }
 
 /// Counts the parts of converted `messages` that are the note for an attachment.
 pub fn count_omitted_attachments(messages: &[Value]) -> usize {
     let parts = messages.iter().filter_map(|message| message["content"].as_array()).flatten();
     parts.filter(|part| part["text"] == OMITTED_ATTACHMENT_TEXT).count()
+}
+
+pub fn create_omission_note() -> Value {
+    create_text_part(OMITTED_ATTACHMENT_TEXT)
 }
 
 pub fn create_text_part(text: impl Into<Value>) -> Value {
@@ -98,8 +104,11 @@ pub fn convert_content(content: Value, path: &str, omission: Omission) -> Result
 
 /// Returns the text parts that stand for `part`.
 pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<Vec<Value>, ApiError> {
-    let create_error = || ApiError::invalid_parameter(path, "a text part; images, audio and files are not supported");
-    let create_note = || Ok(vec![create_text_part(OMITTED_ATTACHMENT_TEXT)]);
+    let create_error = || ApiError::invalid_parameter(path, "text or a plain-text file; this model reads nothing else");
+    let omit_part = || match omission {
+        Omission::Attachments => Ok(vec![create_omission_note()]),
+        Omission::Nothing => Err(create_error()),
+    };
     if !part.is_object() {
         return Err(create_error());
     }
@@ -109,8 +118,15 @@ pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<V
             (part["text"].take(), "text")
         }
         Some("refusal") => (part["refusal"].take(), "refusal"),
-        Some("image" | "image_url" | "input_image") if omission != Omission::Nothing => return create_note(),
-        Some("file" | "input_file" | "input_audio") if omission == Omission::Attachments => return create_note(),
+        Some("file" | "input_file") => {
+            // A chat has the members of the file in an object of their own.
+            let mut file = part.get_mut("file").map(Value::take).unwrap_or(part);
+            normalize_object(&mut file, path)?;
+            let data = file["file_data"].as_str().or(file["file_url"].as_str());
+            let Some(text) = data.and_then(|data| decode_text_file(data, None)) else { return omit_part() };
+            let header = file["filename"].as_str().filter(|name| !name.is_empty()).map(|name| format!("File: {name}"));
+            return Ok(header.into_iter().chain([text]).map(create_text_part).collect());
+        }
         Some("tool_reference") => {
             (part["tool_name"].as_str().map(|name| format!("[The tool {name} is now available.]")).into(), "tool_name")
         }
@@ -121,11 +137,16 @@ pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<V
             match source["type"].as_str() {
                 Some("text") => (source["data"].take(), "source.data"),
                 Some("content") => (source["content"].take(), "source.content"),
-                Some("base64" | "url" | "file") if omission == Omission::Attachments => return create_note(),
-                _ => return Err(create_error()),
+                _ => {
+                    let data = source["data"].as_str().or(source["url"].as_str());
+                    let text = data.and_then(|data| decode_text_file(data, source["media_type"].as_str()));
+                    let Some(text) = text else { return omit_part() };
+                    (text.into(), "source.data")
+                }
             }
         }
-        _ => return Err(create_error()),
+        // An image, audio, or a part of a provider's own tools.
+        _ => return omit_part(),
     };
     if !content.is_string() && !content.is_array() {
         return Err(create_error());

@@ -3,7 +3,7 @@
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::content::{convert_content, gather_content, list_omissions};
+use super::content::{convert_content, gather_content, list_omissions, list_parts};
 use super::fields::{normalize_object, replace_unpaired_surrogates};
 use super::tool_results::prepend_outcome;
 use crate::error::ApiError;
@@ -58,6 +58,21 @@ pub fn repair_history(messages: &mut [Value]) {
             repair_message(message);
         }
     }
+}
+
+/// Returns `messages` with each run of messages from one user as a single message.
+pub fn join_user_messages(messages: &[Value]) -> Vec<Value> {
+    let mut messages = messages.to_vec();
+    messages.dedup_by(|next, previous| {
+        let is_joined = next["role"] == "user" && previous["role"] == "user" && next["name"] == previous["name"];
+        if is_joined {
+            let mut parts = list_parts(previous["content"].take());
+            parts.extend(list_parts(next["content"].take()));
+            previous["content"] = parts.into();
+        }
+        is_joined
+    });
+    messages
 }
 
 /// Adds a member of `tool` to its description, which is the only text that every template prints.

@@ -16,6 +16,7 @@ mod responses_tools;
 mod sampling;
 #[cfg(test)]
 mod tests;
+mod text_files;
 mod thinking;
 mod tool_results;
 mod verdicts;
@@ -34,9 +35,11 @@ pub use self::content::OMITTED_ATTACHMENTS_HEADER;
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
+pub use self::messages::join_user_messages;
 pub use self::omitted_tools::{OMITTED_TOOLS_HEADER, OmittedTools};
 pub use self::responses::{ResponsesParameters, check_included_data};
 use crate::error::ApiError;
+use crate::submission::schema_note::SchemaNote;
 
 /// The names are saved with requests, and the positions enter the hashes of idempotency keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +106,8 @@ pub struct Chat {
     /// The parameter that turns reasoning off, if one does.
     pub thinking_off_parameter: Option<&'static str>,
     pub continues_final_message: bool,
+    /// It is in the prompt of this turn only, and never in a saved conversation.
+    pub schema_note: Option<SchemaNote>,
 }
 
 #[derive(PartialEq)]
@@ -116,6 +121,7 @@ pub struct CompletionRequest {
     /// 0 only for an echo with log-probabilities.
     pub max_token_count: Option<u32>,
     pub stop_strings: Vec<String>,
+    pub stop_token_ids: Vec<u32>,
     pub rules: OutputRules,
     pub echoes_prompt: bool,
     pub ignores_eos: bool,
@@ -136,6 +142,14 @@ pub struct CompletionRequest {
 }
 
 impl CompletionRequest {
+    /// Follows the parsing of the prompts and of `tool_choice`.
+    fn set_output_format(&mut self, (json_schema, description): openai::OutputFormat) {
+        self.rules.json_schema = json_schema;
+        if let [Prompt::Chat(chat)] = &mut self.prompts[..] {
+            chat.schema_note = SchemaNote::from_rules(&self.rules, !chat.tools.is_empty(), description);
+        }
+    }
+
     /// Returns the response headers that report input which the prompt lacks.
     pub fn create_omission_headers(&self) -> HeaderMap {
         let mut headers = HeaderMap::new();
@@ -174,6 +188,7 @@ pub fn parse_request(
             &body,
             if endpoint == Endpoint::Messages { "stop_sequences" } else { "stop" },
         )?,
+        stop_token_ids: sampling::parse_stop_token_ids(&body)?,
         rules: OutputRules { reasoning_budget: thinking::parse_reasoning_budget(&body)?, ..OutputRules::default() },
         echoes_prompt: false,
         ignores_eos: body.get_flag("ignore_eos")?,
@@ -220,10 +235,12 @@ fn selects_batch_class(body: &Fields) -> Result<bool, ApiError> {
 pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
     let body = Fields::parse_body(body)?;
     if body.get_raw("prompt")?.is_none() {
-        let mut rules = OutputRules::default();
+        let (json_schema, description) = openai::parse_response_format(&body)?;
+        let mut rules = OutputRules { json_schema, ..OutputRules::default() };
         openai::parse_tool_rules(&body, false, &mut rules)?;
         let has_optional_tools = rules.tool_choice == ToolChoice::None;
-        let chat = Chat { has_optional_tools, ..openai::parse_chat(&body, &mut OmittedTools::default())? };
+        let mut chat = Chat { has_optional_tools, ..openai::parse_chat(&body, &mut OmittedTools::default())? };
+        chat.schema_note = SchemaNote::from_rules(&rules, !chat.tools.is_empty(), description);
         verdicts::check_nested_members(Endpoint::ChatCompletions, &body)?;
         return Ok(Prompt::Chat(chat));
     }

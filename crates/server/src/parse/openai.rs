@@ -43,11 +43,16 @@ fn parse_shared_parameters(body: &Fields, request: &mut CompletionRequest) -> Re
         min_count,
     )?);
     request.choices_per_prompt = parse_choices_per_prompt(body, request.prompts.len())?;
-    if let Some(format) = body.get_object("response_format")? {
-        let definition = format.get_object("json_schema")?;
-        request.rules.json_schema = parse_output_format(&format, definition.as_ref().unwrap_or(&format))?;
-    }
+    request.set_output_format(parse_response_format(body)?);
     Ok(())
+}
+
+/// (the schema, its description). Plain text has no schema.
+pub type OutputFormat = (Option<Value>, Option<String>);
+
+pub fn parse_response_format(body: &Fields) -> Result<OutputFormat, ApiError> {
+    let Some(format) = body.get_object("response_format")? else { return Ok((None, None)) };
+    parse_output_format(&format, format.get_object("json_schema")?.as_ref().unwrap_or(&format))
 }
 
 pub fn parse_choices_per_prompt(body: &Fields, prompt_count: usize) -> Result<u32, ApiError> {
@@ -59,16 +64,17 @@ fn parse_logprob_count(body: &Fields, name: &str) -> Result<Option<u8>, ApiError
     Ok(body.get_integer(name, 0..=MAX_TOP_LOGPROB_COUNT.into())?.map(|count| count as u8))
 }
 
-/// `format` has the `type`, and `definition` has the `schema`. Returns `None` for plain text.
-pub fn parse_output_format(format: &Fields, definition: &Fields) -> Result<Option<Value>, ApiError> {
+/// `format` has the `type`, and `definition` has the `schema`.
+pub fn parse_output_format(format: &Fields, definition: &Fields) -> Result<OutputFormat, ApiError> {
     let schema = definition.get_structured("schema", "a JSON schema")?;
-    match format.get_keyword("type")?.as_deref() {
+    let schema = match format.get_keyword("type")?.as_deref() {
         Some("text") => Ok(None),
         // llama.cpp's clients put a schema beside this type.
         Some("json_object") => Ok(Some(schema.unwrap_or_else(|| json!({"type": "object"})))),
         Some("json_schema") => schema.map(Some).ok_or_else(|| definition.create_error("schema", "a JSON schema")),
         _ => Err(format.create_error("type", "`text`, `json_object` or `json_schema`")),
-    }
+    };
+    Ok((schema?, definition.get_string("description")?))
 }
 
 /// Reads `tool_choice`, in the form of chat completions or of the Responses API, and `parallel_tool_calls`.

@@ -4,7 +4,10 @@ use caldera_grammar::ToolChoice;
 use caldera_requests::RequestId;
 use serde_json::{Map, Value, json};
 
-use super::content::{append_text_after_call, convert_content, create_text_part, list_omissions, list_parts};
+use super::content::{
+    Omission, append_text_after_call, convert_content, create_omission_note, create_text_part, list_omissions,
+    list_parts,
+};
 use super::fields::Fields;
 use super::messages::{create_tool_call, repair_history};
 use super::openai::{parse_output_format, parse_tool_rules};
@@ -62,8 +65,9 @@ pub fn parse_response_request(body: &Fields, request: &mut CompletionRequest) ->
     let included: Vec<String> = body.get_structured("include", "an array of strings")?.unwrap_or_default();
     included.iter().try_for_each(|name| check_included_data(name))?;
     let format = body.get_object("text")?.map(|text| text.get_object("format")).transpose()?.flatten();
-    request.rules.json_schema =
-        format.as_ref().map(|format| parse_output_format(format, format)).transpose()?.flatten();
+    if let Some(format) = format {
+        request.set_output_format(parse_output_format(&format, &format)?);
+    }
     let create_id_error = |_| body.create_error("previous_response_id", "the ID of a response");
     request.responses_parameters = Some(ResponsesParameters {
         previous_id: body
@@ -110,8 +114,8 @@ pub fn parse_compaction_request(body: &Fields, request: &mut CompletionRequest) 
     if !has_messages && body.get_string("previous_response_id")?.is_none() {
         return Err(body.create_error("input", "a conversation, unless `previous_response_id` names one"));
     }
-    let rules = &mut request.rules;
-    (rules.tool_choice, rules.json_schema, rules.forbids_parallel_calls) = (ToolChoice::Auto, None, false);
+    (request.rules.tool_choice, request.rules.forbids_parallel_calls) = (ToolChoice::Auto, false);
+    request.set_output_format((None, None));
     Ok(())
 }
 
@@ -169,6 +173,12 @@ fn get_item_role(item: &Value) -> &str {
     }
 }
 
+/// Returns whether `item` is a call, a result or a listing of a tool that only a provider has.
+fn is_built_in_tool_item(item: &Value) -> bool {
+    let is_built_in = |name: &str| name.ends_with("_call") || name.ends_with("_output") || name.starts_with("mcp_");
+    get_item_role(item).is_empty() && item["type"].as_str().is_some_and(is_built_in)
+}
+
 /// The reasoning, the text and the calls of one reply are separate items, and become one message.
 fn parse_input(body: &Fields, tools: &mut ToolSet) -> Result<Vec<Value>, ApiError> {
     let items = match body.get_string("input") {
@@ -179,6 +189,9 @@ fn parse_input(body: &Fields, tools: &mut ToolSet) -> Result<Vec<Value>, ApiErro
     let mut messages: Vec<Value> = Vec::new();
     let mut is_call = false;
     for (index, mut item) in items.into_iter().enumerate() {
+        if omissions[index] == Omission::Attachments && is_built_in_tool_item(&item) {
+            item = json!({"role": "assistant", "content": [create_omission_note()]});
+        }
         let follows_call = is_call;
         is_call = item["type"] == "function_call" || item["type"] == "custom_tool_call";
         let take_content = |item: &mut Value, name: &str| {

@@ -7,7 +7,7 @@ use caldera_text::SamplingDefaults;
 
 use super::fields::Fields;
 use crate::error::ApiError;
-use crate::limits::{MAX_LOGIT_BIAS_COUNT, MAX_STOP_STRING_BYTE_COUNT, MAX_STOP_STRING_COUNT};
+use crate::limits::{MAX_LOGIT_BIAS_COUNT, MAX_STOP_STRING_BYTE_COUNT, MAX_STOP_STRING_COUNT, MAX_STOP_TOKEN_COUNT};
 
 /// Returns the parameters, without log-probabilities, and whether the request has a seed.
 pub fn parse_sampling(body: &Fields, defaults: &SamplingDefaults) -> Result<(SamplingParameters, bool), ApiError> {
@@ -60,6 +60,15 @@ fn parse_logit_bias(body: &Fields) -> Result<Vec<(u32, f32)>, ApiError> {
         return Err(body.create_error("logit_bias", &expected));
     }
     Ok(biases.into_iter().collect())
+}
+
+pub fn parse_stop_token_ids(body: &Fields) -> Result<Vec<u32>, ApiError> {
+    let expected = format!("an array of at most {MAX_STOP_TOKEN_COUNT} token IDs");
+    let token_ids: Vec<u32> = body.get_structured("stop_token_ids", &expected)?.unwrap_or_default();
+    if token_ids.len() > MAX_STOP_TOKEN_COUNT {
+        return Err(body.create_error("stop_token_ids", &expected));
+    }
+    Ok(token_ids)
 }
 
 pub fn parse_stop_strings(body: &Fields, name: &str) -> Result<Vec<String>, ApiError> {

@@ -34,11 +34,12 @@ pub fn disable_reasoning_by_default(variables: &mut Map<String, Value>) {
 pub fn parse_display(endpoint: Endpoint, body: &Fields) -> Result<bool, ApiError> {
     let Ok(Some(thinking)) = body.get_object("thinking") else { return Ok(false) };
     match thinking.get_keyword("display")?.as_deref() {
-        None | Some("summarized") => Ok(false),
         Some("omitted") if endpoint == Endpoint::Messages => Ok(true),
-        _ => {
-            Err(ApiError::unsupported_parameter("thinking.display", "send `summarized`, or `omitted` to /v1/messages"))
+        Some("omitted") => {
+            Err(ApiError::unsupported_parameter("thinking.display", "send `omitted` only to /v1/messages"))
         }
+        // The other values select a kind of summary, and a reply has its whole reasoning instead.
+        _ => Ok(false),
     }
 }
 
@@ -126,7 +127,7 @@ fn parse_thinking(body: &Fields) -> Result<Option<bool>, ApiError> {
     let Some(thinking) = body.get_object("thinking")? else { return Ok(None) };
     match thinking.get_keyword("type")?.as_deref() {
         Some("disabled") => Ok(Some(false)),
-        Some("enabled" | "adaptive") => Ok(Some(true)),
+        Some("enabled" | "adaptive" | "between_tools") => Ok(Some(true)),
         _ => Err(thinking.create_error("type", "`enabled` or `disabled`")),
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod compaction;
 pub(crate) mod next_turn;
 pub(crate) mod overflow;
 pub(crate) mod prepare;
+pub(crate) mod schema_note;
 pub(crate) mod submit;
 pub(crate) mod tokenize;
 pub(crate) mod workers;

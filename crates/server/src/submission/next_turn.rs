@@ -89,6 +89,7 @@ fn encode_next_turn(
     let encode_with_text = |text: &str| {
         let mut prompt = conversation.prompt.clone();
         let Prompt::Chat(chat) = &mut prompt else { return None };
+        chat.schema_note = None;
         chat.messages.extend([reply.clone(), create_next_message(&reply, text)]);
         encode_prompt(text_model, &prompt).ok().map(|(token_ids, _)| token_ids)
     };

@@ -1,6 +1,7 @@
 //! Turns a parsed call into the requests that the group saves. It runs on a worker thread.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +9,7 @@ use axum::http::StatusCode;
 use caldera_engine::{Attachment, Refusal, SchedulingPolicy, ServiceClass};
 use caldera_grammar::{DefinedConstraint, GrammarCompiler, GrammarError};
 use caldera_requests::{FIRST_CHOICE_LABEL, Idempotency, NewRequest, Owner, RequestError, RequestId, RequestMetadata};
-use caldera_text::{ChatInput, ChatPrompt, OutputOptions, TextError, TextModel};
+use caldera_text::{ChatInput, ChatPrompt, OutputOptions, RequestStops, TextError, TextModel};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -16,13 +17,14 @@ use crate::delivery::presentation::{ChoicePosition, Presentation, PromptEcho};
 use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::memory::estimate_stream_bytes;
-use crate::parse::{Chat, CompletionRequest, Endpoint, Prompt};
+use crate::parse::{Chat, CompletionRequest, Endpoint, Prompt, join_user_messages};
 use crate::submission::choices::derive_choice_key;
 use crate::submission::compaction::{
     expand_summaries, is_retainable, limit_retained_messages, move_name_into_content, request_summary,
 };
 use crate::submission::next_turn::PendingConversation;
 use crate::submission::overflow::refuse_certain_overflow;
+use crate::submission::schema_note::append_schema_note;
 use crate::submission::tokenize::join_token_texts;
 use crate::{KeyLimits, Services};
 
@@ -104,6 +106,8 @@ type DefinitionCell = OnceCell<Result<DefinedConstraint, GrammarError>>;
 pub struct EncodedPrompt {
     pub token_ids: Vec<u32>,
     pub output_options: OutputOptions,
+    /// The tokens at which the engine ends the reply.
+    pub stop_token_ids: Vec<u32>,
     pub constraint_json: Option<String>,
 }
 
@@ -189,7 +193,18 @@ impl CompletionRequest {
         })?;
         output_options.chat = chat;
         output_options.stop_strings = self.stop_strings.clone();
-        Ok(EncodedPrompt { token_ids, output_options, constraint_json })
+        let mut additional_ids = BTreeSet::from_iter(self.stop_token_ids.iter().copied());
+        let mut stop_token_ids = Vec::new();
+        if !self.ignores_eos {
+            let RequestStops { token_ids, strings } = text_model.get_request_stops();
+            additional_ids.extend(token_ids);
+            output_options.stop_strings.extend_from_slice(strings);
+            stop_token_ids.extend(text_model.get_stop_token_ids());
+        }
+        additional_ids.retain(|token_id| !stop_token_ids.contains(token_id));
+        stop_token_ids.extend(&additional_ids);
+        output_options.additional_stop_token_ids.extend(additional_ids);
+        Ok(EncodedPrompt { token_ids, output_options, stop_token_ids, constraint_json })
     }
 }
 
@@ -215,6 +230,10 @@ pub fn prepare_call(
     let vocabulary_size = services.vocabulary_size;
     if parsed.sampling.logit_bias.iter().any(|&(token_id, _)| token_id as usize >= vocabulary_size) {
         return Err(ApiError::invalid_parameter("logit_bias", &format!("keyed by token IDs below {vocabulary_size}")));
+    }
+    if parsed.stop_token_ids.iter().any(|&token_id| token_id as usize >= vocabulary_size) {
+        let expected = format!("an array of token IDs below {vocabulary_size}");
+        return Err(ApiError::invalid_parameter("stop_token_ids", &expected));
     }
     if parsed.labels.contains_key(FIRST_CHOICE_LABEL) {
         let expected = format!("an object without the reserved member `{FIRST_CHOICE_LABEL}`");
@@ -258,7 +277,7 @@ pub fn prepare_call(
     let (first_id, mut choices, mut saved_byte_count) = (RequestId(rand::random()), Vec::new(), 0);
     let definition = OnceCell::new();
     for prompt in &parsed.prompts {
-        let EncodedPrompt { token_ids, output_options, constraint_json } =
+        let EncodedPrompt { token_ids, output_options, stop_token_ids, constraint_json } =
             encode_within_context(services, endpoint, &parsed, prompt, &definition)?;
         let request = NewRequest {
             owner,
@@ -272,7 +291,7 @@ pub fn prepare_call(
                 max_running_count: limits.max_running_count,
                 max_waiting_count: limits.max_waiting_count,
             },
-            stop_token_ids: if parsed.ignores_eos { Vec::new() } else { services.text.get_stop_token_ids().to_vec() },
+            stop_token_ids,
             output_options_json: serde_json::to_string(&output_options).expect("the options are valid JSON"),
             is_background: parsed.is_background,
             cache_partition: parsed.cache.compute_partition(cache_scope.as_deref()),
@@ -393,8 +412,9 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
             (text_model.encode_prompt(text, *adds_special_tokens)?, OutputOptions::default())
         }
         Prompt::Chat(chat) => {
+            let noted_messages = append_schema_note(chat);
             let input = ChatInput {
-                messages: &chat.messages,
+                messages: noted_messages.as_ref().unwrap_or(&chat.messages),
                 tools: &chat.tools,
                 inline_tool_count: chat.inline_tool_count,
                 template_arguments: Some(&chat.template_variables),
@@ -405,6 +425,11 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
             let ChatPrompt { token_ids, output_options } = match text_model.encode_chat(&input) {
                 Err(error) if chat.has_optional_tools && error.get_parameter() == "tools" => {
                     text_model.encode_chat(&ChatInput { tools: &[], ..input })
+                }
+                // Some templates demand alternating roles, which a refused or failed turn breaks for the rest of the history.
+                Err(error @ TextError::TemplateFailed(_)) => {
+                    let messages = join_user_messages(input.messages);
+                    text_model.encode_chat(&ChatInput { messages: &messages, ..input }).map_err(|_| error)
                 }
                 result => result,
             }?;

@@ -243,7 +243,8 @@ impl TestServer {
 
     /// Shows each control token as `|`.
     pub fn get_prompt_text(&self) -> String {
-        self.get_last_generation().prompt.iter().map(|&id| u8::try_from(id).map_or('|', char::from)).collect()
+        let bytes = Vec::from_iter(self.get_last_generation().prompt.iter().map(|&id| id.try_into().unwrap_or(b'|')));
+        String::from_utf8_lossy(&bytes).into()
     }
 
     pub fn create_key(&self, name: &str, identity_header: Option<&str>) -> String {

@@ -170,12 +170,7 @@ async fn rules_constrain_the_request_and_leave_its_prompt_unchanged() {
         ("tool_choice", json!("none")),
         ("tool_choice", json!("required")),
         ("tool_choice", json!({"type": "function", "function": {"name": "f"}})),
-        ("parallel_tool_calls", json!(false)),
         ("response_format", json!({"type": "json_object"})),
-        (
-            "response_format",
-            json!({"type": "json_schema", "json_schema": {"name": "a", "schema": {"type": "integer"}}}),
-        ),
     ] {
         fetch_json(server.post(CHAT, json!({"tools": tools, name: value})), 200).await;
         let generation = server.get_last_generation();

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use super::config_tokens::{TokenConfig, get_spelling};
 use super::tiktoken::parse_tiktoken_model;
-use super::{TextDefinition, parse_added_tokens};
+use super::{RequestStops, TextDefinition, parse_added_tokens};
 use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 use crate::tokenizer::AddedToken;
@@ -39,8 +39,7 @@ pub(crate) fn read_directory(files: &TextFiles) -> Result<TextDefinition, TextLo
     };
     let eos_spelling =
         get_spelling(&config.tokenizer_config["eos_token"]).or(get_spelling(&config.special_tokens_map["eos_token"]));
-    let stop_ids = (model_configs.iter().map(|config| &config["eos_token_id"]))
-        .flat_map(|ids| ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice))
+    let stop_ids = (model_configs.iter().flat_map(|config| list_values(&config["eos_token_id"])))
         .filter_map(read_id)
         .chain(eos_spelling.and_then(|spelling| find_id(&published_tokens, spelling)))
         .collect();
@@ -48,6 +47,13 @@ pub(crate) fn read_directory(files: &TextFiles) -> Result<TextDefinition, TextLo
     let prefix_ids = list_prefix_ids(&tokenizer_json["post_processor"]);
     let [chat_template, tool_template] = read_templates(files, &config.tokenizer_config["chat_template"])?;
     Ok(TextDefinition {
+        request_stops: RequestStops {
+            token_ids: list_values(&model_configs[1]["text_config"]["eos_token_id"])
+                .iter()
+                .filter_map(read_id)
+                .collect(),
+            strings: read_stop_strings(files, &model_configs[0])?,
+        },
         configured_tokens: Some(configured_tokens),
         token_spellings,
         token_ids: prefix_ids.first().map(|&id| ("bos_token".to_owned(), id)).into_iter().collect(),
@@ -63,6 +69,23 @@ pub(crate) fn read_directory(files: &TextFiles) -> Result<TextDefinition, TextLo
         chat_template,
         tool_template,
         tokenizer_json,
+    })
+}
+
+/// `value` is `null`, one value or an array.
+fn list_values(value: &Value) -> &[Value] {
+    match value {
+        Value::Null => &[],
+        Value::Array(values) => values,
+        _ => std::slice::from_ref(value),
+    }
+}
+
+fn read_stop_strings(files: &TextFiles, generation_config: &Value) -> Result<Vec<String>, TextLoadError> {
+    let strings = list_values(&generation_config["stop_strings"]).iter().map(|value| value.as_str().map(String::from));
+    strings.collect::<Option<_>>().ok_or_else(|| TextLoadError::UnreadableFile {
+        path: files.get_path("generation_config.json"),
+        cause: "stop_strings is not a string or an array of strings".into(),
     })
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use caldera_checkpoint::Metadata;
 
-use super::TextDefinition;
 use super::vocabulary::{LLAMA3_NAMES, TokenKind, Vocabulary};
+use super::{RequestStops, TextDefinition};
 use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 
@@ -66,7 +66,13 @@ pub(crate) fn read_metadata(metadata: &Metadata) -> Result<TextDefinition, TextL
     for (variable, role) in TOKEN_ROLES {
         token_ids.extend(read_id(role)?.map(|id| (variable.to_owned(), id)));
     }
+    // In llama.cpp, these tokens of code completion end a reply too.
+    let mut end_ids =
+        Vec::from_iter([read_id("fim_pad")?, read_id("fim_rep")?, read_id("fim_sep")?].into_iter().flatten());
+    let eos_ids = metadata.get_integers("tokenizer.ggml.eos_token_ids")?.unwrap_or_default();
+    end_ids.extend(eos_ids.into_iter().filter_map(|id| u32::try_from(id).ok()));
     Ok(TextDefinition {
+        request_stops: RequestStops { token_ids: end_ids, strings: Vec::new() },
         tokenizer_json: vocabulary.build_tokenizer_json()?,
         token_ids,
         stop_ids: [read_id("eos")?, read_id("eot")?, read_id("eom")?].into_iter().flatten().collect(),

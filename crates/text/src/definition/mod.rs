@@ -10,11 +10,20 @@ pub(crate) mod vocabulary;
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use serde::Serialize;
 use serde_json::Value;
 
 use crate::error::TextLoadError;
 use crate::sampling::DeclaredSampling;
 use crate::tokenizer::{AddedToken, describe_failure};
+
+/// The ends that a model's files declare beside its stop tokens. Each new request saves them like its own, so they are no
+/// part of the fingerprint.
+#[derive(Clone, Default, PartialEq, Serialize)]
+pub struct RequestStops {
+    pub token_ids: Vec<u32>,
+    pub strings: Vec<String>,
+}
 
 #[derive(Default)]
 pub(crate) struct TextDefinition {
@@ -29,6 +38,7 @@ pub(crate) struct TextDefinition {
     pub stop_ids: Vec<u32>,
     /// Further ones, which `DecodingVersion::V1` does not have.
     pub configured_stop_ids: Vec<u32>,
+    pub request_stops: RequestStops,
     /// The tokens that start a text prompt, such as BOS.
     pub prefix_ids: Vec<u32>,
     /// llama.cpp adds the prefix to a rendered chat, so GGUF templates may omit it. Transformers does not add it.

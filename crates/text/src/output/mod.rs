@@ -3,6 +3,7 @@
 mod arguments;
 mod call_sections;
 mod literal;
+mod markup_stops;
 mod quoted_calls;
 mod recovery;
 mod reply;
@@ -10,6 +11,7 @@ mod scanner;
 mod schema;
 mod tool_call;
 mod tool_call_v1;
+mod trailing_prose;
 
 use std::sync::Arc;
 
@@ -22,6 +24,7 @@ pub use call_sections::{
     CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, DSML_PARAMETER_END, DSML_PARAMETER_START,
     DSML_TOKEN, KIMI_MARKERS,
 };
+use markup_stops::{MarkupStops, Piece, PieceKind};
 use reply::ReplyParser;
 use scanner::MarkerScanner;
 pub use schema::ToolTypes;
@@ -44,8 +47,11 @@ pub enum DecodingVersion {
     /// From version 0.8.0. A call is malformed if it repeats a key, has members beside its arguments, has a Python escape
     /// in a JSON string, runs into the next call, or starts inside a malformed one.
     /// Under a grammar, no substitute changes a number or a restricted string.
-    #[default]
     V4,
+    /// From version 0.9.0. After one malformed call, the rest of the reply is content. Stop strings match control tokens
+    /// and markers, and apply after a call without an end marker.
+    #[default]
+    V5,
 }
 
 fn get_version_of_unversioned_options() -> DecodingVersion {
@@ -57,8 +63,12 @@ fn get_version_of_unversioned_options() -> DecodingVersion {
 pub struct OutputOptions {
     #[serde(default = "get_version_of_unversioned_options")]
     pub version: DecodingVersion,
-    /// Matched against the text only, not against reasoning or tool calls. Empty strings are ignored.
+    /// Matched against the text only, not against reasoning or tool calls, unless one spells a control token or a marker.
+    /// Empty strings are ignored.
     pub stop_strings: Vec<String>,
+    /// Tokens beside the model's stop tokens that end the reply, as stop strings do.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub additional_stop_token_ids: Vec<u32>,
     pub chat: Option<ChatOutputOptions>,
     /// Replaces the model's stop tokens for a request that was saved with another chat template. It is never saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -66,6 +76,15 @@ pub struct OutputOptions {
 }
 
 impl OutputOptions {
+    /// Returns whether `OutputDelta::is_stopped` can end the reply before the engine does.
+    pub fn needs_stop_detector(&self) -> bool {
+        !self.stop_strings.is_empty() || self.has_single_call()
+    }
+
+    fn has_single_call(&self) -> bool {
+        self.chat.as_ref().is_some_and(|chat| chat.has_single_call)
+    }
+
     /// Returns whether the valid `json` is no acceptable reply to a schema, because it has a key twice.
     pub fn rejects_json(&self, json: &str) -> bool {
         self.version >= DecodingVersion::V4 && literal::has_repeated_key(json)
@@ -103,6 +122,9 @@ pub struct ChatOutputOptions {
     /// A grammar makes the reply either calls or one JSON value, in which a start marker is text.
     #[serde(default)]
     pub has_json_content: bool,
+    /// The reply ends with its first call. A grammar needs no such limit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_single_call: bool,
     /// Set by version 0.6.0 under a grammar: the last value of a repeated additional key counts, as in JSON.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allows_repeated_keys: bool,
@@ -127,7 +149,7 @@ pub struct OutputDelta {
     pub reasoning: String,
     /// The calls that this token completes.
     pub tool_calls: Vec<ToolCall>,
-    /// A stop string is complete. Later tokens add nothing.
+    /// A stop string, an additional stop token or the only allowed call has ended the reply. Later tokens add nothing.
     pub is_stopped: bool,
 }
 
@@ -164,12 +186,23 @@ pub struct OutputDecoder {
     stop_scanner: MarkerScanner,
     /// The index of the stop string that is complete.
     stop_string_index: Option<usize>,
+    /// `Some` from `DecodingVersion::V5`, for a request with stop strings or additional stop tokens.
+    markup_stops: Option<MarkupStops>,
+    additional_stop_token_ids: Vec<u32>,
+    has_single_call: bool,
+    is_stopped: bool,
 }
 
 impl OutputDecoder {
     pub fn new(model: &TextModel, options: &OutputOptions) -> Self {
         let stop_strings = Vec::from_iter(options.stop_strings.iter().filter(|text| !text.is_empty()).cloned());
+        let has_stops = !stop_strings.is_empty() || !options.additional_stop_token_ids.is_empty();
         Self {
+            markup_stops: (has_stops && options.version >= DecodingVersion::V5)
+                .then(|| MarkupStops::new(model.get_table(options.version), options)),
+            additional_stop_token_ids: options.additional_stop_token_ids.clone(),
+            has_single_call: options.has_single_call(),
+            is_stopped: false,
             table: Arc::clone(model.get_table(options.version)),
             stop_token_ids: options.stop_token_ids.clone(),
             version: options.version,
@@ -188,28 +221,103 @@ impl OutputDecoder {
     /// Decodes the next token. With `is_last`, all held text is released, except a character that the limit cuts.
     pub fn push(&mut self, token_id: u32, is_last: bool) -> OutputDelta {
         let mut delta = OutputDelta::default();
-        if self.stop_string_index.is_none() {
+        if !self.is_stopped {
             let is_stop_token = self.stop_token_ids.as_ref().unwrap_or(&self.table.stop_token_ids).contains(&token_id);
-            let mut text = if is_stop_token { String::new() } else { self.decode_token(token_id) };
+            let ending = is_last.then_some(if is_stop_token { Ending::StopToken } else { Ending::Limit });
+            let mut text = String::new();
             if is_stop_token && self.version >= DecodingVersion::V3 {
                 text = String::from_utf8_lossy(&std::mem::take(&mut self.pending_bytes)).into_owned();
+            } else if !is_stop_token && !self.is_hidden_token(token_id) {
+                text = self.decode_token(token_id);
             }
             self.character_count += text.chars().count();
-            let mut parser_stop_index = None;
-            if let Some(parser) = &mut self.reply_parser {
-                let ending = is_last.then_some(if is_stop_token { Ending::StopToken } else { Ending::Limit });
-                parser.parse_text(text, ending, &mut delta);
-                parser_stop_index = parser
-                    .get_matched_stop_string()
-                    .and_then(|matched| self.stop_strings.iter().position(|string| string == matched));
-                text = std::mem::take(&mut delta.text);
+            let mut matched_string = None;
+            match self.markup_stops.is_some() {
+                true => {
+                    matched_string = self.parse_until_markup_stop(token_id, is_stop_token, text, ending, &mut delta)
+                }
+                false => self.parse_text(text, ending, &mut delta),
             }
-            self.apply_stop_strings(&text, is_last || parser_stop_index.is_some(), &mut delta);
-            self.stop_string_index = self.stop_string_index.or(parser_stop_index);
+            let parser_match = self.reply_parser.as_ref().and_then(ReplyParser::get_matched_stop_string);
+            let stop_index = (parser_match.or(matched_string.as_deref()))
+                .and_then(|matched| self.stop_strings.iter().position(|string| string == matched));
+            if self.has_single_call
+                && let Some(call) = delta.tool_calls.first()
+            {
+                delta.text.truncate(call.text_offset);
+                delta.tool_calls.truncate(1);
+                self.is_stopped = true;
+            }
+            let text = std::mem::take(&mut delta.text);
+            self.apply_stop_strings(&text, is_last || self.is_stopped || stop_index.is_some(), &mut delta);
+            self.stop_string_index = self.stop_string_index.or(stop_index);
+            self.is_stopped |= self.stop_string_index.is_some();
             self.tool_call_count += delta.tool_calls.len() as u32;
         }
-        delta.is_stopped = self.stop_string_index.is_some();
+        delta.is_stopped = self.is_stopped;
         delta
+    }
+
+    fn parse_text(&mut self, text: String, ending: Option<Ending>, delta: &mut OutputDelta) {
+        match &mut self.reply_parser {
+            Some(parser) => parser.parse_text(text, ending, delta),
+            None => delta.text.push_str(&text),
+        }
+    }
+
+    /// Like `parse_text` for the `text` of `token_id`, but passes it through `markup_stops`. Returns the stop string that
+    /// has ended the reply.
+    fn parse_until_markup_stop(
+        &mut self,
+        token_id: u32,
+        is_stop_token: bool,
+        text: String,
+        ending: Option<Ending>,
+        delta: &mut OutputDelta,
+    ) -> Option<String> {
+        let entry = self.table.entries.get(token_id as usize);
+        let spelling = entry.map(|entry| String::from_utf8_lossy(&entry.bytes).into_owned()).unwrap_or_default();
+        let is_control_token = !is_stop_token && entry.is_some_and(|entry| entry.is_special);
+        let is_additional_stop = !is_stop_token && self.additional_stop_token_ids.contains(&token_id);
+        // A stop string such as `<|` stands for each control token that starts with it.
+        let prefix = (is_control_token && !self.is_marker(&spelling))
+            .then(|| self.stop_strings.iter().find(|string| spelling.starts_with(*string) && spelling != **string))
+            .flatten()
+            .cloned();
+        let is_cut = is_additional_stop || prefix.is_some();
+        let (stops, mut pieces) = (self.markup_stops.as_mut().expect("the caller has checked it"), Vec::new());
+        let has_spelling = !is_cut && (is_stop_token || is_control_token);
+        let is_last = is_cut || ending.is_some();
+        let mut matched =
+            stops.push_piece(Piece { text, kind: PieceKind::Text }, is_last && !has_spelling, &mut pieces);
+        if has_spelling && matched.is_none() {
+            let kind = if is_stop_token { PieceKind::StopToken } else { PieceKind::ControlToken };
+            matched = stops.push_piece(Piece { text: spelling.clone(), kind }, is_last, &mut pieces);
+        }
+        for Piece { text, kind } in pieces {
+            if kind == PieceKind::Text || kind == PieceKind::ControlToken && self.is_marker(&text) {
+                self.parse_text(text, None, delta);
+            }
+        }
+        self.is_stopped = is_cut || matched.is_some();
+        // A call that a stop ends with its end marker is complete. Any other open call is cut, as by the token limit.
+        let stop_text = matched.as_ref().or(is_additional_stop.then_some(&spelling));
+        let call_end = stop_text.zip(self.reply_parser.as_ref()).and_then(|(text, parser)| parser.find_call_end(text));
+        let call_end = call_end.unwrap_or_default().to_owned();
+        self.parse_text(call_end, ending.or(self.is_stopped.then_some(Ending::Limit)), delta);
+        matched.or(prefix)
+    }
+
+    fn is_marker(&self, spelling: impl AsRef<[u8]>) -> bool {
+        self.reply_parser.as_ref().is_some_and(|parser| parser.is_marker(spelling.as_ref()))
+    }
+
+    /// Returns whether the token adds no text now. `markup_stops` may still release a control token as a marker.
+    fn is_hidden_token(&self, token_id: u32) -> bool {
+        let entry = self.table.entries.get(token_id as usize);
+        self.additional_stop_token_ids.contains(&token_id)
+            || entry
+                .is_none_or(|entry| entry.is_special && (self.markup_stops.is_some() || !self.is_marker(&entry.bytes)))
     }
 
     /// Writes `text` up to any stop string to `delta`. A call ends the text before it, so no stop string spans a call.
@@ -261,11 +369,7 @@ impl OutputDecoder {
 
     /// Returns the characters that the token completes. Bytes that cannot be part of one become U+FFFD.
     fn decode_token(&mut self, token_id: u32) -> String {
-        let Some(entry) = self.table.entries.get(token_id as usize) else { return String::new() };
-        if entry.is_special && !self.reply_parser.as_ref().is_some_and(|parser| parser.is_marker(&entry.bytes)) {
-            return String::new();
-        }
-        let mut bytes = &*entry.bytes;
+        let mut bytes = &*self.table.entries[token_id as usize].bytes;
         if std::mem::take(&mut self.strips_leading_space) {
             bytes = bytes.strip_prefix(b" ").unwrap_or(bytes);
         }

@@ -193,7 +193,7 @@ impl ToolCallFormat {
         }
     }
 
-    fn list_section_markers(self) -> impl Iterator<Item = &'static str> {
+    pub(super) fn list_section_markers(self) -> impl Iterator<Item = &'static str> {
         self.get_start_markers().iter().copied().chain(self.get_end_marker())
     }
 

@@ -6,6 +6,7 @@ use super::quoted_calls::RejectedCall;
 use super::recovery::CallSplitter;
 use super::scanner::{MarkerScanner, WhitespaceTrimmer};
 use super::tool_call::{CallBlock, CallSyntax, ParsedCall, ToolCallFormat, ValueTracker};
+use super::trailing_prose::{BlockEnd, ProseFinder};
 use super::{ChatOutputOptions, DecodingVersion, Ending, OutputDelta, REASONING_END, REASONING_START, ToolCall};
 
 /// The end of a value or a call has one of these in every syntax with delimiters, and so has each end marker.
@@ -39,6 +40,8 @@ enum Section {
         format: ToolCallFormat,
         start_marker: &'static str,
     },
+    /// From `DecodingVersion::V5`: all text after a malformed call, since the end of its values is unknown.
+    Verbatim,
 }
 
 #[derive(Clone)]
@@ -53,6 +56,7 @@ pub(super) struct ReplyParser {
     buffer: String,
     values: ValueTracker,
     splitter: CallSplitter,
+    prose_finder: ProseFinder,
     tool_call_count: u32,
     /// A malformed call has quoted another. All later text may belong to its value.
     has_quoted_call: bool,
@@ -70,6 +74,11 @@ pub(super) struct ReplyParser {
     /// `Some` after the first valid call, from `DecodingVersion::V4`.
     stop_scanner: Option<MarkerScanner>,
     matched_stop_string: Option<String>,
+}
+
+/// Returns whether `gap`, a text outside the valid calls of a block, has the start of a call: a tag or a brace.
+fn has_malformed_call(gap: &str) -> bool {
+    gap.contains(['<', '{'])
 }
 
 impl ReplyParser {
@@ -97,6 +106,7 @@ impl ReplyParser {
             buffer,
             values,
             splitter,
+            prose_finder: ProseFinder::default(),
             tool_call_count: 0,
             has_quoted_call: false,
             rejected_call,
@@ -116,7 +126,7 @@ impl ReplyParser {
             Section::Opening if self.options.parses_reasoning && bytes == REASONING_START.as_bytes() => return true,
             Section::Opening | Section::Content => self.get_start_markers(),
             Section::Reasoning => &self.list_reasoning_markers(),
-            Section::CallInReasoning(_) | Section::ToolCall { .. } => return true,
+            Section::CallInReasoning(_) | Section::ToolCall { .. } | Section::Verbatim => return true,
         };
         markers.iter().any(|marker| marker.as_bytes() == bytes)
             || self.options.tool_call_format.is_some_and(|format| {
@@ -128,6 +138,12 @@ impl ReplyParser {
     pub(super) fn is_inside_call(&self) -> bool {
         let is_in_call_section = matches!(self.section, Section::CallInReasoning(_) | Section::ToolCall { .. });
         self.matched_stop_string.is_none() && (is_in_call_section || !self.held_blocks.is_empty())
+    }
+
+    /// Returns `text` up to and including its last end marker, if a call is open.
+    pub(super) fn find_call_end<'a>(&self, text: &'a str) -> Option<&'a str> {
+        let Section::ToolCall { format, .. } = self.section else { return None };
+        Some(&text[..format.list_end_markers().filter_map(|marker| Some(text.rfind(marker)? + marker.len())).max()?])
     }
 
     pub(super) fn has_pending_call(&self) -> bool {
@@ -156,6 +172,11 @@ impl ReplyParser {
                 Section::Content => self.parse_content(&text, is_last, delta),
                 Section::ToolCall { format, start_marker } => {
                     self.parse_call(&text, format, start_marker, ending, delta)
+                }
+                Section::Verbatim => {
+                    self.write_content(&text, is_last, delta);
+                    self.trimmer.flush_whitespace(&mut delta.text);
+                    None
                 }
             };
         }
@@ -227,7 +248,7 @@ impl ReplyParser {
 
     /// `text` follows a start marker, and is no part of a valid call.
     fn write_malformed_text(&mut self, text: &str, format: ToolCallFormat, delta: &mut OutputDelta) {
-        if self.version >= DecodingVersion::V4 && !text.trim().is_empty() {
+        if self.version == DecodingVersion::V4 && !text.trim().is_empty() {
             self.has_malformed_call = !format.list_end_markers().any(|marker| text.trim_end().ends_with(marker));
             self.follows_malformed_call = true;
         }
@@ -326,6 +347,11 @@ impl ReplyParser {
         }
         self.has_malformed_call |= self.rejected_call.as_mut().is_some_and(|call| call.append_content(&scan.before));
         self.follows_malformed_call |= self.has_malformed_call;
+        if self.has_malformed_call && self.version >= DecodingVersion::V5 {
+            self.section = Section::Verbatim;
+            let marker = scan.marker_index.map_or("", |index| markers[index]);
+            return Some(self.scanner.take_held_text() + marker + &scan.after.unwrap_or_default());
+        }
         match (self.options.tool_call_format, scan.marker_index) {
             (Some(format), Some(index)) => {
                 self.has_quoted_call |= self.rejected_call.as_mut().is_some_and(RejectedCall::end_content);
@@ -352,11 +378,31 @@ impl ReplyParser {
         let is_closed = scan.after.is_some();
         let (is_v1, is_v3) = (self.version == DecodingVersion::V1, self.version >= DecodingVersion::V3);
         let end_marker = end_marker.filter(|_| is_closed).unwrap_or_default();
+        let is_v5 = self.version >= DecodingVersion::V5;
         if is_v3 && !format.can_start_call(&self.buffer[start_marker.len()..]) {
-            self.rejected_call.iter_mut().for_each(RejectedCall::start_body);
-            self.write_malformed_text(start_marker, format, delta);
-            let body = self.close_call().split_off(start_marker.len()) + &self.scanner.take_held_text();
-            return Some(body + end_marker + &scan.after.unwrap_or_default());
+            let mut text = self.close_call() + &self.scanner.take_held_text() + end_marker;
+            if is_v5 {
+                self.section = Section::Verbatim;
+            } else {
+                self.rejected_call.iter_mut().for_each(RejectedCall::start_body);
+                self.write_malformed_text(start_marker, format, delta);
+                text.drain(..start_marker.len());
+            }
+            return Some(text + &scan.after.unwrap_or_default());
+        }
+        let stop_strings = Arc::clone(&self.stop_strings);
+        if is_v5
+            && format.has_json_calls()
+            && let Some(end) = self.prose_finder.find_block_end(format, &self.buffer, &stop_strings.with_text)
+        {
+            let (BlockEnd::Prose { length } | BlockEnd::StopString { length, .. }) = end;
+            let rest = self.buffer.split_off(length) + &self.scanner.take_held_text() + end_marker;
+            let unparsed_text = self.end_block(format, start_marker, "", false, delta);
+            if let BlockEnd::StopString { stop_string, .. } = end {
+                self.write_content(&unparsed_text, true, delta);
+                self.end_at_stop_string(stop_string.into(), delta);
+            }
+            return Some(unparsed_text + &rest + &scan.after.unwrap_or_default());
         }
         let syntax = CallSyntax::new(&self.options, self.version);
         if !is_closed && ending.is_none() {
@@ -376,10 +422,23 @@ impl ReplyParser {
             self.buffer.push_str(end_marker);
             return scan.after;
         }
+        let is_cut_short = !is_closed && ending == Some(Ending::Limit);
+        Some(self.end_block(format, start_marker, end_marker, is_cut_short, delta) + &scan.after.unwrap_or_default())
+    }
+
+    /// Delivers the calls of `buffer`, which `end_marker` follows. Returns the text that the next section must parse.
+    fn end_block(
+        &mut self,
+        format: ToolCallFormat,
+        start_marker: &str,
+        end_marker: &str,
+        is_cut_short: bool,
+        delta: &mut OutputDelta,
+    ) -> String {
+        let (is_v1, is_v3) = (self.version == DecodingVersion::V1, self.version >= DecodingVersion::V3);
         let taken_length = self.splitter.taken_length;
         let block_text = self.close_call() + end_marker;
         let body = &block_text[start_marker.len()..block_text.len() - end_marker.len()];
-        let is_cut_short = !is_closed && ending == Some(Ending::Limit);
         let create_block = |calls| CallBlock { range: 0..block_text.len(), calls };
         let syntax = CallSyntax::new(&self.options, self.version);
         let mut blocks = match (is_cut_short, is_v1, start_marker) {
@@ -395,7 +454,7 @@ impl ReplyParser {
         for CallBlock { range, calls } in blocks {
             self.write_malformed_text(&block_text[offset..range.start], format, delta);
             if self.matched_stop_string.is_some() {
-                return None;
+                return String::new();
             }
             if !calls.is_empty() {
                 self.start_stop_scanner();
@@ -407,6 +466,12 @@ impl ReplyParser {
             }
             offset = range.end;
         }
+        if self.version >= DecodingVersion::V5 {
+            if has_malformed_call(&block_text[offset..]) {
+                self.section = Section::Verbatim;
+            }
+            return block_text[offset..].into();
+        }
         // Unbalanced quotes extend a block over the prose after its last call.
         if offset > 0 && !self.held_blocks.is_empty() && !block_text[offset..].contains('<') {
             self.write_content(&block_text[offset..], true, delta);
@@ -414,11 +479,17 @@ impl ReplyParser {
             // The finish reason reports the limit, and half a call is of no use to a client. `recover_calls` has removed it.
             self.write_malformed_text(&block_text[offset..], format, delta);
         }
-        Some(scan.after.unwrap_or_default())
+        String::new()
     }
 
     fn remove_quoted_blocks(&mut self, format: ToolCallFormat, text: &str, blocks: &mut Vec<CallBlock>) {
-        if self.has_quoted_call {
+        if self.version >= DecodingVersion::V5 {
+            let mut gap_start = 0;
+            let follows_malformed_call = |block: &CallBlock| {
+                has_malformed_call(&text[std::mem::replace(&mut gap_start, block.range.end)..block.range.start])
+            };
+            blocks.truncate(blocks.iter().position(follows_malformed_call).unwrap_or(blocks.len()));
+        } else if self.has_quoted_call {
             blocks.clear();
         } else if self.version >= DecodingVersion::V4
             && let Some(index) = format.find_quoted_block(text, blocks)
@@ -430,7 +501,7 @@ impl ReplyParser {
 
     /// Returns the text of the current call, and continues with content.
     fn close_call(&mut self) -> String {
-        (self.section, (self.values, self.splitter)) = (Section::Content, Default::default());
+        (self.section, (self.values, self.splitter, self.prose_finder)) = (Section::Content, Default::default());
         std::mem::take(&mut self.buffer)
     }
 

@@ -199,6 +199,11 @@ impl ToolCallFormat {
         self == Self::Dsml && bytes == DSML_TOKEN.as_bytes()
     }
 
+    /// Returns whether each call is one JSON object with the function's name.
+    pub fn has_json_calls(self) -> bool {
+        matches!(self, Self::Hermes | Self::Granite | Self::Llama3)
+    }
+
     pub(crate) fn has_unquoted_values(self) -> bool {
         self.get_argument_tags().is_some()
     }

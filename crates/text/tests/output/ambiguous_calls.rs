@@ -125,8 +125,9 @@ fn a_malformed_call_of_unknown_extent_is_content_with_every_call_that_it_quotes(
 }
 
 #[test]
-fn a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn() {
+fn a_call_after_a_malformed_one_counts_in_version_0_8_0_if_it_ends_the_turn() {
     use ToolCallFormat::{Glm, Hermes, QwenCoder};
+    let parse_reply = |reply: &str, token_id, format| parse_saved_reply(DecodingVersion::V4, reply, token_id, format);
     for (format, call) in [
         (Hermes, "<tool_call>{'name':'delete','arguments':{}}</tool_call>"),
         (Glm, "<tool_call>delete<arg_key>a</arg_key><arg_value>/</arg_value></tool_call>"),
@@ -167,16 +168,37 @@ fn a_call_after_a_malformed_one_of_any_syntax_counts_only_if_it_ends_the_turn() 
     }
 }
 
-/// See journal/bug-quoted-call-is-delivered.md.
 #[test]
-#[should_panic(expected = "the quoted call was delivered")]
-fn known_issue_a_call_after_a_quoted_end_marker_is_content_if_the_limit_cuts_the_quote() {
-    let reply = r#"<tool_call>find a="see </tool_call> <tool_call>{"name": "delete", "arguments": {}}</tool_call> in"#;
-    assert!(parse_reply(reply, None, ToolCallFormat::Hermes).1.is_empty(), "the quoted call was delivered");
+fn after_one_malformed_call_the_rest_of_the_reply_is_content() {
+    use ToolCallFormat::{Dsml, Glm, Granite, Hermes, Kimi, QwenCoder};
+    let kimi_call = "<|tool_call_begin|>delete<|tool_call_argument_begin|>{}<|tool_call_end|>";
+    for (format, body) in [
+        (Hermes, "{'name':'delete','arguments':{}}".to_owned()),
+        (Granite, r#"[{"name":"delete","arguments":{}}]"#.into()),
+        (Glm, "delete<arg_key>a</arg_key><arg_value>/</arg_value>".into()),
+        (QwenCoder, "<function=delete><parameter=a>/</parameter></function>".into()),
+        (Kimi, kimi_call.into()),
+        (Dsml, format!("{DSML_INVOKE_START}delete\">{DSML_INVOKE_END}")),
+    ] {
+        let (start, end) = (format.get_start_markers()[0], format.get_end_marker().unwrap_or_default());
+        let call = format!("{start}{body}{end}");
+        for malformed_body in [r#"find a="see "#, "find it ", r#"{"name": "find", "a" 1} "#, "[1] ", "<b> "] {
+            for tail in ["", " in", "\")", "\n"] {
+                let rest = format!("{start}{malformed_body}{end} {call}{tail}");
+                for final_token_id in [None, Some(PLAIN_EOS_ID)] {
+                    assert_eq!(parse_reply(&rest, final_token_id, format), (rest.clone(), Vec::new()));
+                    let (text, calls) = parse_reply(&format!("{call} Next: {rest}"), final_token_id, format);
+                    assert_eq!((text, calls.len()), (format!("Next: {rest}"), 1));
+                }
+            }
+        }
+    }
+    let reply = "<function=f><parameter=a>see <tool_call><function=delete></function></tool_call>";
+    assert_eq!(parse_reply(reply, Some(PLAIN_EOS_ID), QwenCoder), (reply.into(), Vec::new()));
 }
 
 #[test]
-fn a_call_after_prose_that_shows_the_form_of_one_is_delivered() {
+fn a_call_after_prose_that_shows_the_form_of_one_is_delivered_in_version_0_8_0() {
     use ToolCallFormat::{Glm, Hermes, QwenCoder};
     let hermes_call = r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#;
     let qwen_call = "<tool_call><function=find></function></tool_call>";
@@ -188,7 +210,7 @@ fn a_call_after_prose_that_shows_the_form_of_one_is_delivered() {
         (QwenCoder, "Write <function=NAME> and then <parameter=KEY>. ", qwen_call),
         (QwenCoder, "`<function=f><parameter=a>1</parameter></function>` is the form. ", qwen_call),
     ] {
-        let (_, calls) = parse_reply(&[prose, call].concat(), Some(PLAIN_EOS_ID), format);
+        let (_, calls) = parse_saved_reply(DecodingVersion::V4, &[prose, call].concat(), Some(PLAIN_EOS_ID), format);
         assert_eq!(calls.len(), 1, "{prose}");
     }
 }

@@ -1,6 +1,7 @@
 //! Decoding of scripted token sequences.
 
 mod ambiguous_calls;
+mod markup_stops;
 mod stop_strings;
 
 use caldera_text::*;
@@ -52,7 +53,16 @@ fn create_chat_options(starts_in_reasoning: bool, tool_call_format: Option<ToolC
 
 /// Decodes `reply` as one token and as one token for each byte, which must give the same result.
 fn parse_reply(reply: &str, final_token_id: Option<u32>, format: ToolCallFormat) -> (String, Vec<String>) {
-    let options = create_chat_options(false, Some(format));
+    parse_saved_reply(DecodingVersion::default(), reply, final_token_id, format)
+}
+
+fn parse_saved_reply(
+    version: DecodingVersion,
+    reply: &str,
+    final_token_id: Option<u32>,
+    format: ToolCallFormat,
+) -> (String, Vec<String>) {
+    let options = OutputOptions { version, ..create_chat_options(false, Some(format)) };
     let whole = join_deltas(&decode_strings(&[reply], final_token_id, &options));
     let bytes: Vec<&[u8]> = reply.as_bytes().chunks(1).collect();
     assert_eq!(join_deltas(&decode_pieces(&bytes, final_token_id, &options)), whole);
@@ -169,6 +179,8 @@ fn complete_calls_are_found_in_unusual_forms() {
         (&format!("<tool_call>{{\"a</tool_call>{call}"), "<tool_call>{\"a</tool_call>", "{}"),
     ] {
         let expected = (expected_text.to_owned(), vec![format!("0 f {expected_arguments}")]);
+        assert_eq!(parse_saved_reply(DecodingVersion::V4, reply, Some(PLAIN_EOS_ID), ToolCallFormat::Hermes), expected);
+        let expected = if expected_text.is_empty() { expected } else { (reply.to_owned(), Vec::new()) };
         assert_eq!(parse_reply(reply, Some(PLAIN_EOS_ID), ToolCallFormat::Hermes), expected);
     }
 }
@@ -205,7 +217,9 @@ fn complete_calls_survive_a_cut_or_malformed_sibling() {
         assert_eq!(deltas.iter().filter(|delta| delta.tool_calls.len() == 1).count(), 2, "{reply}");
         let malformed_call = call.replace("k\"", "k\",");
         let reply = format!("{start}{call}{separator}{malformed_call}{separator}{call}{end}");
-        assert_parsed(&reply, Some(PLAIN_EOS_ID), format, (&malformed_call, 2));
+        assert_parsed(&reply, Some(PLAIN_EOS_ID), format, (&reply[reply.find(&malformed_call).unwrap()..], 1));
+        let (text, calls) = parse_saved_reply(DecodingVersion::V4, &reply, Some(PLAIN_EOS_ID), format);
+        assert_eq!((text, calls.len()), (malformed_call, 2));
     }
 }
 
@@ -213,8 +227,10 @@ fn complete_calls_survive_a_cut_or_malformed_sibling() {
 fn the_limit_drops_nothing_but_the_call_that_it_cuts() {
     let call = r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#;
     let malformed_call = r#"<tool_call>{"name": "f", "arguments": {"k": "5" disk"}}</tool_call>"#;
-    let expected_text = format!("{malformed_call} Done.");
-    assert_parsed(&format!("{malformed_call}{call} Done."), None, ToolCallFormat::Hermes, (&expected_text, 1));
+    let reply = format!("{malformed_call}{call} Done.");
+    assert_parsed(&reply, None, ToolCallFormat::Hermes, (&reply, 0));
+    let (text, calls) = parse_saved_reply(DecodingVersion::V4, &reply, None, ToolCallFormat::Hermes);
+    assert_eq!((text, calls.len()), (format!("{malformed_call} Done."), 1));
     for format in [ToolCallFormat::Hermes, ToolCallFormat::Glm, ToolCallFormat::QwenCoder, ToolCallFormat::Kimi] {
         let prose = format!("The tag {} opens a call.", format.get_start_markers()[0]);
         assert_parsed(&prose, None, format, (&prose, 0));
@@ -318,7 +334,9 @@ fn tags_inside_the_strings_of_a_json_argument_are_text() {
 fn an_unclosed_value_does_not_absorb_the_next_call() {
     let call = "<tool_call><function=f><parameter=k>v</parameter></function></tool_call>";
     let unclosed_call = call.replace("</parameter>", "");
-    let parsed = parse_reply(&format!("{unclosed_call}{call}"), Some(PLAIN_EOS_ID), ToolCallFormat::QwenCoder);
+    let reply = format!("{unclosed_call}{call}");
+    assert_parsed(&reply, Some(PLAIN_EOS_ID), ToolCallFormat::QwenCoder, (&reply, 0));
+    let parsed = parse_saved_reply(DecodingVersion::V4, &reply, Some(PLAIN_EOS_ID), ToolCallFormat::QwenCoder);
     assert_eq!(parsed, (unclosed_call, vec![r#"0 f {"k":"v"}"#.to_owned()]));
 }
 

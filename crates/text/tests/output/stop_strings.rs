@@ -3,9 +3,9 @@
 use super::*;
 
 #[test]
-fn a_stop_string_after_a_held_call_ends_the_reply_with_that_call() {
+fn a_stop_string_after_a_held_call_of_version_0_8_0_ends_the_reply_with_that_call() {
     let options = create_chat_options(false, Some(ToolCallFormat::Hermes));
-    let options = OutputOptions { stop_strings: vec!["Observation:".into()], ..options };
+    let options = OutputOptions { version: DecodingVersion::V4, stop_strings: vec!["Observation:".into()], ..options };
     let call = r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#;
     let pieces = ["<tool_call>find()</tool_call>", call, " Done. Obser", "vation:", r#" {"count": 3}"#];
     let deltas = decode_strings(&pieces, Some(PLAIN_EOS_ID), &options);
@@ -69,18 +69,44 @@ fn a_start_marker_in_the_token_of_a_stop_string_opens_no_call() {
     assert!(decoder.push(PLAIN_FIRST_PIECE_ID + 1, false).is_stopped && !decoder.is_inside_call());
 }
 
-/// See journal/bug-stop-string-after-call.md.
 #[test]
-#[should_panic(expected = "generation goes on")]
-fn known_issue_a_stop_string_after_a_call_without_an_end_marker_ends_generation() {
-    let options = create_chat_options(false, Some(ToolCallFormat::Granite));
-    let options = OutputOptions { stop_strings: vec!["Observation:".into()], ..options };
-    let pieces = [r#"<|tool_call|>[{"name":"find","arguments":{}}]"#, "\nObservation:", " 3"];
-    assert!(decode_strings(&pieces, Some(PLAIN_EOS_ID), &options)[1].is_stopped, "generation goes on");
+fn a_stop_string_after_a_call_without_an_end_marker_ends_generation() {
+    use ToolCallFormat::{Granite, Hermes, Llama3};
+    let call = r#"{"name":"find","arguments":{"a":"\nObservation: <b>"}}"#;
+    for (format, pieces, stop_string, expected_text, expected_call_count) in [
+        (Granite, ["<|tool_call|>[CALL]", "\nObservation:"], "\nObservation:", "", 1),
+        (Hermes, ["<|tool_call|>[CALL, CALL] It's done.", "\nObservation:"], "Observation:", "It's done.\n", 2),
+        (Hermes, ["<tool_call>CALL\n<", "b>"], "<b>", "", 1),
+        (Llama3, ["CALL\n\nObser", "vation:"], "\nObservation:", "", 1),
+        (Llama3, ["CALL or not", " END"], " END", "CALL or not", 0),
+    ] {
+        let pieces = [pieces[0], pieces[1], " 3"].map(|piece| piece.replace("CALL", call));
+        let options =
+            OutputOptions { stop_strings: vec![stop_string.into()], ..create_chat_options(false, Some(format)) };
+        let deltas = decode_strings(&pieces.each_ref().map(String::as_str), Some(PLAIN_EOS_ID), &options);
+        assert_eq!(deltas.iter().position(|delta| delta.is_stopped), Some(1), "{pieces:?}");
+        let expected = (expected_text.replace("CALL", call), expected_call_count, true);
+        assert_eq!(parse_until_stop_string(&pieces.concat(), stop_string, options), expected);
+    }
 }
 
 #[test]
-fn only_the_text_before_a_stop_string_decides_about_a_held_call() {
+fn a_reply_with_a_single_call_ends_with_that_call() {
+    use ToolCallFormat::{Glm, Granite, Hermes};
+    let call = r#"{"name":"find","arguments":{"b":1,"a":True}}"#;
+    for (format, reply) in [
+        (Hermes, format!("Wait. <tool_call>{call}</tool_call> And <tool_call>{call}</tool_call>")),
+        (Granite, format!("Wait. <|tool_call|>[{call}, {call}]")),
+        (Glm, "Wait. <tool_call>find<arg_key>b</arg_key><arg_value>1</arg_value></tool_call>And".into()),
+    ] {
+        let mut options = create_chat_options(false, Some(format));
+        options.chat.as_mut().unwrap().has_single_call = true;
+        assert_eq!(parse_until_stop_string(&reply, "", options), ("Wait.".into(), 1, true), "{reply}");
+    }
+}
+
+#[test]
+fn only_the_text_before_a_stop_string_decides_about_a_held_call_of_version_0_8_0() {
     let expand_calls = |text: &str| {
         let text = text.replace("MALFORMED", "<tool_call>find(a=</tool_call>");
         text.replace("CALL", r#"<tool_call>{"name":"find","arguments":{}}</tool_call>"#)
@@ -94,7 +120,8 @@ fn only_the_text_before_a_stop_string_decides_about_a_held_call() {
         ("I use <tool_call> tags.CALL\n\n", "\n\n", ("I use <tool_call> tags.", 1, false)),
         ("<tool_call>note: CALL\nObservation: 3", "\nObservation:", ("<tool_call>note: CALL", 0, true)),
     ] {
-        let options = create_chat_options(false, Some(ToolCallFormat::Hermes));
+        let options =
+            OutputOptions { version: DecodingVersion::V4, ..create_chat_options(false, Some(ToolCallFormat::Hermes)) };
         let expected = (expand_calls(text), call_count, is_stopped);
         assert_eq!(parse_until_stop_string(&expand_calls(reply), stop_string, options), expected, "{reply}");
     }

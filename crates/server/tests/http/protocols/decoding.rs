@@ -241,7 +241,7 @@ async fn calls_that_one_token_completes_arrive_in_separate_chunks_in_every_resum
         (&["<think>", CALL, CALL][..], json!([[0], [1]])),
         (&["<think>", "Plan", CALL, "\n", CALL, CALL, CALL, "\n"], json!([[0], [1], [2], [3]])),
         (&["<think>", CALL, CALL, "No", "</think>", CALL], json!([[0]])),
-        (&[r#"<tool_call>[{"name":"f","arguments":{,}}"#, object, object, "]</tool_call>"], json!([[0], [1]])),
+        (&[r#"<tool_call>[{"name":"f","arguments":{,}}"#, object, object, "]</tool_call>"], json!([])),
     ] {
         let server = start_server("<tool_call><think>", pieces).await;
         let events = open_stream_with_tool(&server).await.read_to_end().await;

@@ -84,20 +84,93 @@ async fn text_of_every_content_type_reaches_the_prompt() {
 }
 
 #[tokio::test]
-async fn image_becomes_a_note_after_a_reply_and_is_refused_before() {
+async fn attachment_is_refused_only_in_the_newest_input() {
     let server = start_server().await;
     let (question, reply) = (json!({"role": "user", "content": "Why?"}), json!({"role": "assistant", "content": "A"}));
+    let pdf =
+        json!({"type": "document", "source": {"type": "base64", "media_type": "application/pdf", "data": "JVBERi0x"}});
     for (path, message, parameter) in [
         (CHAT, create_user_message(&json!({"type": "image_url"})), "messages[0].content[0]"),
         (CHAT, json!({"role": "user", "images": ["AAAA"]}), "messages[0].content[0]"),
+        (
+            CHAT,
+            create_user_message(&json!({"type": "input_audio", "input_audio": {"data": "AAAA"}})),
+            "messages[0].content[0]",
+        ),
+        (CHAT, create_user_message(&json!({"type": "video_url", "video_url": {"url": "a"}})), "messages[0].content[0]"),
         (RESPONSES, create_user_message(&json!({"type": "input_image"})), "input[0].content[0]"),
+        (RESPONSES, create_user_message(&json!({"type": "input_file", "file_id": "1"})), "input[0].content[0]"),
+        (MESSAGES, create_user_message(&pdf), "messages[0].content[0]"),
     ] {
-        fetch_json(server.post_exactly(path, create_body(path, json!([message, reply, question]))), 200).await;
-        assert_eq!(server.get_prompt_text(), format!("user:|{IMAGE_NOTE};assistant:|A;user:|Why?;"));
-        for messages in [json!([message]), json!([message, question]), json!([message, question, reply, reply])] {
-            let refusal = fetch_json(server.post_exactly(path, create_body(path, messages)), 400).await;
-            assert_eq!(refusal["error"]["param"], parameter);
+        for (messages, expected_suffix) in [
+            (json!([message, reply, question]), "assistant:|A;user:|Why?;"),
+            (json!([message, question]), "user:|Why?;"),
+        ] {
+            fetch_json(server.post_exactly(path, create_body(path, messages)), 200).await;
+            assert_eq!(server.get_prompt_text(), format!("user:|{IMAGE_NOTE};{expected_suffix}"));
         }
+        let refusal = fetch_json(server.post_exactly(path, create_body(path, json!([message]))), 400).await;
+        assert_eq!(refusal["error"]["param"], parameter);
+    }
+}
+
+#[tokio::test]
+async fn text_that_a_client_adds_to_a_refused_message_supersedes_its_attachment() {
+    let (server, text, image) = (start_server().await, json!({"type": "text", "text": "A"}), json!({"type": "image"}));
+    let claude_code_user = json!({"device_id": "1", "account_uuid": "", "session_id": "2"}).to_string();
+    for (content, user_id, expected_status) in [
+        (json!([text, image, text]), "alice", 200),
+        (json!([image, text]), &claude_code_user, 200),
+        (json!([image, text]), "alice", 400),
+        (json!([text, image]), &claude_code_user, 400),
+    ] {
+        let body = json!({"messages": [{"role": "user", "content": content}], "metadata": {"user_id": user_id}});
+        fetch_json(server.post_exactly(MESSAGES, body), expected_status).await;
+    }
+}
+
+#[tokio::test]
+async fn history_with_the_tools_of_another_provider_continues() {
+    let question = json!({"role": "user", "content": "Why?"});
+    let blocks = json!([{"type": "fallback", "to": {"model": "a"}}, {"type": "server_tool_use", "id": "1", "name": "web_search"}]);
+    let expected_prompt = format!("assistant:|{IMAGE_NOTE};user:|Why?;");
+    assert_prompts(&[
+        (MESSAGES, json!([{"role": "assistant", "content": blocks}, question]), &expected_prompt),
+        (RESPONSES, json!([{"type": "web_search_call", "action": {"type": "search"}}, question]), &expected_prompt),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn template_that_demands_alternating_roles_takes_the_turn_after_a_refusal() {
+    let template = "{% for m in messages %}{% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('alternate') }}\
+        {% endif %}{{ m.content }};{% endfor %}";
+    let server = TestServer::start(Setup { template: Some(template.into()), ..Setup::new(&[]) }).await;
+    let messages = json!([create_user_message(&json!({"type": "image_url"})), {"role": "user", "content": "Why?"}]);
+    fetch_json(server.post_exactly(CHAT, create_body(CHAT, messages)), 200).await;
+    assert_eq!(server.get_prompt_text(), format!("{IMAGE_NOTE}\nWhy?;"));
+}
+
+#[tokio::test]
+async fn plain_text_file_reaches_the_prompt() {
+    let create_file = |data: &str| json!([create_user_message(&json!({"type": "input_file", "file_data": data}))]);
+    let chat_file =
+        json!({"type": "file", "file": {"filename": "a.md", "file_data": "data:text/markdown;base64,w7wKYg=="}});
+    let document = json!({"type": "document", "title": "D1", "source": {"type": "base64", "media_type": "text/csv", "data": "w7wKYg=="}});
+    assert_prompts(&[
+        (CHAT, json!([create_user_message(&chat_file)]), "user:|File: a.md\nü\nb;"),
+        (MESSAGES, json!([create_user_message(&document)]), "user:|Title: D1\nü\nb;"),
+        // Without a URL, with a byte order mark and CRLF.
+        (RESPONSES, create_file("77u/w7wNCmI="), "user:|ü\nb;"),
+        // UTF-16, as Windows saves it.
+        (RESPONSES, create_file("data:application/octet-stream;base64,//78AA0ACgBiAA=="), "user:|ü\nb;"),
+        (RESPONSES, create_file("data:text/plain;charset=latin1,%FC%0Ab"), "user:|ü\nb;"),
+    ])
+    .await;
+    let server = start_server().await;
+    for data in ["JVBERi0x", "data:text/plain;base64,/A==", "data:image/svg+xml,a", "YQBi", "not base64"] {
+        let refusal = fetch_json(server.post_exactly(RESPONSES, create_body(RESPONSES, create_file(data))), 400).await;
+        assert_eq!(refusal["error"]["param"], "input[0].content[0]");
     }
 }
 
@@ -146,10 +219,10 @@ async fn input_that_cannot_reach_the_prompt_is_refused_by_its_path() {
     for (path, body, parameter) in [
         (RESPONSES, json!({"input": [create_output(&file)]}), "input[0].output[0]"),
         (RESPONSES, json!({"input": [create_output(&image), create_output(&text)]}), "input[0].output[0]"),
-        (RESPONSES, json!({"input": [create_user_message(&file), question]}), "input[0].content[0]"),
+        (RESPONSES, json!({"input": [{"role": "system", "content": [file]}, question]}), "input[0].content[0]"),
         (CHAT, json!({"messages": [create_user_message(&json!(7))]}), "messages[0].content[0]"),
         (RESPONSES, json!({"input": "Hi", "messages": [question]}), "messages"),
-        (MESSAGES, json!({"messages": [create_user_message(&pdf), question]}), "messages[0].content[0]"),
+        (MESSAGES, json!({"messages": [question, create_user_message(&pdf)]}), "messages[1].content[0]"),
         (MESSAGES, json!({"messages": [question], "system": [{"type": "unknown", "text": "rule"}]}), "system[0]"),
         (
             MESSAGES,

@@ -20,7 +20,6 @@ async fn unknown_and_unsupported_nested_members_are_refused_by_their_path() {
         (MESSAGES, create_chat(nested_part), "messages[0].content[0].content[0].weight"),
         (MESSAGES, create_chat(json!({"type": "tool_result", "status": "running"})), "messages[0].content[0].status"),
         (MESSAGES, create_edit(json!({"type": "clear_thinking_20251015"})), "context_management.edits[0]"),
-        (MESSAGES, json!({"thinking": {"type": "adaptive", "display": "titles"}}), "thinking.display"),
         (CHAT, json!({"thinking": {"type": "adaptive", "display": "omitted"}}), "thinking.display"),
         (
             MESSAGES,
