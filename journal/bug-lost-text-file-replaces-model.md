@@ -1,5 +1,7 @@
 # A source's lost text file, or a trailing slash, changed the model
 
+**Superseded** by [model-versions.md](model-versions.md), which closes the open cases below.
+
 **Found by** a model that tested the operator's tools.
 
 | Symptom | Cause | Fix |

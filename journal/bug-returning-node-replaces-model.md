@@ -1,5 +1,7 @@
 # A returning node replaced the group's model
 
+**Superseded** by [model-versions.md](model-versions.md), which closes the open cases below.
+
 **Found by** a model that tested the joints between mechanisms. A node was reinstalled with a copy that had 4 KiB of
 zeros. The healthy nodes deleted the only good slices, every running request failed, and the group served the damage.
 

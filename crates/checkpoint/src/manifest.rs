@@ -53,17 +53,18 @@ impl Manifest {
         hasher.finalize().into()
     }
 
-    /// Compares the files, since `content_hash` also depends on the quantization option.
-    pub fn has_same_weights(&self, other: &Self) -> bool {
-        self.files.iter().map(|file| file.digest).eq(other.files.iter().map(|file| file.digest))
+    /// Returns 16 hexadecimal digits that identify the bytes of all files. Unlike `compute_digest`, they depend on neither the
+    /// quantization option nor the release. Cluster files and data directories have this value.
+    pub fn compute_version(&self) -> String {
+        let mut hasher = blake3::Hasher::new_derive_key("caldera model version v1");
+        self.files.iter().for_each(|file| _ = hasher.update(&file.digest));
+        self.hash_text_files().iter().for_each(|(name, digest)| _ = hasher.update(name.as_bytes()).update(digest));
+        hasher.finalize().to_hex()[..16].to_owned()
     }
 
-    pub fn has_text_files(&self) -> bool {
-        !self.text_files.is_empty()
-    }
-
-    pub fn has_same_files(&self, other: &Self) -> bool {
-        self.has_same_weights(other) && self.text_files == other.text_files
+    /// By file name.
+    pub fn hash_text_files(&self) -> BTreeMap<String, Digest> {
+        self.text_files.iter().map(|(name, bytes)| (name.clone(), blake3::hash(bytes).into())).collect()
     }
 
     pub(crate) fn find_file(&self, path: &Path) -> Result<&FileExcerpt> {

@@ -48,6 +48,8 @@ define_settings! {
     model: PathBuf,
     /// The expected SHA-256 of each of the model's files, by file name. Default: no check.
     model_sha256: BTreeMap<String, String>,
+    /// The hash of the model's files that a refusal of changed files names. Default: that with which `model` first served.
+    model_version: String,
     /// The weight type to which a safetensors model is quantized at load.
     quantize: String,
     /// A file that replaces the model's chat template.

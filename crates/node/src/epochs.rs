@@ -319,7 +319,8 @@ impl EpochRunner {
             }
             self.save_store_nodes().await;
             let save_timeout = if self.membership.has_merged_store() { MERGED_EPOCH_TIMEOUT } else { STOP_TIMEOUT };
-            let _ = timeout(save_timeout, self.get_merged_epoch_file().save_counter(counter)).await;
+            let counter_save = self.get_merged_epoch_file().save_counter(counter);
+            let _ = timeout(save_timeout, async { tokio::join!(counter_save, self.observer.pin_models()) }).await;
             has_joined.store(true, Ordering::Relaxed);
             self.membership.report_joined(id);
             std::future::pending().await

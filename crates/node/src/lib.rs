@@ -164,6 +164,7 @@ impl Node {
                 client.requests.get_or_init(|| requests.clone());
                 store_observer.0.set_requests(requests.clone());
                 store_observer.0.set_plan(plan);
+                store_observer.0.set_slice_service(Arc::clone(&slice_service));
             } else {
                 observer.set_requests(requests.clone());
             }

@@ -44,11 +44,10 @@ pub fn create_share(config: &ClusterConfig, rank: usize) -> Share {
 }
 
 impl NodeModels {
-    /// Records each model that this node has opened from its files, and offers it to the peers.
+    /// Offers each model that this node has opened from its files to the peers.
     pub(crate) fn offer_files(&self, service: &SliceService) {
         for (checkpoint, provider) in [&self.model].into_iter().chain(&self.draft).zip(service.get_providers()) {
             if checkpoint.has_files() {
-                provider.record_files(checkpoint);
                 provider.offer_files(Arc::clone(checkpoint));
             }
         }
@@ -62,6 +61,8 @@ impl ModelEntries {
             |location: PathBuf, shared_name: &Option<PathBuf>, open_options: OpenOptions, is_draft: bool| {
                 let normalize_hash = |(name, hash): (String, String)| (name, hash.trim().to_ascii_lowercase());
                 let hashes = settings.model_sha256.clone().filter(|_| !is_draft);
+                let version = settings.model_version.as_ref().filter(|_| !is_draft);
+                let version = version.map(|version| version.trim().to_ascii_lowercase());
                 let settings = ModelSettings {
                     name: shared_name.as_ref().unwrap_or(&location).clone(),
                     quantize: open_options.quantize.map(|weight_type| weight_type.to_string()),
@@ -80,6 +81,7 @@ impl ModelEntries {
                     location,
                     options: ModelOptions {
                         settings,
+                        version,
                         local_path,
                         configured_names,
                         open_options,
@@ -115,6 +117,16 @@ impl ModelEntries {
     /// Returns `None` if a model must come from the peers or from the hub.
     pub fn open_files(&self) -> Result<Option<NodeModels>> {
         self.open_models(|_, entry| entry.open_local_files(self.has_peers))
+    }
+
+    /// Like `open_files`, but it hashes nothing, so `have_expected_versions` must follow.
+    pub(crate) fn open_unverified_files(&self) -> Result<Option<NodeModels>> {
+        self.open_models(|_, entry| entry.find_files(self.has_peers).map(|path| entry.open_files(&path)).transpose())
+    }
+
+    pub(crate) fn have_expected_versions(&self, NodeModels { model, draft }: &NodeModels) -> bool {
+        let mut pairs = self.entries.iter().zip([model].into_iter().chain(draft));
+        pairs.all(|(entry, checkpoint)| entry.options.verify_files(checkpoint).is_ok())
     }
 
     /// Like `open_files`, but a model may also come from its saved manifest, without weights.
@@ -181,19 +193,20 @@ impl ModelEntry {
         Some((path, is_absent))
     }
 
+    /// Returns `None` if the model must come from the peers or from the hub.
+    fn find_files(&self, has_peers: bool) -> Option<PathBuf> {
+        self.find_local_path().filter(|&(_, is_absent)| !(is_absent && has_peers)).map(|(path, _)| path)
+    }
+
     /// Returns `None` if the model must come from slices or from the hub.
     fn open_local_files(&self, has_peers: bool) -> Result<Option<Arc<Checkpoint>>> {
-        let Some((path, is_absent)) = self.find_local_path() else { return Ok(None) };
-        if is_absent && has_peers {
-            return Ok(None);
-        }
-        match self.open_files(&path) {
+        let Some(path) = self.find_files(has_peers) else { return Ok(None) };
+        match self.open_files(&path).and_then(|checkpoint| self.options.verify_files(&checkpoint).map(|()| checkpoint))
+        {
             Err(error) if self.options.describe_saved_model().is_some() => {
-                if !is_absent {
-                    tracing::error!(
-                        "{error:#}; this node uses its slices of {} instead",
-                        self.options.settings.name.display()
-                    );
+                if matches!(self.find_local_path(), Some((_, false))) {
+                    let name = self.options.settings.name.display();
+                    tracing::error!("{error:#}; this node uses its slices of {name} instead");
                 }
                 Ok(None)
             }
@@ -201,31 +214,30 @@ impl ModelEntry {
         }
     }
 
-    /// Returns whether the operator has deleted `refs/main` of an `hf:` model on this source, to fetch a newer revision.
-    fn is_outdated(&self) -> bool {
-        let has_old_copy = |reference| self.list_hub_caches().any(|options| has_unreferenced_copy(reference, &options));
-        self.get_hub_reference().is_some_and(has_old_copy) && self.options.was_source()
-    }
-
     fn open_files(&self, path: &Path) -> Result<Arc<Checkpoint>> {
         let checkpoint = Checkpoint::open(path, self.options.open_options).map(Arc::new);
-        let checkpoint = match self.options.is_draft {
-            true => checkpoint.with_context(|| describe_draft_failure(path))?,
-            false => checkpoint?,
-        };
-        self.options.verify_files(&checkpoint)?;
-        Ok(checkpoint)
+        match self.options.is_draft {
+            true => checkpoint.with_context(|| describe_draft_failure(path)),
+            false => Ok(checkpoint?),
+        }
     }
 
-    /// Checks that a new model and its tokenizer are supported before it downloads any weight. An update omits that,
-    /// because it must write `refs/main` last in order to continue after a restart.
-    fn download_files(&self, reference: &str, is_update: bool) -> Result<()> {
+    /// Checks that the model and its tokenizer are supported before it downloads any weight.
+    fn download_files(&self, reference: &str) -> Result<()> {
         let options = self.get_hub_options();
-        if !is_update {
-            let path = fetch_model(reference, Content::Headers, &options)?;
-            TextModel::load(&Checkpoint::open_headers(path, OpenOptions::default())?, TextOptions::default())?;
-        }
+        let path = fetch_model(reference, Content::Headers, &options)?;
+        TextModel::load(&Checkpoint::open_headers(path, OpenOptions::default())?, TextOptions::default())?;
         Ok(fetch_model(reference, Content::Weights, &options).map(drop)?)
+    }
+
+    /// Fetches the latest revision of an `hf:` model whose `refs/main` the operator has deleted. Without that, a node would
+    /// use its slices, and never name the new version.
+    fn update_unreferenced_copy(&self) -> Result<()> {
+        let has_old_copy =
+            |reference: &&str| self.list_hub_caches().any(|options| has_unreferenced_copy(reference, &options));
+        let Some(reference) = self.get_hub_reference().filter(has_old_copy) else { return Ok(()) };
+        let result = fetch_model(reference, Content::Weights, &self.get_hub_options());
+        result.map(drop).with_context(|| format!("cannot download the latest revision of hf:{reference}"))
     }
 
     /// Frees the space for the slices. Only the node's default cache is cleared, because other programs may share another.
@@ -247,6 +259,9 @@ impl ModelEntry {
     ) -> Result<Arc<Checkpoint>> {
         let (mut reporter, start) = (service.create_reporter(), Instant::now());
         let mut download_failure: Option<(String, Instant)> = None;
+        if self.options.describe_saved_model().is_some() {
+            self.update_unreferenced_copy().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
         loop {
             self.complete_cached_model()?;
             if let Some(checkpoint) = self.open_local_files(has_peers)? {
@@ -258,20 +273,17 @@ impl ModelEntry {
                 provider.offer_files(Arc::clone(&checkpoint));
                 return Ok(checkpoint);
             }
-            provider.set_unusable_files(matches!(self.find_local_path(), Some((_, false))));
-            let is_outdated = self.is_outdated();
-            let (problem, may_download) = match (!is_outdated).then(|| provider.discover_model()) {
-                Some(Discovery::Found(checkpoint)) => {
+            let (problem, may_download) = match provider.discover_model() {
+                Discovery::Found(checkpoint) => {
                     self.delete_partial_download();
                     return Ok(checkpoint);
                 }
-                Some(Discovery::Absent { problem, may_download }) => (problem, may_download),
-                None => (String::new(), true),
+                Discovery::Absent { problem, may_download } => (problem, may_download),
             };
             let is_due = download_failure.as_ref().is_none_or(|(_, time)| time.elapsed() >= DOWNLOAD_RETRY_INTERVAL);
             if let Some(reference) = self.get_hub_reference().filter(|_| may_download && is_due) {
                 reporter.report_problem(format!("downloading hf:{reference}"));
-                let error = provider.run_download(|| self.download_files(reference, is_outdated)).err();
+                let error = provider.run_download(|| self.download_files(reference)).err();
                 download_failure =
                     error.map(|error| (format!("cannot download hf:{reference}: {error:#}"), Instant::now()));
             } else {

@@ -95,6 +95,12 @@ impl Observer {
         self.slice_service.get_or_init(|| service);
     }
 
+    /// Returns when the disk has the versions of the models, or has failed.
+    pub async fn pin_models(&self) {
+        let service = self.slice_service.get().cloned();
+        let _ = tokio::task::spawn_blocking(move || service.map(|service| service.pin_models())).await;
+    }
+
     pub fn set_requests(&self, requests: RequestService) {
         self.lock_sources().requests = Some(requests);
     }

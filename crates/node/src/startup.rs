@@ -13,7 +13,7 @@ use crate::models::{ModelEntries, NodeModels, create_share};
 use crate::observer::Observer;
 use crate::plan::NodePlan;
 
-/// The failure of a node that runs on slices, when the operator has replaced the model. Also that of a node that
+/// The failure of a node that runs on slices, when its peers have another version of the model. Also that of a node that
 /// has missed `caldera apply`, and cannot make the change while it runs.
 #[derive(Debug, thiserror::Error)]
 #[error("the model or the configuration has changed, so this node must restart")]
@@ -36,7 +36,14 @@ impl NodePlanner {
         let mut planner =
             Self { entries: ModelEntries::new(&config, rank)?, config, rank, observer, planned_node: None };
         planner.entries.complete_cached_models()?;
-        planner.planned_node = planner.entries.open_files()?.map(|models| planner.plan_node(models)).transpose()?;
+        // Hashing can take minutes, so it waits until the status can show its progress.
+        let models = planner.entries.open_unverified_files();
+        planner.planned_node =
+            match models.and_then(|models| models.map(|models| planner.plan_node(models)).transpose()) {
+                // The node uses its slices instead of those files.
+                Err(_) if planner.entries.open_files()?.is_none() => None,
+                result => result?,
+            };
         Ok(planner)
     }
 
@@ -54,13 +61,16 @@ impl NodePlanner {
             Arc::new(move || replacement.cancel()),
         ));
         service.spawn_callbacks();
+        service.spawn_pinning();
         self.observer.set_slice_service(Arc::clone(&service));
         service
     }
 
     /// Blocks until the rank can load.
     pub fn wait_for_plan(mut self, service: &SliceService) -> Result<PlannedNode> {
-        if let Some(planned_node) = self.planned_node.take() {
+        if let Some(planned_node) = self.planned_node.take()
+            && self.entries.have_expected_versions(&planned_node.0.models)
+        {
             return Ok(planned_node);
         }
         let planned_node = self.plan_node(self.entries.wait_for_models(service)?)?;

@@ -35,6 +35,8 @@ pub trait Peers: Send + Sync {
     /// Returns whether the status of `name` has a problem with its slices, or lacks some.
     fn is_waiting(&self, name: &str) -> bool;
     fn is_serving(&self) -> bool;
+    /// Like `is_serving`, but one of several groups must also be accepted by the store, which compares the models.
+    fn is_serving_clients(&self) -> bool;
     /// Like `is_serving`, but of several groups all must serve together. Only then is this node's model the cluster's.
     fn is_cluster_serving(&self) -> bool;
     /// Returns whether this node has been in a group with its current data directory.

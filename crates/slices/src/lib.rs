@@ -12,13 +12,13 @@ mod grid;
 mod maintenance;
 mod manifests;
 mod model_slices;
+mod pin;
 mod protocol;
 mod provider;
 mod revision;
 mod scan;
 mod service;
 mod share;
-mod source_files;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,5 @@
-//! The background thread of a model that has slices. It scrubs and repairs them, and watches for a new revision.
+//! The background thread of a model that has slices. It scrubs and repairs them, and watches for a revision that
+//! outranks the open one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -60,7 +61,7 @@ pub fn spawn_maintenance(provider: Arc<ModelProvider>, source: Option<Arc<Checkp
         }
         loop {
             match maintenance.run_tick(&reporter) {
-                Ok(true) => reporter.set_problem(maintenance.describe_pending_successor()),
+                Ok(true) => reporter.set_problem(None),
                 Ok(false) => return Ok(()),
                 Err(error) => reporter.report_problem(format!("{error:#}")),
             }
@@ -104,7 +105,7 @@ impl Maintenance {
 
     /// Asks the peers again unless this node serves and none has restarted. Returns whether it has asked.
     fn update_offers(&mut self) -> bool {
-        let ModelProvider { context, options, .. } = &*self.provider;
+        let context = &self.provider.context;
         let get_entry = |name: String| (name.clone(), context.peers.get_process_id(&name));
         let process_ids: BTreeMap<_, _> = context.list_peer_names().into_iter().map(get_entry).collect();
         let has_final_offer = |name| self.offers.get(name).is_some_and(|offer| !matches!(offer, Offer::Preparing));
@@ -116,8 +117,8 @@ impl Maintenance {
         let offers = self.provider.query_offers(self.slices.is_source());
         for (name, revision) in list_revisions(&offers) {
             let is_new = !list_revisions(&self.offers).any(|entry| entry == (name, revision));
-            if is_new && revision.digest != self.slices.revision.digest {
-                tracing::warn!("{name} has another version of {} than this node", options.settings.name.display());
+            if is_new && revision.version != self.slices.revision.version {
+                tracing::warn!("{}", self.provider.describe_other_version(name, revision));
             }
         }
         (self.process_ids, self.offers) = (process_ids, offers);
@@ -127,7 +128,8 @@ impl Maintenance {
     /// Returns whether another revision replaces the open one. The node then opens that after a restart.
     fn save_replacement(&mut self) -> bool {
         let digest = self.slices.revision.digest;
-        if list_revisions(&self.offers).all(|(_, revision)| revision.digest == digest) {
+        let is_serving = self.provider.context.peers.is_serving_clients();
+        if is_serving || list_revisions(&self.offers).all(|(_, revision)| revision.digest == digest) {
             return false;
         }
         let result = self.provider.save_best_revision(&self.offers, Some(digest));
@@ -137,18 +139,6 @@ impl Maintenance {
             self.process_ids.clear();
         }
         matches!(result, Ok(Some(_)))
-    }
-
-    /// Returns why this node does not change to new files of a source yet, if that is an unreachable peer.
-    fn describe_pending_successor(&self) -> Option<String> {
-        let mut revisions = list_revisions(&self.offers).filter(|_| !self.slices.is_source());
-        let (source_name, _) = revisions.find(|(_, revision)| revision.is_successor_of(&self.slices.revision))?;
-        let absent_name = self.process_ids.keys().find(|&name| !self.offers.contains_key(name))?;
-        Some(format!(
-            "{source_name} has new files of {}, which this node takes only while all nodes run; start {absent_name}, or \
-             give the model a new name",
-            self.provider.options.settings.name.display()
-        ))
     }
 
     /// A source keeps its files open after the operator has deleted them, so each node checks their paths.

@@ -5,11 +5,12 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use caldera_checkpoint::{Checkpoint, Manifest, OpenOptions};
+use serde::{Deserialize, Serialize};
 
 use crate::protocol::{encode_message, read_message};
-use crate::revision::{Digest, ModelSettings, Revision, SavedRevision, SourceStamp, select_revisions};
+use crate::revision::{Digest, ModelSettings, Revision, SavedRevision, select_revisions};
 use crate::store::write_temporary_file;
 
 /// The number is the version of the format. The start of the digest follows.
@@ -27,6 +28,8 @@ const SOURCE_NAME_FILE_NAME: &str = "source-name";
 #[derive(Clone, Debug)]
 pub struct ModelOptions {
     pub settings: ModelSettings,
+    /// The setting `model_version`, in lower case.
+    pub version: Option<String>,
     /// This node's path of the model. It differs from `settings.name` if `[node.settings]` has one.
     pub local_path: PathBuf,
     /// By node name, the model as it is written in `[settings]`, or without that in the node's `[node.settings]`.
@@ -37,16 +40,32 @@ pub struct ModelOptions {
     pub cache_directory: PathBuf,
 }
 
+/// Precedes the manifest in a file of format 2.
+#[derive(Serialize, Deserialize)]
+struct ManifestHeader {
+    digest: Digest,
+    settings: ModelSettings,
+    /// Only release 0.8.0 uses this and `source_stamp`.
+    predecessors: Vec<Digest>,
+    is_accepted: bool,
+    local_name: Option<PathBuf>,
+    source_stamp: Option<[[u8; 16]; 2]>,
+    sequence_number: u64,
+}
+
 /// Returns `None` if the file is unreadable or damaged.
 fn read_manifest_file(path: &Path) -> Option<(SavedRevision, Manifest)> {
     let mut file = File::open(path).ok()?;
-    if !path.ends_with(FORMAT_1_FILE_NAME) {
-        return read_message(&mut file).ok();
+    if path.ends_with(FORMAT_1_FILE_NAME) {
+        let (_digest, _time_ns, settings, manifest, _change_time_ns): (Digest, u64, ModelSettings, Manifest, u64) =
+            read_message(&mut file).ok()?;
+        let revision = Revision::new(&manifest, settings);
+        return Some((SavedRevision { revision, local_name: None, is_accepted: true, sequence_number: 0 }, manifest));
     }
-    let (digest, _time_ns, settings, manifest, _change_time_ns): (Digest, u64, ModelSettings, Manifest, u64) =
+    let (ManifestHeader { settings, is_accepted, local_name, sequence_number, .. }, manifest) =
         read_message(&mut file).ok()?;
-    let revision = Revision { digest, settings, predecessors: Vec::new(), is_accepted: true };
-    Some((SavedRevision { revision, local_name: None, source_stamp: None, sequence_number: 0 }, manifest))
+    let revision = Revision::new(&manifest, settings);
+    Some((SavedRevision { revision, local_name, is_accepted, sequence_number }, manifest))
 }
 
 /// Returns whether `path` is an intact manifest of format 1 without `FORMAT_1_MARKER`.
@@ -81,15 +100,24 @@ impl ModelOptions {
         self.list_directories()[0].join(FORMAT_1_FILE_NAME)
     }
 
-    /// Deletes the manifests from before a rollback, if release 0.7.0 has run last. That has kept only its own revision.
-    fn complete_upgrade(&self) -> Result<()> {
-        let format_1_path = self.get_format_1_path();
-        if !is_written_by_format_1_release(&format_1_path) {
+    pub(crate) fn has_format_1_release_run_last(&self) -> bool {
+        is_written_by_format_1_release(&self.get_format_1_path())
+    }
+
+    /// Deletes the pin and the manifests from before a rollback, if release 0.7.0 has run last. That has kept only its own
+    /// revision.
+    pub(crate) fn complete_upgrade(&self) -> Result<()> {
+        if !self.has_format_1_release_run_last() {
             return Ok(());
         }
+        let format_1_path = self.get_format_1_path();
         let mark_file = || {
             self.list_manifest_paths().iter().filter(|&path| *path != format_1_path).try_for_each(fs::remove_file)?;
-            File::open(&self.list_directories()[0])?.sync_all()?;
+            if self.get_pin_path().exists() {
+                fs::remove_file(self.get_pin_path())?;
+            }
+            let [directory, _] = self.list_directories();
+            directory.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())?;
             let mut file = File::options().append(true).open(&format_1_path)?;
             file.write_all(&[FORMAT_1_MARKER]).and_then(|()| file.sync_all())
         };
@@ -155,19 +183,28 @@ impl ModelOptions {
     pub(crate) fn save_manifest(
         &self,
         revision: &Revision,
-        source_stamp: Option<SourceStamp>,
         manifest: &Manifest,
         saved: &[SavedRevision],
     ) -> Result<()> {
         let is_last = saved.last().is_some_and(|last| last.revision.digest == revision.digest);
         let sequence_number = saved.last().map_or(0, |last| last.sequence_number + u64::from(!is_last)).max(1);
         let local_name = Some(self.settings.name.clone());
-        let entry = SavedRevision { revision: revision.clone(), local_name, source_stamp, sequence_number };
+        let is_accepted = saved.iter().any(|saved| saved.revision.digest == revision.digest && saved.is_accepted);
+        let entry = SavedRevision { revision: revision.clone(), local_name, is_accepted, sequence_number };
         if saved.last() == Some(&entry) {
             return Ok(());
         }
+        let header = ManifestHeader {
+            digest: revision.digest,
+            settings: entry.revision.settings,
+            predecessors: Vec::new(),
+            is_accepted,
+            local_name: entry.local_name,
+            source_stamp: None,
+            sequence_number,
+        };
         let write_entry =
-            |()| self.write_file(&self.get_manifest_path(&revision.digest), &encode_message(&(&entry, manifest)));
+            |()| self.write_file(&self.get_manifest_path(&revision.digest), &encode_message(&(&header, manifest)));
         match self.complete_upgrade().and_then(write_entry) {
             // A full disk must not prevent a restart with the same revision.
             Err(error) if is_last => {
@@ -213,69 +250,20 @@ impl ModelOptions {
         Ok(())
     }
 
-    /// Fails if `checkpoint`, which reads the model's own files, lacks a text file of the revision that this node opened
-    /// last, or without one of its last start, unless the operator has written other weights since. Also fails if a
-    /// change of `quantize` would let other files replace a revision that this node has taken from its peers.
-    pub fn verify_files(&self, checkpoint: &Checkpoint) -> Result<()> {
+    /// Returns the model that release 0.7.0 or 0.8.0 has last served on this node, if it has the configured name. Those
+    /// saved no pin, but format 1 has a revision that all nodes have served, and only a peer's offer led to a later one.
+    pub(crate) fn load_manifest_of_earlier_release(&self) -> Option<Manifest> {
         let saved = self.list_saved_revisions();
-        let Some(last) = saved.last().filter(|last| last.has_name(&self.settings)) else {
-            return self.verify_source_files(checkpoint);
-        };
-        let Some(previous) = self.load_manifest(&last.revision.digest) else { return Ok(()) };
-        // Without a stamp, the files may be older than that revision, and only a pinned hash shows that they are meant.
-        let has_new_hashes = self.settings.sha256.is_some() && self.settings.sha256 != last.revision.settings.sha256;
-        let create_manifest = || checkpoint.create_manifest(Some(&self.cache_directory));
-        let Some(name) = checkpoint.find_lost_text_file(&previous) else {
-            // `select_revisions` compares no revisions with different quantizations.
-            if self.settings.quantize != last.revision.settings.quantize
-                && !has_new_hashes
-                && let Some(received) = self.load_received_manifest(&saved, &last.revision.settings)
-            {
-                ensure!(
-                    create_manifest()?.has_same_files(&received),
-                    "the files of {} are another version than the slices (copy that version, or give the model a new name)",
-                    self.settings.name.display()
-                );
-            }
-            return Ok(());
-        };
-        let [weight_stamp, _] = checkpoint.hash_modification_times();
-        let may_be_new = last.source_stamp.map_or(has_new_hashes, |[stamp, _]| stamp != weight_stamp);
-        let has_new_weights = may_be_new && !create_manifest()?.has_same_weights(&previous);
-        ensure!(
-            has_new_weights,
-            "the files of {} lack {name} (restore that file, or give the model a new name)",
-            self.settings.name.display()
-        );
-        Ok(())
-    }
-
-    /// Returns the manifest of the last revision for `settings` that this node has opened without the files. Later entries
-    /// of `saved` are files that the group may have refused, because `delete_manifests` keeps only a revision that serves.
-    fn load_received_manifest(&self, saved: &[SavedRevision], settings: &ModelSettings) -> Option<Manifest> {
-        let received = saved.iter().rfind(|saved| {
-            saved.source_stamp.is_none()
-                && saved.has_name(&self.settings)
-                && saved.revision.find_conflict(settings).is_none()
-        })?;
-        let (manifest, path) = (self.load_manifest(&received.revision.digest)?, self.get_format_1_path());
-        // Release 0.7.0 saved no stamp, but copied the text files whenever it opened a model without its files.
-        let was_source = is_written_by_format_1_release(&path)
-            && manifest.has_text_files()
-            && matches!(path.with_file_name(FORMAT_1_TOKENIZER_DIRECTORY_NAME).try_exists(), Ok(false));
-        (!was_source).then_some(manifest)
-    }
-
-    /// Returns whether the node had this model's own files in its previous run, and had peers without them.
-    pub fn was_source(&self) -> bool {
-        let last = self.list_saved_revisions().pop();
-        last.is_some_and(|last| last.is_configured(&self.settings) && last.source_stamp.is_some())
+        let served_digest = read_manifest_file(&self.get_format_1_path()).map(|(served, _)| served.revision.digest);
+        let last = saved.iter().rfind(|saved| saved.is_accepted || Some(saved.revision.digest) == served_digest)?;
+        last.has_name(&self.settings).then(|| self.load_manifest(&last.revision.digest))?
     }
 
     /// Returns the model of the saved manifest without its weights, if the node would start with it.
     pub fn describe_saved_model(&self) -> Option<Checkpoint> {
-        let offers = Default::default();
-        let candidate = select_revisions(self, &self.list_saved_revisions(), &offers, true).pop()?;
+        let (offers, pinned_version) = (Default::default(), self.load_pin().map(|pin| pin.version));
+        let candidate =
+            select_revisions(self, pinned_version.as_deref(), &self.list_saved_revisions(), &offers).pop()?;
         Checkpoint::open_manifest(&self.load_manifest(&candidate.revision.digest)?, self.open_options).ok()
     }
 }

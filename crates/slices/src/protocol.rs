@@ -50,7 +50,9 @@ pub enum Offer {
     Ready {
         revision: Revision,
         is_source: bool,
-        /// Whether the node is in a group that serves this revision.
+        /// Whether the node has served this revision's version under its configured name, and no other since.
+        is_pinned: bool,
+        /// See `Peers::is_serving_clients`.
         is_serving: bool,
         /// Whether the node has ever been in a group, with any model.
         has_joined_group: bool,

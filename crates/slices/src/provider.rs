@@ -11,6 +11,7 @@ use crate::lock_mutex;
 use crate::maintenance::spawn_maintenance;
 use crate::manifests::ModelOptions;
 use crate::model_slices::ModelSlices;
+use crate::pin::Pin;
 use crate::protocol::{Offer, Query};
 use crate::revision::{Candidate, Digest, Revision, select_revisions};
 use crate::share::Share;
@@ -34,7 +35,8 @@ struct ProviderState {
     source: Option<Arc<Checkpoint>>,
     /// A source cuts and stores no slices before a node without the files needs them.
     is_requested: bool,
-    has_unusable_files: bool,
+    /// Of `ModelOptions::load_pin`, and after `pin_model` of the open model.
+    pinned_version: Option<String>,
 }
 
 pub struct ModelProvider {
@@ -44,6 +46,8 @@ pub struct ModelProvider {
     pub(crate) handle_replacement: Arc<dyn Fn() + Send + Sync>,
     shares: Mutex<Vec<Share>>,
     state: Mutex<ProviderState>,
+    /// Whether `pin_model` has succeeded. It is locked during the write.
+    has_saved_pin: Mutex<bool>,
 }
 
 impl ModelProvider {
@@ -56,12 +60,15 @@ impl ModelProvider {
         let state = Mutex::new(ProviderState {
             is_preparing: true,
             is_requested: !options.list_manifest_paths().is_empty(),
+            pinned_version: options.load_pin().map(|pin| pin.version),
             ..Default::default()
         });
-        Self { options, context, slices: OnceLock::new(), handle_replacement, shares: Mutex::new(vec![share]), state }
+        let (slices, shares, has_saved_pin) = (OnceLock::new(), Mutex::new(vec![share]), Mutex::new(false));
+        Self { options, context, slices, handle_replacement, shares, state, has_saved_pin }
     }
 
-    /// Makes this node a source. `checkpoint` reads the model's own files, and has passed the check of `model_sha256`.
+    /// Makes this node a source. `checkpoint` reads the model's own files, and has passed `ModelOptions::verify_files`
+    /// and the check of `model_sha256`.
     pub fn offer_files(self: &Arc<Self>, checkpoint: Arc<Checkpoint>) {
         // A full disk must not prevent a start with the model's files.
         if let Err(error) = self.options.save_source_name() {
@@ -70,17 +77,18 @@ impl ModelProvider {
         self.update_state(|state| state.source = Some(checkpoint));
     }
 
-    /// Lets the next start detect a lost text file. Call it once the model is hashed and its tokenizer has loaded.
-    pub fn record_files(&self, checkpoint: &Checkpoint) {
-        // A full disk must not prevent a start with the model's files.
-        if let Err(error) = self.options.save_source_files(checkpoint) {
-            tracing::warn!("{error:#}");
+    /// Saves the version of the open model, with which this node serves.
+    pub(crate) fn pin_model(&self) -> Result<()> {
+        let mut has_saved_pin = lock_mutex(&self.has_saved_pin);
+        if *has_saved_pin {
+            return Ok(());
         }
-    }
-
-    /// Records whether the model's path has files that this node cannot use. A source then remains one for its next start.
-    pub fn set_unusable_files(&self, has_unusable_files: bool) {
-        lock_mutex(&self.state).has_unusable_files = has_unusable_files;
+        let source = lock_mutex(&self.state).source.clone();
+        let checkpoint = source.or_else(|| Some(Arc::clone(&self.slices.get()?.checkpoint)));
+        let manifest = checkpoint.context("the model is not open")?.create_manifest(None)?;
+        let pin = Pin::new(self.options.settings.name.clone(), &manifest);
+        lock_mutex(&self.state).pinned_version = Some(pin.version.clone());
+        self.options.save_pin(&pin).map(|()| *has_saved_pin = true)
     }
 
     /// Tells the peers to wait while `download` runs, and afterwards whether it has failed.
@@ -104,12 +112,13 @@ impl ModelProvider {
     pub(crate) fn get_offer(self: &Arc<Self>, is_from_source: bool) -> Offer {
         self.update_state(|state| state.is_requested |= !is_from_source);
         let peers = &self.context.peers;
-        let (is_serving, has_joined_group) = (peers.is_serving(), peers.has_joined_group());
+        let (is_serving, has_joined_group) = (peers.is_serving_clients(), peers.has_joined_group());
         let configured_name = self.options.configured_names.get(&peers.get_own_name()).cloned();
         match (self.slices.get(), lock_mutex(&self.state)) {
-            (Some(slices), _) => {
+            (Some(slices), state) => {
                 let (revision, is_source) = (slices.revision.clone(), slices.is_source());
-                Offer::Ready { revision, is_source, is_serving, has_joined_group, configured_name }
+                let is_pinned = state.pinned_version.as_ref() == Some(&revision.version);
+                Offer::Ready { revision, is_source, is_pinned, is_serving, has_joined_group, configured_name }
             }
             (None, state) if state.source.is_some() && !state.is_requested => Offer::Unrequested,
             (None, state) if state.is_preparing || state.source.is_some() => Offer::Preparing,
@@ -136,12 +145,8 @@ impl ModelProvider {
     /// Saves the manifest of the model's own files.
     pub(crate) fn open_source(&self, checkpoint: &Arc<Checkpoint>) -> Result<Arc<ModelSlices>> {
         let manifest = checkpoint.create_manifest(Some(&self.options.cache_directory))?;
-        let (saved, stamp) = (self.options.list_saved_revisions(), checkpoint.hash_modification_times());
-        // Other bytes with equal modification times are damage.
-        let is_replacement = saved.last().and_then(|last| last.source_stamp).is_some_and(|last| last != stamp);
-        let revision =
-            Revision::from_files(manifest.compute_digest(), is_replacement, self.options.settings.clone(), &saved);
-        self.options.save_manifest(&revision, Some(stamp), &manifest, &saved)?;
+        let revision = Revision::new(&manifest, self.options.settings.clone());
+        self.options.save_manifest(&revision, &manifest, &self.options.list_saved_revisions())?;
         self.open_slices(revision, Arc::clone(checkpoint), true)
     }
 
@@ -207,20 +212,21 @@ impl ModelProvider {
         current_digest: Option<Digest>,
     ) -> Result<Option<(Revision, Checkpoint)>> {
         let (options, saved) = (&self.options, self.options.list_saved_revisions());
-        let offer_count = offers.values().filter(|offer| !matches!(offer, Offer::Preparing)).count();
-        // A draft model changes no token, and must not cause a second restart while peers restart for a new model.
-        let has_all_offers = options.is_draft || offer_count == self.context.list_peer_names().len();
-        let mut candidates = select_revisions(options, &saved, offers, has_all_offers);
+        let pinned_version = lock_mutex(&self.state).pinned_version.clone();
+        let mut candidates = select_revisions(options, pinned_version.as_deref(), &saved, offers);
         if candidates.len() > 1 {
-            let holders = Vec::from_iter(candidates.iter().map(|candidate| candidate.holder.unwrap_or("this node")));
+            let describe_candidate = |Candidate { holder, revision, .. }: &Candidate| {
+                format!("{} ({})", holder.unwrap_or("this node"), revision.version)
+            };
             bail!(
-                "{} have different versions of {}; stop the nodes with a wrong one, and delete their model files and slices",
-                holders.join(" and "),
-                options.settings.name.display()
+                "{} have different versions of {}; {}",
+                Vec::from_iter(candidates.iter().map(describe_candidate)).join(" and "),
+                options.settings.name.display(),
+                if options.is_draft { "give the right one a new name" } else { "set model_version to the right one" }
             );
         }
         let candidate = candidates.pop().filter(|candidate| Some(candidate.revision.digest) != current_digest);
-        let Some(Candidate { mut revision, holder, sequence_number, .. }) = candidate else { return Ok(None) };
+        let Some(Candidate { revision, holder, sequence_number, .. }) = candidate else { return Ok(None) };
         let manifest = match holder.filter(|_| sequence_number.is_none()) {
             Some(name) => {
                 let reply = self.context.query_peer::<Manifest>(name, options.is_draft, Query::Manifest);
@@ -230,13 +236,8 @@ impl ModelProvider {
             }
             None => options.load_manifest(&revision.digest).context("cannot read the model's saved manifest")?,
         };
-        revision.is_accepted |= holder.is_some();
         let checkpoint = Checkpoint::open_manifest(&manifest, options.open_options)?;
-        let has_unusable_files = lock_mutex(&self.state).has_unusable_files;
-        // The files are not those of another revision, so a later write to them must not count as its replacement.
-        let last = saved.last().filter(|last| has_unusable_files && last.revision.digest == revision.digest);
-        let stamp = last.and_then(|last| last.source_stamp);
-        options.save_manifest(&revision, stamp, &manifest, &saved)?;
+        options.save_manifest(&revision, &manifest, &saved)?;
         Ok(Some((revision, checkpoint)))
     }
 
@@ -249,13 +250,33 @@ impl ModelProvider {
             && names.iter().take_while(|&name| *name != own_name).all(cannot_download)
     }
 
+    /// `revision` has the configured name, and is that of node `holder`.
+    pub(crate) fn describe_other_version(&self, holder: &str, revision: &Revision) -> String {
+        let remedy = match self.options.is_draft {
+            true => "give it a new name".to_owned(),
+            false => format!("set model_version = \"{}\" for all nodes", revision.version),
+        };
+        format!(
+            "{holder} has another version of {} than this node; correct or delete its files, or to serve them, {remedy}",
+            self.options.settings.name.display()
+        )
+    }
+
     fn describe_absence(&self, offers: &BTreeMap<String, Offer>) -> String {
         let (settings, saved) = (&self.options.settings, self.options.list_saved_revisions());
         if let Some((name, _)) = offers.iter().find(|(_, offer)| matches!(offer, Offer::Preparing)) {
             return format!("waiting for {name} to prepare {}", settings.name.display());
         }
+        let pinned_version = lock_mutex(&self.state).pinned_version.clone().filter(|_| self.options.version.is_none());
+        let is_other_version = |(_, revision): &(&str, &Revision)| {
+            revision.settings.name == settings.name
+                && pinned_version.as_ref().is_some_and(|own| *own != revision.version)
+        };
+        if let Some((holder, revision)) = list_revisions(offers).find(is_other_version) {
+            return self.describe_other_version(holder, revision);
+        }
         let other = saved.last().map(|saved| ("this node", &saved.revision)).or(list_revisions(offers).next());
-        let detail = other.map_or_else(String::new, |(holder, revision)| match revision.find_conflict(settings) {
+        let detail = other.map_or_else(String::new, |(holder, revision)| match revision.find_conflict(&self.options) {
             Some(setting) => format!(", and the slices on {holder} are for another value of {setting}"),
             None => format!(", and the slices on {holder} are of {}", revision.settings.name.display()),
         });

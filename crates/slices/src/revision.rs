@@ -1,10 +1,11 @@
 //! The revisions of a model, and the choice among those that a node has saved and that its peers offer.
 //!
-//! Only the operator changes the model: by another setting, or by new files on a running source. No time orders revisions.
+//! No time, and no relation between two revisions, orders them. See `crate::pin`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use caldera_checkpoint::Manifest;
 use serde::{Deserialize, Serialize};
 
 use crate::manifests::ModelOptions;
@@ -13,10 +14,7 @@ use crate::protocol::Offer;
 /// `Manifest::compute_digest`.
 pub type Digest = [u8; 32];
 
-/// `Checkpoint::hash_modification_times`.
-pub type SourceStamp = [[u8; 16]; 2];
-
-/// The settings that select a model.
+/// The settings that select a model. Manifest files have this type.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelSettings {
     /// The model as the cluster file names it for all nodes. As a path, it equals itself with a trailing slash.
@@ -26,26 +24,24 @@ pub struct ModelSettings {
     pub sha256: Option<BTreeMap<String, String>>,
 }
 
-/// One content of the model's files, as a source offered it.
+/// One version of the model's files with one quantization, as a source offered it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     pub digest: Digest,
+    /// `Manifest::compute_version`.
+    pub version: String,
     /// Those of the source.
     pub settings: ModelSettings,
-    /// The revisions whose files the operator has replaced on the source, the earliest first.
-    pub predecessors: Vec<Digest>,
-    /// Whether a node without the files has taken it from a peer.
-    pub is_accepted: bool,
 }
 
 /// A revision that this node has opened.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedRevision {
     pub revision: Revision,
     /// `ModelSettings::name` in this node's cluster file at that time. Release 0.7.0 did not save it.
     pub local_name: Option<PathBuf>,
-    /// Present if this node read this revision from its own files, and still does or has only had unusable ones since.
-    pub source_stamp: Option<SourceStamp>,
+    /// An earlier release took it from a peer, or release 0.7.0 saved it.
+    pub is_accepted: bool,
     /// The revision that this node opened last has the greatest.
     pub sequence_number: u64,
 }
@@ -58,53 +54,29 @@ pub struct Candidate<'a> {
     /// Present if this node has saved it.
     pub sequence_number: Option<u64>,
     has_source: bool,
+    is_pinned_by_peer: bool,
     is_serving: bool,
 }
 
 impl Revision {
-    /// Returns the revision of a source's files. `is_replacement` says whether they succeed the node's last revision.
-    pub fn from_files(digest: Digest, is_replacement: bool, settings: ModelSettings, saved: &[SavedRevision]) -> Self {
-        let known = saved.iter().map(|saved| &saved.revision).find(|revision| revision.digest == digest);
-        let replaced = saved.last().filter(|last| is_replacement && last.revision.digest != digest);
-        let predecessors = match replaced {
-            Some(SavedRevision { revision, .. }) => [&revision.predecessors[..], &[revision.digest]].concat(),
-            None => known.map_or_else(Vec::new, |revision| revision.predecessors.clone()),
-        };
-        Self { digest, settings, predecessors, is_accepted: known.is_some_and(|revision| revision.is_accepted) }
+    pub fn new(manifest: &Manifest, settings: ModelSettings) -> Self {
+        Self { digest: manifest.compute_digest(), version: manifest.compute_version(), settings }
     }
 
-    /// Returns the name of the setting that forbids a node with `settings` to use this revision.
-    pub fn find_conflict(&self, settings: &ModelSettings) -> Option<&'static str> {
-        let has_other_hashes = settings.sha256.is_some() && settings.sha256 != self.settings.sha256;
-        (settings.quantize != self.settings.quantize)
-            .then_some("quantize")
-            .or(has_other_hashes.then_some("model_sha256"))
-    }
-
-    /// After a return to earlier files, each is a predecessor of the other, and the later one has more predecessors.
-    pub fn is_successor_of(&self, other: &Self) -> bool {
-        self.digest != other.digest
-            && self.predecessors.contains(&other.digest)
-            && (!other.predecessors.contains(&self.digest) || self.predecessors.len() > other.predecessors.len())
+    /// Returns the name of the setting that forbids a node with `options` to use this revision.
+    pub fn find_conflict(&self, ModelOptions { settings, version, .. }: &ModelOptions) -> Option<&'static str> {
+        let conflicts = [
+            ("quantize", settings.quantize != self.settings.quantize),
+            ("model_sha256", settings.sha256.is_some() && settings.sha256 != self.settings.sha256),
+            ("model_version", version.as_ref().is_some_and(|version| *version != self.version)),
+        ];
+        conflicts.into_iter().find_map(|(name, is_conflict)| is_conflict.then_some(name))
     }
 }
 
 impl SavedRevision {
     pub fn has_name(&self, settings: &ModelSettings) -> bool {
         self.revision.settings.name == settings.name || self.local_name.as_ref() == Some(&settings.name)
-    }
-
-    pub fn is_configured(&self, settings: &ModelSettings) -> bool {
-        self.has_name(settings) && self.revision.find_conflict(settings).is_none()
-    }
-}
-
-impl Candidate<'_> {
-    /// New files replace nothing that a source still has, and an absent peer may be such a source.
-    fn replaces(&self, other: &Self, has_all_offers: bool) -> bool {
-        self.revision.is_successor_of(&other.revision)
-            && (self.revision.is_accepted || (self.has_source && has_all_offers))
-            && !other.has_source
     }
 }
 
@@ -130,7 +102,9 @@ fn list_candidates<'a>(
     offers: &'a BTreeMap<String, Offer>,
 ) -> Vec<Candidate<'a>> {
     let settings = &options.settings;
-    let configured = Vec::from_iter(saved.iter().filter(|saved| saved.is_configured(settings)));
+    let is_configured =
+        |saved: &&SavedRevision| saved.has_name(settings) && saved.revision.find_conflict(options).is_none();
+    let configured = Vec::from_iter(saved.iter().filter(is_configured));
     let has_configured_name = |revision: &Revision| {
         let name = &revision.settings.name;
         *name == settings.name || configured.iter().any(|saved| saved.revision.settings.name == *name)
@@ -149,49 +123,53 @@ fn list_candidates<'a>(
         holder: None,
         sequence_number,
         has_source: false,
+        is_pinned_by_peer: false,
         is_serving: false,
     };
     for SavedRevision { revision, sequence_number, .. } in &configured {
         candidates.insert(revision.digest, create_candidate(revision, Some(*sequence_number)));
     }
     for (name, offer) in offers {
-        let Offer::Ready { revision, is_source, is_serving, .. } = offer else { continue };
+        let Offer::Ready { revision, is_source, is_pinned, is_serving, .. } = offer else { continue };
         let has_alias = accepts_aliases && is_alias(&revision.settings.name, options, saved, offers);
-        if revision.find_conflict(settings).is_some() || !(has_alias || has_configured_name(revision)) {
+        if revision.find_conflict(options).is_some() || !(has_alias || has_configured_name(revision)) {
             continue;
         }
         let candidate = candidates.entry(revision.digest).or_insert_with(|| create_candidate(revision, None));
-        if revision.predecessors.len() > candidate.revision.predecessors.len() {
-            candidate.revision.predecessors.clone_from(&revision.predecessors);
-        }
-        candidate.revision.is_accepted |= revision.is_accepted;
         candidate.holder = Some(name.as_str());
         candidate.has_source |= is_source;
+        candidate.is_pinned_by_peer |= is_pinned;
         candidate.is_serving |= is_serving;
     }
     candidates.into_values().collect()
 }
 
 /// Returns the best revisions for a node without the files. There are several only if nothing decides between them.
+/// `pinned_version` is that of `ModelOptions::load_pin`.
 pub fn select_revisions<'a>(
     options: &ModelOptions,
+    pinned_version: Option<&str>,
     saved: &[SavedRevision],
     offers: &'a BTreeMap<String, Offer>,
-    has_all_offers: bool,
 ) -> Vec<Candidate<'a>> {
-    let candidates = list_candidates(options, saved, offers);
-    let priorities = Vec::from_iter(candidates.iter().map(|candidate| {
-        let is_current = !candidates.iter().any(|other| other.replaces(candidate, has_all_offers));
+    let is_pinned = |candidate: &Candidate| Some(candidate.revision.version.as_str()) == pinned_version;
+    let mut candidates = list_candidates(options, saved, offers);
+    // A group serves another version only after the operator has named it, which this node has missed. That does not hold
+    // for a draft model, since members may have different ones.
+    candidates.retain(|candidate| {
+        let is_named = options.version.is_some() || candidate.is_serving && !options.is_draft;
+        pinned_version.is_none() || is_pinned(candidate) || is_named
+    });
+    let get_priority = |candidate: &Candidate| {
+        let Candidate { revision, sequence_number, has_source, is_pinned_by_peer, is_serving, .. } = candidate;
+        // An empty node may have taken the previous model, under another name, during a change of `model`.
+        let has_exact_name = revision.settings.name == options.settings.name;
         // The revisions that serve together are equivalent, or are of a draft model, so any of them will do.
-        let serving_digest = candidate.is_serving.then_some(candidate.revision.digest);
-        // An empty node may have taken the previous model during a change of `model`. Such a revision has another name,
-        // and loses to one with the configured name once a node has accepted that, or no peer has the previous one.
-        let has_exact_name = candidate.revision.settings.name == options.settings.name;
-        let is_abandoned = !has_exact_name && has_all_offers && candidate.holder.is_none();
-        let is_accepted = candidate.revision.is_accepted && !is_abandoned;
-        (is_current, candidate.is_serving, is_accepted, has_exact_name, candidate.sequence_number, serving_digest)
-    }));
-    let max_priority = priorities.iter().max();
-    let entries = candidates.into_iter().zip(&priorities);
-    entries.filter_map(|(candidate, priority)| (Some(priority) == max_priority).then_some(candidate)).collect()
+        let serving_digest = is_serving.then_some(revision.digest);
+        let confirmation = (*is_serving, is_pinned(candidate), *is_pinned_by_peer);
+        (confirmation, *has_source, has_exact_name, *sequence_number, serving_digest)
+    };
+    let max_priority = candidates.iter().map(get_priority).max();
+    candidates.retain(|candidate| Some(get_priority(candidate)) == max_priority);
+    candidates
 }

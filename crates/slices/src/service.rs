@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
@@ -13,6 +14,8 @@ use crate::provider::ModelProvider;
 use crate::share::Share;
 
 const RELAY_BUFFER_BYTE_COUNT: usize = 64 << 10;
+const PIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PIN_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct SliceService {
     pub(crate) context: Arc<NodeContext>,
@@ -51,6 +54,28 @@ impl SliceService {
     /// The slices of all other shares are deleted once `Peers::is_group_complete`.
     pub fn release_other_shares(&self, share: &Share) -> Result<()> {
         self.providers.iter().try_for_each(|provider| provider.update_shares(|shares| *shares = vec![share.clone()]))
+    }
+
+    /// Saves the versions of the open models, and returns whether that succeeded. Call it before the node serves with them.
+    pub fn pin_models(&self) -> bool {
+        let result = self.providers.iter().try_for_each(|provider| provider.pin_model());
+        // A full disk must not stop the node.
+        result.inspect_err(|error| tracing::warn!("cannot save the model's version: {error:#}")).is_ok()
+    }
+
+    /// Calls `pin_models` while the node serves, until it succeeds. That also covers a node without a store.
+    pub fn spawn_pinning(self: &Arc<Self>) {
+        let service = Arc::clone(self);
+        std::thread::spawn(move || {
+            let peers = &service.context.peers;
+            while !peers.is_stopped() {
+                match peers.is_serving_clients().then(|| service.pin_models()) {
+                    Some(true) => return,
+                    Some(false) => std::thread::sleep(PIN_RETRY_INTERVAL),
+                    None => std::thread::sleep(PIN_POLL_INTERVAL),
+                }
+            }
+        });
     }
 
     fn list_open_slices(&self) -> impl Iterator<Item = &Arc<ModelSlices>> {

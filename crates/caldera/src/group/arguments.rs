@@ -103,6 +103,9 @@ pub struct GroupArguments {
     /// Node i keeps the model hash and its packed weights in DIR/node-i [default: cache in each node's directory]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
+    /// Accept changed files at the path of a model that has served. Their refusal names the value
+    #[arg(long, value_name = "HASH")]
+    model_version: Option<String>,
     /// Sessions that start without regard to --min-tokens-per-s
     #[arg(long, value_name = "N")]
     peak_sessions: Option<usize>,
@@ -196,6 +199,7 @@ impl GroupArguments {
         let wait_name = if wait_policy == WaitPolicy::Spin { "spinning" } else { "parking" };
         let settings = Settings {
             model: Some(model_path),
+            model_version: self.model_version.clone(),
             quantize: self.compute.quantize.map(|weight_type| weight_type.to_string()),
             chat_template: self.chat_template.clone(),
             time_zone: self.time_zone.clone(),

@@ -64,6 +64,15 @@ fn restart_nodes(site: &mut Site, edit_disks: impl FnOnce(&Site)) {
     site.wait_until_serving();
 }
 
+/// Sets `model_version` on all machines as the last refusal in the log of machine `index` says.
+fn accept_refused_version(site: &Site, index: usize) {
+    let log = fs::read_to_string(site.get_path(&format!("ws{index}.log"))).unwrap();
+    let version = log.rsplit_once("--model-version ").unwrap_or_else(|| panic!("{log}")).1[..16].to_owned();
+    for index in 0..site.processes.len() {
+        site.edit_config(index, |config| config.settings.model_version = Some(version.clone()));
+    }
+}
+
 fn run_request(site: &mut Site) {
     let stream = site.open_stream(0, 100, 20);
     site.finish_stream(stream);
@@ -131,6 +140,9 @@ fn changed_model_replaces_the_slices_and_full_copies_remove_them() {
     fs::copy(site.get_path("model.gguf"), site.get_path("source.gguf")).unwrap();
     site.start_node(SOURCE_INDEX);
     wait_for_slices(&site);
+    assert_eq!(site.get_status(0).system_fingerprint, old_fingerprint);
+    restart_nodes(&mut site, |site| accept_refused_version(site, SOURCE_INDEX));
+    wait_for_slices(&site);
     assert_ne!(site.get_status(0).system_fingerprint, old_fingerprint);
     assert!(!old_files.is_empty());
     wait_until(TIMEOUT, "the old slices are deleted", || old_files.iter().all(|path| !path.exists()));
@@ -142,10 +154,8 @@ fn changed_model_replaces_the_slices_and_full_copies_remove_them() {
     site.verify_outputs();
 }
 
-/// See journal/bug-returning-node-replaces-model.md.
 #[test]
-#[should_panic(expected = "the group serves the damaged copy")]
-fn known_issue_damaged_copy_over_the_file_of_the_only_source_changes_no_model() {
+fn damaged_copy_over_the_file_of_the_only_source_changes_no_model() {
     let mut site = start_with_one_copy("tiny", 2, "mesh", false);
     let fingerprint = site.get_status(SOURCE_INDEX).system_fingerprint;
     site.stop_node(SOURCE_INDEX, Signal::KILL);

@@ -110,8 +110,18 @@ pub(super) fn keep_own_model(config: ClusterConfig, file: &ClusterConfig, name: 
 /// Returns `config` with the settings of `file` that determine the model. `caldera apply` cannot change them.
 pub(super) fn keep_model_settings(mut config: ClusterConfig, file: &ClusterConfig) -> ClusterConfig {
     let copy_settings = |target: &mut Settings, source: &Settings| {
-        let Settings { model, model_sha256, quantize, precision, kv_type, chat_template, .. } = source.clone();
-        *target = Settings { model, model_sha256, quantize, precision, kv_type, chat_template, ..target.clone() };
+        let Settings { model, model_sha256, model_version, quantize, precision, kv_type, chat_template, .. } =
+            source.clone();
+        *target = Settings {
+            model,
+            model_sha256,
+            model_version,
+            quantize,
+            precision,
+            kv_type,
+            chat_template,
+            ..target.clone()
+        };
     };
     let default_model = file.settings.model.clone().or(config.settings.model.take());
     copy_settings(&mut config.settings, &file.settings);

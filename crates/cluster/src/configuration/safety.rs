@@ -71,6 +71,7 @@ pub fn check_online_change(old: &ClusterConfig, new: &ClusterConfig, old_rank: u
     let drain = "run `caldera drain`, because running requests cannot continue, then ";
     let checks = [
         ("model", old.model == new.model, drain),
+        ("model_version", old.model_version == new.model_version, drain),
         ("quantize", old.quantize == new.quantize, drain),
         ("precision", old.precision == new.precision, drain),
         ("kv_type", old.kv_type == new.kv_type, drain),

@@ -102,6 +102,13 @@ impl Peers for SlicePeers {
         self.read_membership(Membership::is_serving)
     }
 
+    fn is_serving_clients(&self) -> bool {
+        self.read_membership(|membership| {
+            let has_store = || membership.get_store_client().is_some_and(|client| client.is_connected());
+            membership.is_serving() && (membership.config.whole_cluster.is_none() || has_store())
+        })
+    }
+
     fn is_cluster_serving(&self) -> bool {
         self.read_membership(|membership| {
             let has_all_groups = |cluster: &Arc<ClusterConfig>| {

@@ -26,6 +26,8 @@ pub struct Network {
     pub has_bit_error: AtomicBool,
     pub is_complete: AtomicBool,
     pub has_formed_group: AtomicBool,
+    /// The ranks for which `Peers::is_serving_clients` holds.
+    pub serving_ranks: Mutex<NodeSet>,
     /// Lower ranks cannot dial the last rank.
     pub has_nat: AtomicBool,
 }
@@ -98,6 +100,10 @@ impl Peers for TestPeers {
         false
     }
 
+    fn is_serving_clients(&self) -> bool {
+        lock_mutex(&self.network.serving_ranks).contains(self.rank)
+    }
+
     fn is_cluster_serving(&self) -> bool {
         self.is_group_complete()
     }
@@ -119,6 +125,8 @@ pub struct Group {
     pub network: Arc<Network>,
     pub rank_count: usize,
     pub settings: ModelSettings,
+    /// `model_version` of the nodes that start.
+    pub version: Option<String>,
     /// `model` in `[node.settings]` of the nodes that start.
     pub local_path: Option<PathBuf>,
     pub model: Arc<Checkpoint>,
@@ -145,18 +153,24 @@ impl Group {
         let model = Arc::new(Checkpoint::open(directory.path().join("model.gguf"), OpenOptions::default()).unwrap());
         let network = Arc::new(Network { remaining_byte_count: i64::MAX.into(), ..Network::default() });
         let settings = ModelSettings { name: "first.gguf".into(), ..ModelSettings::default() };
-        let group = Self { network, rank_count, settings, local_path: None, model, directory };
+        let group = Self { network, rank_count, settings, version: None, local_path: None, model, directory };
         group.start_node(0).get_providers()[0].offer_files(Arc::clone(&group.model));
         group
     }
 
-    /// Returns a group whose nodes have all their slices, and whose source has restarted without the file.
+    /// Returns a group whose nodes have all their slices and have served, and whose source has restarted without the file.
     pub fn install(shape: &GeneratedShape, rank_count: usize) -> Self {
         let group = Self::new(shape, rank_count);
         (1..rank_count).for_each(|rank| drop(group.load_node(rank)));
         group.store_share(0);
         group.load_node(0);
+        group.pin_models(0..rank_count);
         group
+    }
+
+    /// Has the effect of an epoch of `ranks`.
+    pub fn pin_models(&self, ranks: impl IntoIterator<Item = usize>) {
+        ranks.into_iter().for_each(|rank| assert!(self.get_service(rank).pin_models()));
     }
 
     pub fn get_directory(&self, rank: usize) -> PathBuf {
@@ -172,6 +186,7 @@ impl Group {
         self.stop_node(rank);
         let options = ModelOptions {
             settings: self.settings.clone(),
+            version: self.version.clone(),
             local_path: self.local_path.clone().unwrap_or_else(|| self.settings.name.clone()),
             configured_names: BTreeMap::from([(rank.to_string(), self.settings.name.clone())]),
             open_options: OpenOptions::default(),

@@ -8,20 +8,30 @@ use std::sync::atomic::Ordering::SeqCst;
 use caldera_checkpoint::{Checkpoint, GeneratedShape, Manifest, OpenOptions, generate_model};
 
 use super::group::{Group, wait_until};
-use crate::Discovery;
 use crate::protocol::{Offer, encode_message, read_message};
 use crate::revision::{Digest, ModelSettings};
+use crate::{Discovery, lock_mutex};
 
 fn get_shape() -> GeneratedShape {
     GeneratedShape::from_name("tiny").unwrap()
 }
 
-/// Returns a group whose node 0 is a source, and whose nodes have all their slices.
+/// Returns a group whose node 0 is a source, and whose nodes have all their slices and have served.
 fn start_group(rank_count: usize) -> Group {
     let group = Group::new(&get_shape(), rank_count);
     (1..rank_count).for_each(|rank| drop(group.load_node(rank)));
     group.store_share(0);
+    group.pin_models(0..rank_count);
     group
+}
+
+fn get_version(model: &Checkpoint) -> Option<String> {
+    Some(model.create_manifest(None).unwrap().compute_version())
+}
+
+/// Returns why node `rank` refuses `model` as its own files.
+fn find_refusal(group: &Group, rank: usize, model: &Checkpoint) -> Option<String> {
+    group.start_node(rank).get_providers()[0].options.verify_files(model).err().map(|error| error.to_string())
 }
 
 fn get_model_path(group: &Group, seed: u64) -> PathBuf {
@@ -45,31 +55,67 @@ fn assert_opens_model(group: &Group, rank: usize, expected: &Checkpoint) {
 }
 
 #[test]
-fn repaired_files_of_a_source_do_not_succeed_the_version_that_it_has_followed_since() {
-    let group = start_group(2);
-    start_source(&group, 1, &group.model);
-    group.stop_node(1);
+fn other_files_are_refused_until_the_name_or_the_version_changes() {
+    let mut group = start_group(2);
     let new_model = create_model(&group, 2);
+    for rank in 0..2 {
+        assert_eq!(find_refusal(&group, rank, &create_model(&group, 1)), None);
+        let refusal = find_refusal(&group, rank, &new_model).unwrap();
+        assert!(
+            refusal.contains("have other weights") && refusal.contains(&get_version(&new_model).unwrap()),
+            "{refusal}"
+        );
+    }
+    group.settings.quantize = Some("Q8_0".to_owned());
+    assert!(find_refusal(&group, 0, &new_model).is_some());
+    group.version = get_version(&new_model);
+    assert_eq!(find_refusal(&group, 0, &new_model), None);
+    assert!(find_refusal(&group, 0, &group.model).unwrap().contains("and model_version is"));
+    (group.settings.name, group.version) = ("second.gguf".into(), None);
+    assert_eq!(find_refusal(&group, 0, &new_model), None);
+}
+
+#[test]
+fn files_may_change_until_they_have_served() {
+    let group = Group::new(&get_shape(), 2);
+    group.load_node(1);
+    let new_model = create_model(&group, 2);
+    assert_eq!(find_refusal(&group, 0, &new_model), None);
     start_source(&group, 0, &new_model);
-    let provider = Arc::clone(&group.start_node(1).get_providers()[0]);
-    provider.set_unusable_files(true);
-    let Discovery::Found(checkpoint) = provider.discover_model() else { panic!("node 0 offers the new model") };
-    assert_eq!(checkpoint.get_content_hash(None).unwrap(), new_model.get_content_hash(None).unwrap());
-    // These are the first model's bytes, with other modification times.
-    start_source(&group, 1, &create_model(&group, 1));
-    let [new_revision, repaired_revision] = [0, 1].map(|rank| {
-        let Offer::Ready { revision, .. } = group.get_service(rank).get_providers()[0].get_offer(false) else {
-            panic!("node {rank} is a source")
-        };
-        revision
-    });
-    assert!(new_revision.is_successor_of(&repaired_revision), "{repaired_revision:?}");
+    assert_opens_model(&group, 1, &new_model);
+}
+
+#[test]
+fn node_that_has_missed_a_new_version_takes_it_only_from_a_serving_group() {
+    let mut group = start_group(3);
+    let new_model = create_model(&group, 2);
+    group.version = get_version(&new_model);
+    start_source(&group, 0, &new_model);
+    assert_opens_model(&group, 1, &new_model);
+    group.pin_models(0..2);
+    group.version = None;
+    assert_opens_model(&group, 1, &new_model);
+    assert_opens_model(&group, 2, &group.model);
+    *lock_mutex(&group.network.serving_ranks) = (0..2).collect();
+    assert_opens_model(&group, 2, &new_model);
+}
+
+#[test]
+fn manifests_of_release_0_8_0_pin_the_version_that_has_served() {
+    let group = start_group(2);
+    group.network.is_complete.store(true, SeqCst);
+    for rank in 0..2 {
+        wait_until("format 1 has the model", || group.get_directory(rank).join("slices/model/manifest-1").exists());
+        fs::remove_file(group.get_directory(rank).join("slices/model.version")).unwrap();
+        assert!(find_refusal(&group, rank, &create_model(&group, 2)).is_some());
+    }
 }
 
 #[test]
 fn replaced_slices_stay_until_the_group_is_complete_with_their_successor() {
-    let group = start_group(3);
+    let mut group = start_group(3);
     let (old_files, new_model) = (group.list_files(1), create_model(&group, 2));
+    group.version = get_version(&new_model);
     start_source(&group, 0, &new_model);
     (1..3).for_each(|rank| assert_opens_model(&group, rank, &new_model));
     group.store_share(0);
@@ -89,10 +135,12 @@ fn replaced_slices_stay_until_the_group_is_complete_with_their_successor() {
 
 #[test]
 fn source_can_return_to_its_earlier_files() {
-    let group = start_group(3);
-    for model in [&create_model(&group, 2), &group.model] {
+    let mut group = start_group(3);
+    for model in [&create_model(&group, 2), &Arc::clone(&group.model)] {
+        group.version = get_version(model);
         start_source(&group, 0, model);
         (1..3).for_each(|rank| assert_opens_model(&group, rank, model));
+        group.pin_models(0..3);
     }
     assert_eq!(group.get_status(1).received_byte_count, 0);
 }
@@ -115,7 +163,7 @@ fn model_setting_selects_either_model_until_one_has_served() {
 }
 
 #[test]
-fn new_files_replace_nothing_while_another_source_has_the_old_ones_or_is_absent() {
+fn other_files_on_a_source_replace_nothing() {
     let group = start_group(3);
     start_source(&group, 1, &group.model);
     start_source(&group, 0, &create_model(&group, 2));
@@ -124,17 +172,6 @@ fn new_files_replace_nothing_while_another_source_has_the_old_ones_or_is_absent(
     assert_opens_model(&group, 2, &group.model);
     // Without its files, the node returns to the group's model.
     assert_opens_model(&group, 0, &group.model);
-}
-
-#[test]
-fn source_whose_bytes_change_without_a_write_replaces_nothing() {
-    let group = start_group(3);
-    let path = get_model_path(&group, 2);
-    let modification_time = path.with_file_name("model.gguf").metadata().unwrap().modified().unwrap();
-    create_model(&group, 2);
-    File::options().write(true).open(&path).unwrap().set_modified(modification_time).unwrap();
-    start_source(&group, 0, &Arc::new(Checkpoint::open(path, OpenOptions::default()).unwrap()));
-    assert_opens_model(&group, 1, &group.model);
 }
 
 #[test]
@@ -192,7 +229,6 @@ fn empty_nodes_that_took_the_previous_model_change_to_the_one_with_the_configure
         let mut group = Group::new(&get_shape(), rank_count);
         group.settings.name = "second.gguf".into();
         empty_ranks.for_each(|rank| drop(group.load_node(rank)));
-        // Without a manifest, the new revision is no successor of the previous one.
         group.stop_node(0);
         fs::remove_dir_all(group.get_directory(0)).unwrap();
         let new_model = create_model(&group, 2);
@@ -206,6 +242,7 @@ fn returning_node_with_the_configured_name_replaces_no_slices_of_a_source_with_a
     let mut group = Group::new(&get_shape(), 3);
     group.settings.name = "other-path.gguf".into();
     (1..3).for_each(|rank| drop(group.load_node(rank)));
+    group.pin_models(0..3);
     start_source(&group, 2, &create_model(&group, 2));
     assert_opens_model(&group, 1, &group.model);
 }
@@ -257,9 +294,10 @@ fn manifest_that_release_0_7_0_wrote_after_a_rollback_replaces_the_earlier_ones(
 
 #[test]
 fn manifest_of_format_1_has_the_model_that_has_served_and_outranks_no_later_one() {
-    let group = start_group(2);
+    let mut group = start_group(2);
+    let path = group.get_directory(1).join("slices/model/manifest-1");
     let read_digest = || {
-        let mut file = File::open(group.get_directory(1).join("slices/model/manifest-1")).ok()?;
+        let mut file = File::open(&path).ok()?;
         read_message::<Format1Manifest>(&mut file).ok().map(|(digest, ..)| digest)
     };
     let compute_digest = |model: &Checkpoint| Some(model.create_manifest(None).unwrap().compute_digest());
@@ -267,6 +305,7 @@ fn manifest_of_format_1_has_the_model_that_has_served_and_outranks_no_later_one(
     wait_until("format 1 has the first model", || read_digest() == compute_digest(&group.model));
     group.network.is_complete.store(false, SeqCst);
     let new_model = create_model(&group, 2);
+    group.version = get_version(&new_model);
     start_source(&group, 0, &new_model);
     assert_opens_model(&group, 1, &new_model);
     group.stop_node(0);

@@ -10,9 +10,11 @@ use caldera_cluster::ClusterConfig;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::{list_slice_files, restart_nodes, wait_for_slices};
+use super::{accept_refused_version, list_slice_files, restart_nodes, wait_for_slices};
 use crate::site::*;
 use crate::store_nodes::GroupSite;
+
+const OTHER_VERSION_REFUSAL: &str = "have a new generation_config.json";
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
@@ -112,15 +114,18 @@ fn returning_node_with_other_bytes_is_refused_and_replaces_no_slices() {
         let mut bytes = fs::read(&path).unwrap();
         bytes[20_000..24_096].fill(0);
         fs::write(path, bytes).unwrap();
-        let count_warnings = |site: &Site| read_log(site, 0).matches("ws2 has another version").count();
-        let warning_count = count_warnings(&site);
         site.start_node(2);
-        wait_until(TIMEOUT, "ws0 has compared the versions", || count_warnings(&site) > warning_count);
-        site.wait_for_problem(0, TIMEOUT, "model hash differs");
-        // A node that starts has the same choice.
-        site.stop_node(1, Signal::KILL);
-        site.start_node(1);
-        site.wait_for_problem(1, TIMEOUT, "model hash differs");
+        if has_empty_disk {
+            wait_until(TIMEOUT, "ws0 compares the versions", || read_log(&site, 0).contains("ws2 has another version"));
+            site.wait_for_problem(0, TIMEOUT, "model hash differs");
+            // A node that starts has the same choice.
+            site.stop_node(1, Signal::KILL);
+            site.start_node(1);
+            site.wait_for_problem(1, TIMEOUT, "model hash differs");
+        } else {
+            wait_until(TIMEOUT, "ws2 refuses its files", || read_log(&site, 2).contains("have other weights"));
+            assert_recorded_reply(&site, "safetensors");
+        }
 
         site.stop_node(2, Signal::KILL);
         fs::remove_dir_all(get_model_path(&site, 2)).unwrap();
@@ -234,19 +239,19 @@ fn sources_that_could_form_a_group_use_their_slices_after_the_loss_of_a_text_fil
     restart_without_text_file(&mut start_site(4, 3, "max_missing_nodes = 1"), 3);
 }
 
-/// Starts the nodes, and checks that each exits with an error that names `generation_config.json`.
-fn assert_refused_starts(site: &mut Site) {
+/// Starts the nodes, and checks that each exits with an error that contains `expected_part`.
+fn assert_refused_starts(site: &mut Site, expected_part: &str) {
     for index in 0..site.processes.len() {
         site.start_node(index);
     }
     for index in 0..site.processes.len() {
         wait_until(TIMEOUT, "the node exits", || {
-            assert!(!site.is_healthy(index), "the loss has changed the model");
+            assert!(!site.is_healthy(index), "the model has changed");
             site.processes[index].as_mut().unwrap().try_wait().unwrap().is_some()
         });
         site.processes[index] = None;
         let log = read_log(site, index);
-        assert!(log.lines().last().unwrap().contains("lack generation_config.json"), "{log}");
+        assert!(log.lines().last().unwrap().contains(expected_part), "{log}");
     }
 }
 
@@ -258,7 +263,7 @@ fn loss_of_a_text_file_on_all_sources_changes_no_model() {
     let paths = [0, 1].map(|index| get_model_path(&site, index).join("generation_config.json"));
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
-    assert_refused_starts(&mut site);
+    assert_refused_starts(&mut site, "lack generation_config.json");
     assert!(get_text(site.run_on_machine(0, "doctor --local"), false).contains("lack generation_config.json"));
 
     for (index, path) in paths.iter().enumerate() {
@@ -270,37 +275,31 @@ fn loss_of_a_text_file_on_all_sources_changes_no_model() {
 }
 
 #[test]
-fn node_without_slices_accepts_fewer_text_files_only_for_another_model_or_with_the_operators_consent() {
+fn node_without_slices_accepts_other_files_only_with_another_name_or_version() {
     let mut site = start_site(1, 1, "");
     let (directory, fingerprint) = (get_model_path(&site, 0), get_fingerprint(&site));
-    let remove_text_file = || fs::remove_file(directory.join("generation_config.json")).unwrap();
-    let restore_files = |site: &mut Site| {
-        restart_nodes(site, |site| {
-            copy_path(&get_fixture_path("llama"), &directory);
-            site.edit_config(0, |config| config.settings.model = Some("model".into()));
-        });
-        assert_eq!(get_fingerprint(site), fingerprint);
-    };
-    let accepted_edits: [fn(&Site); 3] = [
-        |site| fs::remove_file(site.get_path("data/ws0/slices/source-files")).unwrap(),
-        |site| site.edit_config(0, |config| config.settings.model = Some(get_model_path(site, 0))),
-        change_weights,
-    ];
-    for edit in accepted_edits {
-        restart_nodes(&mut site, |site| {
-            remove_text_file();
-            edit(site);
-        });
-        assert_ne!(get_fingerprint(&site), fingerprint);
-        restore_files(&mut site);
-    }
+    site.stop_node(0, Signal::KILL);
+    change_weights(&site);
+    assert_refused_starts(&mut site, "have other weights");
+    accept_refused_version(&site, 0);
+    site.start_node(0);
+    site.wait_until_serving();
+    let new_fingerprint = get_fingerprint(&site);
+    assert_ne!(new_fingerprint, fingerprint);
+    restart_nodes(&mut site, |site| site.edit_config(0, |config| config.settings.model_version = None));
+    assert_eq!(get_fingerprint(&site), new_fingerprint);
 
-    // Neither new modification times nor another quantization make other weights.
+    restart_nodes(&mut site, |site| {
+        copy_path(&get_fixture_path("llama"), &directory);
+        site.edit_config(0, |config| config.settings.model = Some(directory.clone()));
+    });
+    assert_eq!(get_fingerprint(&site), fingerprint);
+    // Neither new modification times nor another quantization name another model.
     site.stop_node(0, Signal::KILL);
     copy_path(&get_fixture_path("llama"), &directory);
-    remove_text_file();
+    fs::remove_file(directory.join("generation_config.json")).unwrap();
     site.edit_config(0, |config| config.settings.quantize = Some("q8_0".into()));
-    assert_refused_starts(&mut site);
+    assert_refused_starts(&mut site, "lack generation_config.json");
 }
 
 #[test]
@@ -339,7 +338,7 @@ fn rewritten_files_that_lack_a_text_file_are_refused_with_another_quantization()
 }
 
 #[test]
-fn another_quantization_accepts_only_the_version_of_the_slices_from_a_node_that_was_no_source() {
+fn another_quantization_accepts_only_the_version_of_the_slices() {
     let mut site = start_site(2, 1, "");
     restart_nodes(&mut site, |site| fs::remove_dir_all(get_model_path(site, 0)).unwrap());
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
@@ -347,9 +346,7 @@ fn another_quantization_accepts_only_the_version_of_the_slices_from_a_node_that_
     copy_path(&get_fixture_path("llama"), &get_model_path(&site, 1));
     fs::write(get_model_path(&site, 1).join("generation_config.json"), r#"{"temperature": 0.3}"#).unwrap();
     site.start_node(1);
-    wait_until(TIMEOUT, "the node refuses the files", || {
-        read_log(&site, 1).contains("another version than the slices")
-    });
+    wait_until(TIMEOUT, "the node refuses the files", || read_log(&site, 1).contains(OTHER_VERSION_REFUSAL));
     site.stop_node(1, Signal::KILL);
     copy_path(&get_fixture_path("llama"), &get_model_path(&site, 1));
     (0..2).for_each(|index| site.start_node(index));
@@ -364,10 +361,11 @@ fn start_with_other_files_and_quantization(site: &mut Site, index: usize) -> boo
         entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("manifest-2-")).count()
     };
     let previous_count = count_manifests();
+    let log_length = fs::read(site.get_path(&format!("ws{index}.log"))).map_or(0, |log| log.len());
     copy_other_version(site, index);
     site.edit_config(index, |config| config.settings.quantize = Some("q8_0".into()));
     site.start_node(index);
-    let is_refused = || read_log(site, index).contains("another version than the slices");
+    let is_refused = || read_log(site, index)[log_length..].contains(OTHER_VERSION_REFUSAL);
     wait_until(TIMEOUT, "the node refuses or saves the version", || is_refused() || count_manifests() > previous_count);
     is_refused()
 }
@@ -385,7 +383,10 @@ fn create_site_with_refused_files(has_empty_disk: bool) -> Site {
     has_empty_disk.then(|| fs::remove_dir_all(site.get_path("data/ws1")).unwrap());
     copy_other_version(&site, 1);
     site.start_node(1);
-    wait_until(TIMEOUT, "ws0 has compared the versions", || read_log(&site, 0).contains("ws1 has another version"));
+    wait_until(TIMEOUT, "a node has compared the versions", || match has_empty_disk {
+        true => read_log(&site, 0).contains("ws1 has another version"),
+        false => read_log(&site, 1).contains(OTHER_VERSION_REFUSAL),
+    });
     (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
     site
 }
@@ -401,43 +402,53 @@ fn refused_files_stay_refused_with_another_quantization() {
     site.wait_until_serving();
 }
 
-/// See journal/bug-lost-text-file-replaces-model.md.
 #[test]
-#[should_panic(expected = "the emptied node offers another version")]
-fn known_issue_refused_files_of_an_emptied_node_stay_refused_with_another_quantization() {
+fn refused_files_of_an_emptied_node_stay_refused_with_another_quantization() {
     let mut site = create_site_with_refused_files(true);
-    assert!(start_with_other_files_and_quantization(&mut site, 1), "the emptied node offers another version");
+    let (slice_paths, warning) = (list_slice_files(&site, 0), "ws1 has another version");
+    (0..2).for_each(|index| site.edit_config(index, |config| config.settings.quantize = Some("q8_0".into())));
+    (0..2).for_each(|index| site.start_node(index));
+    wait_until(TIMEOUT, "ws0 waits for its own version", || {
+        let get_problem = || site.get_status(0).nodes[0].slices.clone()?.problem;
+        site.send_get(0, "/health").is_ok() && get_problem().is_some_and(|problem| problem.contains(warning))
+    });
+    assert_eq!(list_slice_files(&site, 0), slice_paths);
+    restart_nodes(&mut site, |site| copy_path(&get_fixture_path("llama"), &get_model_path(site, 1)));
 }
 
-/// See journal/bug-lost-text-file-replaces-model.md.
 #[test]
-#[should_panic(expected = "the files that have served are refused")]
-fn known_issue_files_that_a_reduced_group_has_served_are_accepted_with_another_quantization() {
+fn files_that_a_reduced_group_has_served_are_accepted_with_another_quantization() {
     let mut site = start_site(4, 1, "max_missing_nodes = 1");
     (0..4).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    assert!(start_with_other_files_and_quantization(&mut site, 0));
+    site.stop_node(0, Signal::KILL);
+    accept_refused_version(&site, 0);
     for index in 0..3 {
         copy_other_version(&site, index);
+        site.edit_config(index, |config| config.settings.quantize = None);
         site.start_node(index);
     }
     wait_until(3 * TIMEOUT, "the reduced group serves", || (0..3).all(|index| site.is_healthy(index)));
     (0..3).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    site.edit_config(1, |config| config.settings.model_version = None);
     assert!(!start_with_other_files_and_quantization(&mut site, 1), "the files that have served are refused");
 }
 
 #[test]
-fn only_the_source_of_release_0_7_0_may_change_its_files_and_the_quantization_in_the_upgrade() {
+fn no_node_of_release_0_7_0_changes_its_files_and_the_quantization_in_the_upgrade() {
     let mut site = install_site(3, "");
     copy_path(&get_fixture_path("0.7.0/slices/safetensors"), &site.get_path("data"));
-    assert!(start_with_other_files_and_quantization(&mut site, 1));
-    assert!(!start_with_other_files_and_quantization(&mut site, 0));
+    (0..2).for_each(|index| assert!(start_with_other_files_and_quantization(&mut site, index)));
 }
 
 #[test]
-fn new_weights_of_a_source_replace_the_model_after_a_start_without_a_text_file() {
+fn new_weights_of_a_source_replace_the_model_only_with_their_version() {
     let mut site = start_site(2, 1, "");
     restart_without_text_file(&mut site, 1);
     let fingerprint = get_fingerprint(&site);
     restart_nodes(&mut site, change_weights);
+    assert_eq!(get_fingerprint(&site), fingerprint);
+    restart_nodes(&mut site, |site| accept_refused_version(site, 0));
     let new_fingerprint = get_fingerprint(&site);
     assert!(new_fingerprint.is_string() && new_fingerprint != fingerprint, "{new_fingerprint}");
 }
@@ -569,16 +580,23 @@ fn node_does_not_serve_a_cached_copy_that_lacks_a_file_of_its_repository() {
 }
 
 #[test]
-fn source_without_refs_main_takes_the_latest_revision_and_its_peer_follows() {
+fn source_without_refs_main_fetches_the_latest_revision_and_serves_it_only_with_its_version() {
     let ((mut site, repository), endpoint) = (install_hub_site(2, "decade"), start_hub());
     fs::write(repository.join("snapshots/decade/generation_config.json"), r#"{"do_sample": false}"#).unwrap();
     (0..2).for_each(|index| start_hub_node(&mut site, index, &endpoint));
     wait_for_slices(&site);
+    let fingerprint = get_fingerprint(&site);
     site.stop_node(0, Signal::KILL);
     // The files of the latest revision are cached already, so that the hub need not send them.
     copy_path(&get_fixture_path("llama"), &repository.join("snapshots/c0ffee"));
     fs::remove_file(repository.join("refs/main")).unwrap();
     start_hub_node(&mut site, 0, &endpoint);
+    wait_for_slices(&site);
+    assert_eq!(get_fingerprint(&site), fingerprint);
+
+    (0..2).for_each(|index| _ = site.stop_node(index, Signal::KILL));
+    accept_refused_version(&site, 0);
+    (0..2).for_each(|index| start_hub_node(&mut site, index, &endpoint));
     wait_for_slices(&site);
     assert_recorded_reply(&site, "safetensors");
 }
