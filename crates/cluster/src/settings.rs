@@ -99,7 +99,7 @@ define_settings! {
     link_gbps: f64,
     /// The share of the time for which each compute thread is stalled on purpose, for benchmarks.
     thread_stall_percent: f64,
-    /// Sessions that start without regard to `min_tokens_per_s`.
+    /// Sessions of one owner that start without regard to `min_tokens_per_s`.
     peak_sessions: usize,
     /// The rate of each session that admission and prefill protect.
     min_tokens_per_s: f64,

@@ -106,7 +106,7 @@ pub struct GroupArguments {
     /// Accept changed files at the path of a model that has served. Their refusal names the value
     #[arg(long, value_name = "HASH")]
     model_version: Option<String>,
-    /// Sessions that start without regard to --min-tokens-per-s
+    /// Sessions of one owner that start without regard to --min-tokens-per-s
     #[arg(long, value_name = "N")]
     peak_sessions: Option<usize>,
     /// The rate of each session that admission and prefill protect

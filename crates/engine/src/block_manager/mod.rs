@@ -178,10 +178,14 @@ impl BlockManager {
         PAGE_TOKEN_COUNT * (cached_count + disks.count_stored_pages(&table.list_matchable_hashes()[cached_count..]))
     }
 
-    /// Returns whether a waiting sequence can reserve `page_count` pages. Pages that it shares with others cost nothing.
+    /// Returns how many of the `page_count` pages of a waiting sequence it would not share with running ones.
+    pub fn count_unshared_pages(&self, id: GenerationId, page_count: usize) -> usize {
+        page_count - self.tables[&id].count_cached_pages(&self.pool, |page| self.pool.is_referenced(page))
+    }
+
+    /// Returns whether a waiting sequence can reserve `page_count` pages. It reads all sequences.
     pub fn can_reserve_pages(&self, id: GenerationId, page_count: usize) -> bool {
-        let shared_count = self.tables[&id].count_cached_pages(&self.pool, |page| self.pool.is_referenced(page));
-        page_count - shared_count <= self.count_unreserved_pages()
+        self.count_unshared_pages(id, page_count) <= self.count_unreserved_pages()
     }
 
     /// The caller has checked that the pages are unreserved. For a waiting sequence, `match_prefix` must follow at once.

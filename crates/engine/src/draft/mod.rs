@@ -21,7 +21,9 @@ pub use self::history::TextHistory;
 pub use self::job::list_draft_jobs;
 pub use self::lookup::PromptLookup;
 pub use self::model::{DraftModel, DraftModelOptions};
-pub use self::selection::{DraftChain, DraftPrices, merge_drafts, predict_row_ns, select_drafts};
+pub use self::selection::{
+    DraftChain, DraftPrices, STEP_LIMIT, STEP_LIMIT_BESIDE_PREFILL, merge_drafts, predict_row_ns, select_drafts,
+};
 pub use self::weights::{RateHistory, compute_weights};
 
 /// The most of them that a model proposes.

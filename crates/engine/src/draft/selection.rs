@@ -7,9 +7,9 @@ use crate::cost_model::StepLoad;
 /// Less likely drafts are never verified, which bounds the loss from an error of the cost model.
 const MIN_PROBABILITY: f64 = 0.08;
 /// Drafts may lengthen a step to this time, or by this factor, whichever is more. It bounds the gap between tokens.
-const STEP_LIMIT: (f64, f64) = (180e6, 1.8);
+pub const STEP_LIMIT: (f64, f64) = (180e6, 1.8);
 /// The same while a prompt waits, whose prefill may add half of the step to a gap.
-const STEP_LIMIT_BESIDE_PREFILL: (f64, f64) = (150e6, 1.25);
+pub const STEP_LIMIT_BESIDE_PREFILL: (f64, f64) = (150e6, 1.25);
 
 /// Returns the drafts on which both chains agree, followed by the rest of the one that is more likely to continue.
 pub fn merge_drafts(left: &[Draft], right: &[Draft]) -> Vec<Draft> {
@@ -56,7 +56,7 @@ pub fn select_drafts(
     chains: &mut [DraftChain],
     mut load: StepLoad,
     max_row_count: usize,
-    has_prompt: bool,
+    (max_step_ns, max_step_factor): (f64, f64),
     predict_ns: impl Fn(&StepLoad) -> f64,
     should_explore: bool,
 ) -> Vec<DraftPrices> {
@@ -77,7 +77,6 @@ pub fn select_drafts(
     // Expert reads grow less than linearly, so the rate may fall with the first drafts and then rise.
     let (mut value, base_ns) = (chains.iter().map(|chain| chain.weight).sum::<f64>(), predict_ns(&load));
     let (mut best_count, mut best_rate, mut best_load, mut allowed_count) = (0, value / base_ns, load, 0);
-    let (max_step_ns, max_step_factor) = if has_prompt { STEP_LIMIT_BESIDE_PREFILL } else { STEP_LIMIT };
     for &(_, draft_value, chain_index) in &candidates {
         load = load.add_sampled_row(chains[chain_index].context_length);
         let step_ns = predict_ns(&load);
@@ -127,7 +126,8 @@ mod tests {
         let load = chains.iter().fold(StepLoad::default(), |load, chain| load.add_sampled_row(chain.context_length));
         let predict_ns =
             |load: &StepLoad| 1e6 * (fixed_ms + row_ms * load.row_count as f64) + 20.0 * load.score_count as f64;
-        select_drafts(&mut chains, load, crate::protocol::MAX_STEP_ROW_COUNT, has_prompt, predict_ns, false);
+        let step_limit = if has_prompt { STEP_LIMIT_BESIDE_PREFILL } else { STEP_LIMIT };
+        select_drafts(&mut chains, load, crate::protocol::MAX_STEP_ROW_COUNT, step_limit, predict_ns, false);
         chains.iter().map(|chain| chain.drafts.len()).collect()
     }
 

@@ -9,6 +9,8 @@ use crate::draft::DraftPrices;
 #[derive(Clone)]
 pub struct BatchEntry {
     pub sequence_index: usize,
+    /// Its position in the order of service.
+    pub rank: usize,
     /// Known tokens, without the drafts.
     pub row_count: usize,
     /// If they are the tentative tokens of the sequence, only the last row is sampled.
@@ -20,6 +22,10 @@ pub struct Batch {
     /// Decode entries, then prefill entries.
     pub entries: Vec<BatchEntry>,
     pub decode_count: usize,
+    /// The short prompts that could have rows.
+    pub prompt_count: usize,
+    /// See `Rotation::is_only_burst`.
+    pub is_only_burst: bool,
     /// Prefill fills the step up to this row count, whatever the predicted time.
     pub min_row_count: usize,
     /// See `TimeShare::has_deferred_prompts`.
@@ -48,8 +54,7 @@ impl Batch {
 
     /// Returns the most rows with the drafts and forced tokens. Each prompt with a slot may sample one more.
     pub fn get_max_decode_row_count(&self, workload: &Workload) -> usize {
-        let prompt_count = workload.sequences.iter().filter(|sequence| sequence.has_slot).count() - self.decode_count;
-        workload.get_sampled_row_limit().saturating_sub(prompt_count)
+        workload.get_sampled_row_limit().saturating_sub(self.prompt_count)
     }
 
     /// Returns the decoding sequences as the division of time sees them, or `None` if there are none.

@@ -6,6 +6,7 @@ use super::batch::{Batch, BatchEntry};
 use super::drafts::DraftPlanner;
 use super::forced_tokens::add_forced_tokens;
 use super::prefill::find_greatest_count;
+use super::rotation::{Rotation, select_decode_rows};
 use super::sequence::Sequence;
 use super::time_share::{DecodeLoad, IDLE_STEP_FACTOR, IDLE_STEP_NS, TimeShare};
 use super::workload::Workload;
@@ -79,16 +80,20 @@ impl<'a> BatchPlanner<'a> {
 
     pub fn build_batch(&self, workload: &Workload, time_share: &TimeShare, draft_planner: &DraftPlanner) -> Batch {
         let indexes = (0..workload.sequences.len()).filter(|&index| workload.is_in_batch(&workload.sequences[index]));
-        let (mut decode_indexes, prefill_indexes): (Vec<_>, Vec<_>) =
+        let (decode_indexes, prefill_indexes): (Vec<_>, Vec<_>) =
             indexes.partition(|&index| workload.sequences[index].get_pending_count() == 1);
-        limit_decode_rows(workload, &mut decode_indexes, prefill_indexes.len());
-        let mut batch = Batch { decode_count: decode_indexes.len(), ..Batch::default() };
-        for sequence_index in decode_indexes {
+        let Rotation { indexes, is_only_burst } =
+            select_decode_rows(workload, self.costs, decode_indexes, &prefill_indexes);
+        let (decode_count, prompt_count) = (indexes.len(), prefill_indexes.len());
+        let mut batch = Batch { decode_count, prompt_count, is_only_burst, ..Batch::default() };
+        let mut ranked_indexes = Vec::from_iter(indexes.into_iter().zip(0..));
+        ranked_indexes.sort_unstable();
+        for (sequence_index, rank) in ranked_indexes {
             let Sequence { computed_count, ref lookahead, .. } = workload.sequences[sequence_index];
             let drafts = lookahead.list_token_ids();
             batch.load = (0..=drafts.len()).fold(batch.load, |load, _| load.add_sampled_row(computed_count));
             batch.load.sampled_row_count -= drafts.len();
-            batch.entries.push(BatchEntry { sequence_index, row_count: 1, drafts });
+            batch.entries.push(BatchEntry { sequence_index, rank, row_count: 1, drafts });
         }
         let kv_read_count = count_kv_reads(&batch.list_attention_work(workload));
         batch.load = batch.load.add_kv_read(kv_read_count);
@@ -138,7 +143,8 @@ impl<'a> BatchPlanner<'a> {
         });
         let has_shared_reads = large_row_ns <= MAX_SHARED_READ_RATIO * small_row_ns;
         let has_resuming_prompt = indexes.iter().any(|&index| workload.sequences[index].is_resuming);
-        let protected_decode = batch.describe_decode(workload, decode_ns).filter(|_| !has_resuming_prompt);
+        let protected_decode =
+            batch.describe_decode(workload, decode_ns).filter(|_| !has_resuming_prompt && !batch.is_only_burst);
         let (prefill_ns, credit_ns, min_row_count, max_row_count) = match protected_decode {
             Some(decode) => {
                 let granted_ns = workload.get_granted_prefill_ns(&decode);
@@ -196,10 +202,9 @@ impl<'a> BatchPlanner<'a> {
 
         batch.min_row_count = decode_row_count + min_row_count;
         let allocation = Allocation::new(workload);
-        indexes.sort_by_key(|&index| {
+        indexes.sort_by_cached_key(|&index| {
             let sequence = &workload.sequences[index];
-            let (is_deferred, slot_count, _) = allocation.get_queue_key(sequence);
-            (is_deferred, slot_count, sequence.get_pending_count())
+            (allocation.get_queue_key(sequence), sequence.get_pending_count())
         });
         for index in indexes {
             if !self.add_prompt_rows(workload, batch, index, get_limits(1.0)) {
@@ -245,7 +250,10 @@ impl<'a> BatchPlanner<'a> {
             batch.load.sampled_row_count += usize::from(row_count == pending_count);
             match own_entry {
                 Some(index) => batch.entries[batch.decode_count + index].row_count += row_count,
-                None => batch.entries.push(BatchEntry { sequence_index, row_count, drafts: Vec::new() }),
+                None => {
+                    let rank = batch.entries.len();
+                    batch.entries.push(BatchEntry { sequence_index, rank, row_count, drafts: Vec::new() });
+                }
             }
         }
         row_count == pending_count
@@ -283,28 +291,6 @@ impl<'a> BatchPlanner<'a> {
             }
             None => time_share.grant_credit(&DecodeLoad::default(), duration_ns, duration_ns),
         }
-    }
-}
-
-/// Tentative tokens can exceed the rows of a step, and the slots its sampled rows. The sequences that have waited
-/// longest for a token then stay. Only one batch sequence competes with the interactive ones.
-fn limit_decode_rows(workload: &Workload, indexes: &mut Vec<usize>, prompt_count: usize) {
-    let max_row_count = workload.options.max_step_row_count - prompt_count.min(1);
-    let sampled_row_limit = workload.get_sampled_row_limit();
-    let prompt_row_count = prompt_count.min(1) * workload.options.max_step_row_count / 4;
-    let max_sequence_count = (sampled_row_limit - prompt_count.min(sampled_row_limit / 4))
-        .min(workload.options.max_step_row_count - prompt_row_count);
-    let count_rows = |&index: &usize| 1 + workload.sequences[index].lookahead.get_token_count();
-    if indexes.len() <= max_sequence_count && indexes.iter().map(count_rows).sum::<usize>() <= max_row_count {
-        return;
-    }
-    indexes.sort_by_key(|&index| workload.sequences[index].last_token_ns);
-    let first_batch_index = indexes.iter().copied().find(|&index| workload.sequences[index].is_batch());
-    indexes.sort_by_key(|&index| workload.sequences[index].is_batch() && Some(index) != first_batch_index);
-    indexes.truncate(max_sequence_count);
-    let mut row_count: usize = indexes.iter().map(count_rows).sum();
-    while let Some(index) = indexes.pop_if(|_| row_count > max_row_count) {
-        row_count -= count_rows(&index);
     }
 }
 

@@ -5,11 +5,13 @@ use caldera_system::{NodeId, NodeSet};
 
 use super::batch::Batch;
 use super::sequence::Sequence;
+use super::time_share::MAX_EXPEDITING_STEP_NS;
 use super::workload::Workload;
 use crate::cost_model::CostModel;
 use crate::draft::{
-    Calibration, Draft, DraftChain, DraftForecast, Drafter, ModelChain, PromptLookup, RateHistory, TextHistory,
-    choose_draft_count, compute_weights, merge_drafts, predict_row_ns, select_drafts,
+    Calibration, Draft, DraftChain, DraftForecast, Drafter, ModelChain, PromptLookup, RateHistory, STEP_LIMIT,
+    STEP_LIMIT_BESIDE_PREFILL, TextHistory, choose_draft_count, compute_weights, merge_drafts, predict_row_ns,
+    select_drafts,
 };
 use crate::protocol::{
     DraftProposal, DraftRequest, DraftTimes, GenerationId, MAX_DRAFT_COUNT, PlannedSegment, RequestTag,
@@ -183,11 +185,18 @@ impl DraftPlanner {
             let weight = weight * row_ns * generation.policy.class.get_weight();
             chains.push(DraftChain { drafts, weight, context_length: sequence.computed_count });
         }
+        let step_limit = if workload.has_expedited_prompt() {
+            (MAX_EXPEDITING_STEP_NS, 1.0)
+        } else if workload.sequences.iter().any(Sequence::needs_prefill_time) {
+            STEP_LIMIT_BESIDE_PREFILL
+        } else {
+            STEP_LIMIT
+        };
         batch.draft_prices = select_drafts(
             &mut chains,
             batch.load,
             batch.get_max_decode_row_count(workload),
-            workload.sequences.iter().any(Sequence::needs_prefill_time),
+            step_limit,
             predict_ns,
             step_count.is_multiple_of(EXPLORATION_INTERVAL),
         );
@@ -210,9 +219,15 @@ impl DraftPlanner {
     ) {
         let get_count = |(node, &count): (NodeId, &usize)| if participants.contains(node) { count } else { 0 };
         let mut free_counts: Vec<_> = self.context_counts.iter().enumerate().map(get_count).collect();
+        let has_spare_contexts =
+            workload.sequences.iter().filter(|sequence| sequence.has_slot).count() <= free_counts.iter().sum();
+        let batch_count = workload.batch_count;
+        let may_have_context = |sequence: &Sequence| has_spare_contexts || !sequence.is_rotating(batch_count);
         for sequence in &mut workload.sequences {
             match &sequence.drafts.context {
-                Some(context) if sequence.has_slot && participants.contains(context.node) => {
+                Some(context)
+                    if sequence.has_slot && participants.contains(context.node) && may_have_context(sequence) =>
+                {
                     free_counts[context.node] -= 1
                 }
                 _ => self.release_context(sequence.generation.id, &mut sequence.drafts),
@@ -247,10 +262,11 @@ impl DraftPlanner {
             }
             let remaining_count = sequence.count_remaining_tokens(workload.limits.context_length);
             let window_token_count = self.choose_window_token_count(step_share_ns, remaining_count);
-            let (token_ids, drafts, mut context) = (&sequence.token_ids, &mut sequence.drafts, None);
             let is_generating =
                 sequence.last_token_ns.is_some() && sequence.generation.list_pending_forced_tokens().is_empty();
-            if drafts.context.is_none() && max_draft_count > 0 && is_generating {
+            let needs_context = max_draft_count > 0 && is_generating && may_have_context(sequence);
+            let (token_ids, drafts, mut context) = (&sequence.token_ids, &mut sequence.drafts, None);
+            if drafts.context.is_none() && needs_context {
                 let Some(node) = allocate_context(&mut free_counts) else { continue };
                 drafts.context = Some(DraftContext { node, appended_count: 0 });
                 context = Some(token_ids[token_ids.len().saturating_sub(window_token_count)..].to_vec());

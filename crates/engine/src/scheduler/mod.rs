@@ -1,8 +1,9 @@
 //! The leader's scheduler: a state machine without I/O that turns commands into plans, and outcomes into events.
 //!
 //! `Admission` decides which sequences of the `Workload` have memory and a slot. A step is then either the batch of the
-//! sequences with a slot, from the `BatchPlanner` and the `DraftPlanner`, or some stages of the `PrefillPlanner`'s chunk.
-//! `TimeShare` divides the time between the two, and `Participants` the work among the ranks.
+//! sequences with a slot, from the `BatchPlanner`, its `Rotation` and the `DraftPlanner`, or some stages of the
+//! `PrefillPlanner`'s chunk. `TimeShare` and `PrefillDebts` divide the time between the two, and `Participants` the work
+//! among the ranks.
 
 mod admission;
 mod assignment;
@@ -10,6 +11,7 @@ mod batch;
 mod batch_planner;
 mod chunk;
 mod drafts;
+mod expedite;
 mod forced_tokens;
 mod images;
 mod options;
@@ -17,6 +19,7 @@ mod participants;
 mod prefill;
 mod prefill_queue;
 mod repair;
+mod rotation;
 mod sequence;
 #[cfg(test)]
 mod tests;
@@ -37,6 +40,7 @@ pub use self::assignment::{Assigner, AttentionWork, GroupPlacement, StallLimits}
 use self::batch::Batch;
 use self::batch_planner::{BatchPlanner, BatchTimes, plan_segments};
 use self::drafts::DraftPlanner;
+use self::expedite::PrefillDebts;
 use self::images::ImagePlanner;
 pub use self::options::SchedulerOptions;
 use self::participants::Participants;
@@ -107,6 +111,7 @@ pub struct Scheduler<'a> {
     prefill_planner: PrefillPlanner<'a>,
     image_planner: ImagePlanner,
     time_share: TimeShare,
+    prefill_debts: PrefillDebts,
     repair_budget: RepairBudget,
     participants: Participants,
     wait_estimator: WaitEstimator,
@@ -144,6 +149,7 @@ impl<'a> Scheduler<'a> {
             ),
             image_planner: ImagePlanner::default(),
             time_share: TimeShare::default(),
+            prefill_debts: PrefillDebts::default(),
             repair_budget: RepairBudget::new(group.layer_count),
             participants: Participants::new(&group.placement, options.stall_limits),
             wait_estimator: WaitEstimator::default(),
@@ -156,6 +162,8 @@ impl<'a> Scheduler<'a> {
                 events: Vec::new(),
                 blocks,
                 statistics: SchedulerStatistics { excluded_node: None, ..statistics },
+                now_ns,
+                batch_count: 0,
             },
         }
     }
@@ -251,16 +259,17 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Decides which sequences have pages and slots in the next step.
-    fn update_admission(&mut self, now_ns: u64) {
+    fn update_admission(&mut self) {
         self.fail_oversized_sequences();
         extend_reservations(&mut self.workload);
         self.prefill_planner.discard_stale_chunk(&mut self.workload);
         self.workload.match_prefixes(|id| self.prefill_planner.is_in_chunk(id));
         self.remove_spare_prefills(|sequence| !sequence.is_long_prompt());
-        let Self { workload, admission, batch_planner, prefill_planner, .. } = self;
+        let Self { workload, admission, batch_planner, prefill_planner, time_share, prefill_debts, .. } = self;
         prefill_planner.update_queue(workload);
-        admission.admit_sequences(workload, prefill_planner.get_queue(), batch_planner.get_costs(), now_ns);
+        admission.admit_sequences(workload, prefill_planner.get_queue(), batch_planner.get_costs());
         prefill_planner.discard_stale_chunk(workload);
+        prefill_debts.expedite_prompts(workload, time_share.get_last_decode(), prefill_planner.get_costs());
     }
 
     /// Returns the work of the next step, and a plan that has only its rows and their assignment.
@@ -305,9 +314,10 @@ impl<'a> Scheduler<'a> {
 
     /// Returns `None` if there is nothing to do. Otherwise `complete_step` or `abandon_step` must be the next call.
     pub fn plan_step(&mut self, now_ns: u64) -> Option<StepPlan> {
+        self.workload.now_ns = now_ns;
         self.workload.blocks.set_time(now_ns);
         self.participants.exclude_stalling_node(&mut self.workload, &mut self.prefill_planner, now_ns);
-        self.update_admission(now_ns);
+        self.update_admission();
         if self.workload.sequences.iter().any(|sequence| sequence.is_running() && sequence.needs_permit) {
             return None;
         }
@@ -386,6 +396,7 @@ impl<'a> Scheduler<'a> {
             self.prefill_planner.record_tasks(workload, self.participants.get_assigner_mut(), &outcome.loads);
         let times = BatchTimes { duration_ns, draft_ns, background_ns };
         self.batch_planner.record_batch(workload, &mut self.time_share, batch, times);
+        workload.batch_count += 1;
         let mut ended_indexes = Vec::new();
         for (entry, outcome) in batch.entries.iter().zip(outcome.segments) {
             if apply_outcome(workload, draft_planner, wait_estimator, entry, outcome, now_ns) {

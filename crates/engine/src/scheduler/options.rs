@@ -5,10 +5,15 @@ use crate::protocol::{MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT};
 
 /// The share of `1 / min_tokens_per_s` that a predicted step may take. The rest absorbs prediction error.
 const STEP_BUDGET_SHARE: f64 = 0.9;
+/// Beyond the peak session count, decode may fill this share of the step budget. The rest is for prefill and growth.
+const DECODE_BUDGET_SHARE: f64 = 0.8;
+/// The decode rows of each class, unless the peak session count is greater.
+const MAX_CLASS_ROW_COUNT: usize = MAX_STEP_ROW_COUNT / 4;
 
 #[derive(Clone, Debug)]
 pub struct SchedulerOptions {
-    /// This many requests decode whatever the predicted step time. Further ones join only if `min_tokens_per_s` holds.
+    /// An owner gets this many slots, and a step this many decode rows, whatever the predicted step time. Further ones
+    /// are added only if `min_tokens_per_s` holds, or for an owner that would have no row.
     pub peak_session_count: usize,
     /// The rate that prefill and admission leave to each decoding request.
     pub min_tokens_per_s: f64,
@@ -48,5 +53,14 @@ impl Default for SchedulerOptions {
 impl SchedulerOptions {
     pub(super) fn get_step_budget_ns(&self) -> f64 {
         STEP_BUDGET_SHARE * 1e9 / self.min_tokens_per_s
+    }
+
+    pub(super) fn get_decode_budget_ns(&self) -> f64 {
+        DECODE_BUDGET_SHARE * self.get_step_budget_ns()
+    }
+
+    /// Returns the decode rows that a class may have beyond the peak session count. It leaves a quarter to the other class.
+    pub(super) fn get_class_row_limit(&self) -> usize {
+        MAX_CLASS_ROW_COUNT.min(self.max_step_row_count / 4 * 3)
     }
 }

@@ -208,7 +208,9 @@ impl<'a> PrefillPlanner<'a> {
             credit_ns
         };
         let stage_count = count_stages(layer_count);
-        let needs_sample = has_streams && !self.is_chunk_model_confirmed(workload) && chunk.next_stage_index <= 1;
+        let is_predictable =
+            self.is_chunk_model_confirmed(workload) && 2 * chunk.load.row_count <= self.chunk_row_limit;
+        let needs_sample = has_streams && !is_predictable && chunk.next_stage_index <= 1;
         let max_end_index = if needs_sample { count_stages(1) } else { stage_count };
         let end_index =
             find_greatest_count(min_end_index, max_end_index, |end| chunk.predict_step_ns(end, layer_count) <= step_ns);

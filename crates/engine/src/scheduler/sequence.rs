@@ -13,6 +13,21 @@ const PROGRESS_INTERVAL_NS: u64 = 1_000_000_000;
 /// The weight of each token in the moving averages.
 const RATE_SMOOTHING: f64 = 0.04;
 
+/// A sequence counts as rotating for this many batches, so that it does not keep losing and prefilling a draft context.
+const ROTATION_MEMORY_BATCH_COUNT: u64 = 32;
+/// A follow-up passes the new prompts of its account that arrived at most this much earlier.
+const FOLLOW_UP_LEAD_NS: u64 = 30_000_000_000;
+
+/// Lower values are served first, within bounds that keep the others from starving. Batch sequences are all `New`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// It arrived with generated tokens, as after a fault, and has had no token since.
+    Interrupted,
+    /// At least half of its prompt was cached.
+    FollowUp,
+    New,
+}
+
 /// A sequence waits until it has a page reservation, and then runs. A running one needs a slot to be in decode steps.
 pub struct Sequence {
     pub generation: Generation,
@@ -39,8 +54,18 @@ pub struct Sequence {
     pub has_had_chunk: bool,
     /// The rows that chunks leave to the step of its first token.
     pub final_row_count: usize,
-    /// It arrived with generated tokens while nothing decoded, as after an outage, and has had no token since.
+    /// See `Priority::Interrupted`.
+    is_interrupted: bool,
+    /// It is interrupted, and arrived while nothing decoded, as after an outage.
     pub is_resuming: bool,
+    /// The time of the first plan after its arrival.
+    pub arrival_ns: Option<u64>,
+    /// `None` until `PrefillDebts` has decided about its prompt, and again after each token.
+    pub is_expedited: Option<bool>,
+    /// The `Workload::batch_count` of the last batch with its rows, and its rank in that batch's order of service.
+    pub last_turn: (u64, usize),
+    /// The last batch that it decoded in after it had been left out of one, or 0.
+    last_rotation_number: u64,
     /// Prompt tokens that the prefix cache supplied.
     cached_token_count: usize,
     /// Those beyond this count are no cache hit, since an earlier start of its own request may have computed them.
@@ -76,6 +101,7 @@ impl Sequence {
         Self {
             token_ids: [&generation.prompt[..], &generation.generated].concat(),
             drafts: SequenceDrafts::new(generation.sampling.temperature),
+            is_interrupted: !generation.generated.is_empty(),
             generation,
             encoded_tiles: EncodedTiles::new(),
             computed_count: 0,
@@ -90,6 +116,10 @@ impl Sequence {
             has_had_chunk: false,
             final_row_count: 1,
             is_resuming: false,
+            arrival_ns: None,
+            is_expedited: None,
+            last_turn: (0, 0),
+            last_rotation_number: 0,
             cached_token_count: 0,
             max_hit_count: usize::MAX,
             has_started: false,
@@ -110,6 +140,34 @@ impl Sequence {
 
     pub fn is_batch(&self) -> bool {
         self.generation.policy.class == ServiceClass::Batch
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        let cached_count = if self.is_running() { self.cached_token_count } else { self.computed_count };
+        if self.is_batch() {
+            Priority::New
+        } else if self.is_interrupted {
+            Priority::Interrupted
+        } else if 2 * cached_count >= self.generation.prompt.len() {
+            Priority::FollowUp
+        } else {
+            Priority::New
+        }
+    }
+
+    /// Among the sequences of an account that wait for a slot, the one with the lowest key gets the next.
+    pub fn get_slot_key(&self) -> u64 {
+        let arrival_ns = self.arrival_ns.unwrap_or(0);
+        match self.get_priority() {
+            Priority::Interrupted => 0,
+            Priority::FollowUp => arrival_ns,
+            Priority::New => arrival_ns + FOLLOW_UP_LEAD_NS,
+        }
+    }
+
+    /// Returns whether it was left out of a recent batch. `batch_count` is that of the workload.
+    pub fn is_rotating(&self, batch_count: u64) -> bool {
+        self.last_rotation_number > 0 && batch_count < self.last_rotation_number + ROTATION_MEMORY_BATCH_COUNT
     }
 
     pub fn get_start_order(&self) -> Option<u64> {
@@ -194,16 +252,21 @@ impl Sequence {
     }
 
     pub fn push_token(&mut self, token_id: u32) {
-        self.is_resuming = false;
+        (self.is_interrupted, self.is_resuming, self.is_expedited) = (false, false, None);
         self.token_ids.push(token_id);
         self.generation.generated.push(token_id);
     }
 
-    /// Records that the step that ended at `now_ns` yielded `token_count` tokens, at least one.
-    pub fn record_token_time(&mut self, token_count: usize, now_ns: u64) {
+    /// Records that the step that ended at `now_ns` yielded `token_count` tokens, at least one. It was the last of
+    /// `batch_count` since the previous one with this sequence.
+    pub fn record_token_time(&mut self, token_count: usize, batch_count: u64, now_ns: u64) {
         self.mean_tokens_per_step += RATE_SMOOTHING * (token_count as f64 - self.mean_tokens_per_step);
         if let Some(last_token_ns) = self.last_token_ns.replace(now_ns) {
-            self.drafts.history.record_step(token_count, now_ns - last_token_ns);
+            if batch_count > 1 {
+                self.last_rotation_number = self.last_turn.0;
+            }
+            // Drafts must not make up for a rotation, which would lengthen the steps of other accounts.
+            self.drafts.history.record_step(token_count, (now_ns - last_token_ns) / batch_count);
             let smoothing = if self.mean_token_interval_ns == 0.0 { 1.0 } else { RATE_SMOOTHING * token_count as f64 };
             let interval_ns = (now_ns - last_token_ns) as f64 / token_count as f64;
             self.mean_token_interval_ns += smoothing.min(1.0) * (interval_ns - self.mean_token_interval_ns);
@@ -227,6 +290,11 @@ impl Sequence {
                 processed_token_count: self.computed_count.min(self.generation.prompt.len()) as u32,
             }
         })
+    }
+
+    /// Returns 0 until its second step with a token.
+    pub fn get_mean_token_interval_ns(&self) -> f64 {
+        self.mean_token_interval_ns
     }
 
     pub fn get_statistics(&self) -> SessionStatistics {

@@ -16,6 +16,8 @@ const MAX_COMPETING_DECODE_COUNT: usize = 3;
 const MAX_PREFILL_RATIO: f64 = 2.0;
 /// The longest intended gap between two steps of a stream, unless decode alone takes most of it.
 const MAX_GAP_NS: f64 = 200e6;
+/// A longer decode step leaves an expedited prompt less than its share within that gap.
+pub const MAX_EXPEDITING_STEP_NS: f64 = MAX_GAP_NS / (1.0 + MAX_PREFILL_RATIO);
 /// Prefill may always add this fraction to a gap.
 const MIN_PAUSE_RATIO: f64 = 0.5;
 /// The rest of the longest pause absorbs prediction error.
@@ -47,6 +49,11 @@ impl DecodeLoad {
     /// Returns the time that short prompts may add to a step beyond their share.
     pub fn get_max_burst_ns(&self) -> f64 {
         MAX_BURST_RATIO * self.step_ns
+    }
+
+    /// Returns the prefill time for each step while an expedited prompt waits.
+    pub(super) fn get_expedited_prefill_ns(&self) -> f64 {
+        (MAX_PREFILL_RATIO * self.step_ns).min(self.get_max_pause_ns())
     }
 
     /// Returns the most prefill time between two steps.

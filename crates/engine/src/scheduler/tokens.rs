@@ -20,6 +20,8 @@ pub fn apply_outcome(
 ) -> bool {
     let sequence = &mut workload.sequences[entry.sequence_index];
     let id = sequence.generation.id;
+    let (last_batch_number, _) = std::mem::replace(&mut sequence.last_turn, (workload.batch_count, entry.rank));
+    let batch_count = workload.batch_count - last_batch_number;
     let failure = GenerationEvent::Failed { id, cause: Refusal::NonFiniteValue };
     // Sampled rows of the prompt only supply hidden states to an MTP layer.
     let prompt_row_count = outcome.tokens.len().saturating_sub(1 + entry.drafts.len());
@@ -94,7 +96,7 @@ pub fn apply_outcome(
         workload.statistics.prefill_token_total += entry.row_count as u64;
     }
     if token_count > 0 {
-        sequence.record_token_time(token_count, now_ns);
+        sequence.record_token_time(token_count, batch_count, now_ns);
     }
     workload.statistics.generated_token_total += token_count as u64;
     if is_speculative && token_count > 0 {

@@ -1,6 +1,8 @@
 //! Tells each waiting request its position, and estimates when it will get a token.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use super::admission::Allocation;
 use super::prefill::PrefillPlanner;
@@ -72,12 +74,15 @@ impl WaitEstimator {
         prefill: &PrefillPlanner,
         time_share: &TimeShare,
     ) -> Vec<(usize, f64)> {
-        let (allocation, mut earlier_counts) = (Allocation::new(workload), BTreeMap::new());
-        let mut keys = Vec::new();
-        for (index, sequence) in workload.sequences.iter().enumerate().filter(|(_, sequence)| sequence.needs_slot()) {
-            let (is_deferred, slot_count, order) = allocation.get_queue_key(sequence);
-            let earlier_count = earlier_counts.entry(sequence.generation.get_account()).or_insert(0);
-            keys.push((is_deferred, slot_count + *earlier_count, order, index));
+        let (sequences, allocation) = (&workload.sequences, Allocation::new(workload));
+        let mut indexes = Vec::from_iter((0..sequences.len()).filter(|&index| sequences[index].needs_slot()));
+        indexes.sort_by_key(|&index| sequences[index].get_slot_key());
+        let (mut keys, mut earlier_counts) = (Vec::new(), BTreeMap::new());
+        for (rank, index) in indexes.into_iter().enumerate() {
+            let mut key = allocation.get_queue_key(&sequences[index]);
+            let earlier_count = earlier_counts.entry(sequences[index].generation.get_account()).or_insert(0);
+            key.slot_count += *earlier_count;
+            keys.push((key, sequences[index].queue_order, rank, index));
             *earlier_count += 1;
         }
         keys.sort_unstable();
@@ -85,14 +90,27 @@ impl WaitEstimator {
         let (slowdown, _) = get_slowdowns(workload, prefill, time_share);
         let token_ns =
             time_share.get_last_decode().map_or(0.0, |decode| slowdown * decode.step_ns / decode.tokens_per_step);
-        let estimate_run_ns = |sequence| token_ns * self.estimate_remaining_count(sequence);
-        let mut free_times_ns: Vec<_> =
-            workload.sequences.iter().filter(|other| other.has_slot).map(estimate_run_ns).collect();
+        let estimate_run_ns = |sequence: &Sequence| {
+            (sequence.get_mean_token_interval_ns().max(token_ns) * self.estimate_remaining_count(sequence)) as u64
+        };
+        // An account that has all its slots waits for one of them to end. Any other waits for memory or a batch slot.
+        let mut free_times_ns = BTreeMap::<_, BinaryHeap<_>>::new();
+        for holder in sequences.iter().filter(|other| other.has_slot) {
+            for account in [None, Some(holder.generation.get_account())] {
+                free_times_ns.entry(account).or_default().push(Reverse(estimate_run_ns(holder)));
+            }
+        }
+        let long_prompt_wait_ns = LazyCell::new(|| estimate_long_prompt_wait(workload, prefill, time_share));
         let take_slot = |(.., index): (_, _, _, usize)| {
-            let Some(free_ns) = free_times_ns.iter_mut().min_by(|left, right| left.total_cmp(right)) else {
-                return (index, estimate_long_prompt_wait(workload, prefill, time_share));
+            let sequence = &sequences[index];
+            let has_all_slots = allocation.get_owner_usage(sequence).slots.count >= workload.options.peak_session_count;
+            let account = has_all_slots.then_some(sequence.generation.get_account());
+            let Some(mut first) = free_times_ns.get_mut(&account).and_then(BinaryHeap::peek_mut) else {
+                return (index, *long_prompt_wait_ns);
             };
-            (index, std::mem::replace(free_ns, *free_ns + estimate_run_ns(&workload.sequences[index])))
+            let Reverse(free_ns) = *first;
+            *first = Reverse(free_ns + estimate_run_ns(sequence));
+            (index, free_ns as f64)
         };
         keys.into_iter().map(take_slot).collect()
     }

@@ -36,6 +36,10 @@ pub struct Workload {
     /// For the coordinator.
     pub events: Vec<GenerationEvent>,
     pub statistics: SchedulerStatistics,
+    /// The time of the latest plan.
+    pub now_ns: u64,
+    /// The completed batches of this epoch.
+    pub batch_count: u64,
 }
 
 impl Workload {
@@ -90,9 +94,23 @@ impl Workload {
         reserved_count.min(final_length - 1).saturating_sub(sequence.token_ids.len())
     }
 
+    fn has_interactive_slot(&self) -> bool {
+        self.sequences.iter().any(|sequence| sequence.has_slot && !sequence.is_batch())
+    }
+
+    /// A batch prompt is expedited only beside batch streams.
+    pub fn has_expedited_prompt(&self) -> bool {
+        let has_interactive_slot = self.has_interactive_slot();
+        self.sequences.iter().any(|sequence| {
+            sequence.is_expedited == Some(true)
+                && sequence.is_running()
+                && !(sequence.is_batch() && has_interactive_slot)
+        })
+    }
+
     pub fn get_granted_prefill_ns(&self, decode: &DecodeLoad) -> f64 {
         // The batch class has a smaller weight only beside interactive streams.
-        let has_interactive_slot = self.sequences.iter().any(|sequence| sequence.has_slot && !sequence.is_batch());
+        let has_interactive_slot = self.has_interactive_slot();
         let mut long_prompt_counts = BTreeMap::new();
         for sequence in self.sequences.iter().filter(|sequence| sequence.needs_prefill_time()) {
             *long_prompt_counts.entry(sequence.generation.get_account()).or_insert(0) +=
@@ -103,7 +121,8 @@ impl Workload {
             _ if has_interactive_slot => class.get_weight(),
             _ => 1.0,
         });
-        self.options.get_prefill_time_ns(decode, weights.sum())
+        let min_ns = if self.has_expedited_prompt() { decode.get_expedited_prefill_ns() } else { 0.0 };
+        self.options.get_prefill_time_ns(decode, weights.sum()).max(min_ns)
     }
 
     /// Returns whether the next step should only load pages, because the disks deliver more than one step takes.
@@ -126,6 +145,7 @@ impl Workload {
     pub fn match_prefixes(&mut self, is_in_chunk: impl Fn(GenerationId) -> bool) {
         for sequence in &mut self.sequences {
             let id = sequence.generation.id;
+            sequence.arrival_ns.get_or_insert(self.now_ns);
             if !sequence.is_running() {
                 sequence.computed_count = self.blocks.count_cached_tokens(id);
             } else if sequence.get_pending_count() > 1 && !is_in_chunk(id) {

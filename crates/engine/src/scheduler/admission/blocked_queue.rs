@@ -20,7 +20,11 @@ use crate::scheduler::workload::Workload;
 const MAX_OVERTAKE_COUNT: usize = 8;
 
 /// What the blocked sequences leave to later ones.
+#[derive(Default)]
 pub struct BlockedQueue {
+    /// The `priority_order` and the pages of each running sequence, and of each running batch request.
+    reservations: Vec<(u64, usize)>,
+    batch_reservations: Vec<(u64, usize)>,
     /// For each, its `blocked_order`, a class that its claim applies to, and the pages that later sequences may still reserve.
     spare_page_counts: Vec<(u64, ServiceClass, usize)>,
     /// The `blocked_order` and the `max_running_count` of the owner's first whose claim applies to the account.
@@ -41,30 +45,45 @@ fn list_affected_classes(is_interactive_exempt: bool) -> &'static [ServiceClass]
 
 impl BlockedQueue {
     pub fn new(workload: &Workload) -> Self {
-        let Workload { sequences, blocks, .. } = workload;
-        let get_reservation =
-            |other: &Sequence| Some((other.start?.priority_order, blocks.get_reserved_page_count(other.generation.id)));
-        let reservations: Vec<_> = sequences.iter().filter_map(get_reservation).collect();
-        let batch_requests = sequences.iter().filter(|other| other.is_batch() && !other.is_prefill_only);
-        let batch_reservations: Vec<_> = batch_requests.filter_map(get_reservation).collect();
-        let mut queue = Self { spare_page_counts: Vec::new(), running_limits: HashMap::new() };
-        for (index, sequence) in sequences.iter().enumerate() {
-            let Some(order) = sequence.blocked_order else { continue };
-            let later_page_counts = reservations.iter().filter(|(other, _)| *other > order).map(|(_, count)| count);
-            let available_count = blocks.get_page_count() - count_needed_pages(workload, index);
-            let spare_count = available_count.saturating_sub(later_page_counts.sum());
-            let classes = list_affected_classes(sequence.is_batch() && !batch_reservations.is_empty());
-            queue.spare_page_counts.extend(classes.iter().map(|&class| (order, class, spare_count)));
-            // It cannot use a share of its owner's limit while earlier batch sequences have the pages that it needs.
-            let earlier_batch = batch_reservations.iter().filter(|(other, _)| *other < order);
-            let batch_page_count: usize = earlier_batch.map(|(_, count)| count).sum();
-            let entry = (order, get_running_limit(sequence));
-            for &class in list_affected_classes(sequence.is_batch() && batch_page_count > available_count) {
-                let first_entry = queue.running_limits.entry((sequence.generation.owner, class)).or_insert(entry);
-                *first_entry = entry.min(*first_entry);
+        let mut queue = Self::default();
+        for (index, sequence) in workload.sequences.iter().enumerate() {
+            if sequence.blocked_order.is_some() {
+                queue.add_sequence(workload, index);
             }
         }
         queue
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.spare_page_counts.is_empty()
+    }
+
+    /// Adds the blocked sequence at `index`. No sequence may have started or been preempted since the first was added.
+    pub fn add_sequence(&mut self, workload: &Workload, index: usize) {
+        let Workload { sequences, blocks, .. } = workload;
+        if self.is_empty() {
+            let get_reservation = |other: &Sequence| {
+                Some((other.start?.priority_order, blocks.get_reserved_page_count(other.generation.id)))
+            };
+            self.reservations = sequences.iter().filter_map(get_reservation).collect();
+            let batch_requests = sequences.iter().filter(|other| other.is_batch() && !other.is_prefill_only);
+            self.batch_reservations = batch_requests.filter_map(get_reservation).collect();
+        }
+        let sequence = &sequences[index];
+        let order = sequence.blocked_order.expect("the sequence is blocked");
+        let later_page_counts = self.reservations.iter().filter(|(other, _)| *other > order).map(|(_, count)| count);
+        let available_count = blocks.get_page_count() - count_needed_pages(workload, index);
+        let spare_count = available_count.saturating_sub(later_page_counts.sum());
+        let classes = list_affected_classes(sequence.is_batch() && !self.batch_reservations.is_empty());
+        self.spare_page_counts.extend(classes.iter().map(|&class| (order, class, spare_count)));
+        // It cannot use a share of its owner's limit while earlier batch sequences have the pages that it needs.
+        let earlier_batch = self.batch_reservations.iter().filter(|(other, _)| *other < order);
+        let batch_page_count: usize = earlier_batch.map(|(_, count)| count).sum();
+        let entry = (order, get_running_limit(sequence));
+        for &class in list_affected_classes(sequence.is_batch() && batch_page_count > available_count) {
+            let first_entry = self.running_limits.entry((sequence.generation.owner, class)).or_insert(entry);
+            *first_entry = entry.min(*first_entry);
+        }
     }
 
     /// Returns whether, with the waiting sequence at `index`, each earlier blocked one still fits as soon as those that

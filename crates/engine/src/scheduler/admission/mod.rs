@@ -1,5 +1,5 @@
-//! Decides which sequences run, and which of them decode. Slots and memory go to the account that has the fewest slots,
-//! and are taken from one that has more than its share. See journal/fair-shares.md.
+//! Decides which sequences run, and which of them decode. Memory goes to the account that has the fewest slots, and is
+//! taken from one that has more than its share. See journal/fair-shares.md.
 //!
 //! A spare prefill is one that no request waits for yet, such as that of a conversation's next turn. One runs at a time,
 //! as a batch prompt, and only while no request has a long prompt or lacks memory.
@@ -8,13 +8,13 @@ mod blocked_queue;
 mod memory;
 mod slots;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::blocked_queue::{BlockedQueue, record_overtaking};
 pub use self::memory::extend_reservations;
 use self::memory::{count_needed_pages, free_memory_for, preempt_spare_prefill};
 pub use self::slots::Allocation;
-use self::slots::{Slot, find_slot, pause_batch_sequence};
+use self::slots::{QueueKey, Slot, find_slot, pause_batch_sequence};
 use super::prefill_queue::PrefillQueue;
 use super::sequence::{Sequence, Start};
 use super::workload::Workload;
@@ -72,23 +72,22 @@ impl Admission {
     }
 
     /// `queue` orders the long prompts, and `costs` predicts decode steps. It may preempt running sequences.
-    pub fn admit_sequences(&mut self, workload: &mut Workload, queue: &PrefillQueue, costs: &CostModel, now_ns: u64) {
-        while self.admit_next_sequence(workload, queue, costs, now_ns) {}
+    pub fn admit_sequences(&mut self, workload: &mut Workload, queue: &PrefillQueue, costs: &CostModel) {
+        while self.admit_next_sequences(workload, queue, costs) {}
         while pause_batch_sequence(workload, costs) {}
-        self.start_spare_prefill(workload, now_ns);
+        self.start_spare_prefill(workload);
     }
 
-    /// Returns whether another call may admit a further sequence.
-    fn admit_next_sequence(
-        &mut self,
-        workload: &mut Workload,
-        queue: &PrefillQueue,
-        costs: &CostModel,
-        now_ns: u64,
-    ) -> bool {
-        let (allocation, mut blocked_queue) = (Allocation::new(workload), BlockedQueue::new(workload));
+    /// Admits the next sequence, and those of a burst that would follow it anyway, since each call reads all sequences.
+    /// Returns whether another call may admit more.
+    fn admit_next_sequences(&mut self, workload: &mut Workload, queue: &PrefillQueue, costs: &CostModel) -> bool {
+        let (mut allocation, mut blocked_queue) = (Allocation::new(workload), BlockedQueue::new(workload));
         let (mut has_blocked_sequence, preemption_total) = (false, workload.statistics.preemption_total);
-        for index in list_candidates(workload, queue, &allocation, &blocked_queue) {
+        let (mut victims, mut admitted_key) = (None, None);
+        for (key, index) in list_candidates(workload, queue, &allocation, &blocked_queue) {
+            if admitted_key.is_some_and(|admitted_key| key > admitted_key) {
+                break;
+            }
             let sequence = &workload.sequences[index];
             let (is_long_prompt, is_blocked) = (sequence.is_long_prompt(), sequence.blocked_order.is_some());
             let slot = if is_long_prompt { None } else { find_slot(workload, costs, index, &allocation) };
@@ -98,30 +97,43 @@ impl Admission {
             {
                 continue;
             }
-            if !sequence.is_running() {
-                if !blocked_queue.has_spare_pages(workload, index) || !free_memory_for(workload, index, now_ns) {
+            let was_running = sequence.is_running();
+            if !was_running {
+                if !blocked_queue.has_spare_pages(workload, index) || !free_memory_for(workload, index, &mut victims) {
                     if !is_blocked {
                         self.block_sequence(&mut workload.sequences[index]);
-                        (blocked_queue, has_blocked_sequence) = (BlockedQueue::new(workload), true);
+                        blocked_queue.add_sequence(workload, index);
+                        has_blocked_sequence = true;
+                    }
+                    if workload.statistics.preemption_total > preemption_total {
+                        return true;
                     }
                     continue;
                 }
-                self.start_sequence(workload, index, now_ns);
-                let sequence = &workload.sequences[index];
-                let (owner, running_count) =
-                    (sequence.generation.owner, Allocation::new(workload).get_running_count(sequence));
-                for index in record_overtaking(&mut workload.sequences, owner, running_count) {
-                    self.block_sequence(&mut workload.sequences[index]);
-                }
+                self.start_sequence(workload, index);
             }
-            if let Some(slot) = slot {
-                self.assign_slot(workload, index, slot);
+            let has_slot = slot.map(|slot| self.assign_slot(workload, index, slot)).is_some();
+            if was_running {
+                return true;
             }
-            return true;
+            let has_preempted = workload.statistics.preemption_total > preemption_total;
+            if has_preempted {
+                allocation = Allocation::new(workload);
+            } else {
+                allocation.add_sequence(&workload.sequences[index]);
+            }
+            let sequence = &workload.sequences[index];
+            let (owner, running_count) = (sequence.generation.owner, allocation.get_running_count(sequence));
+            let affects_others = has_preempted || !has_slot || sequence.is_batch() || !blocked_queue.is_empty();
+            let overtaken_indexes = record_overtaking(&mut workload.sequences, owner, running_count);
+            overtaken_indexes.iter().for_each(|&index| self.block_sequence(&mut workload.sequences[index]));
+            if affects_others || !overtaken_indexes.is_empty() {
+                return true;
+            }
+            admitted_key = Some(key);
         }
-        // A preemption may have freed a slot. A blocked prompt passes its turn on, which needs a further call or step.
-        workload.statistics.preemption_total > preemption_total
-            || has_blocked_sequence && !workload.sequences.iter().any(Sequence::is_running)
+        // A blocked prompt passes its turn on, which needs a further call or step.
+        admitted_key.is_some() || has_blocked_sequence && !workload.sequences.iter().any(Sequence::is_running)
     }
 
     fn block_sequence(&mut self, sequence: &mut Sequence) {
@@ -140,14 +152,14 @@ impl Admission {
         }
     }
 
-    fn start_sequence(&mut self, workload: &mut Workload, index: usize, now_ns: u64) {
+    fn start_sequence(&mut self, workload: &mut Workload, index: usize) {
         let (page_count, order) = (count_needed_pages(workload, index), self.allocate_order());
         let sequence = &mut workload.sequences[index];
         let (id, priority_order) = (sequence.generation.id, sequence.blocked_order.unwrap_or(order));
         workload.blocks.reserve_pages(id, page_count);
         let matched_count = workload.blocks.match_prefix(id, &sequence.token_ids);
         workload.statistics.cached_token_total += if sequence.is_prefill_only { 0 } else { matched_count as u64 };
-        if sequence.record_start(Start { order, priority_order, time_ns: now_ns }, matched_count) {
+        if sequence.record_start(Start { order, priority_order, time_ns: workload.now_ns }, matched_count) {
             self.waiting_set.remove_generation(id);
         }
         if sequence.needs_permit {
@@ -156,7 +168,7 @@ impl Admission {
     }
 
     /// Starts the oldest spare prefill if the group has time and memory for it, and stops it if not.
-    fn start_spare_prefill(&mut self, workload: &mut Workload, now_ns: u64) {
+    fn start_spare_prefill(&mut self, workload: &mut Workload) {
         let has_priority =
             |other: &Sequence| !other.is_prefill_only && (other.is_long_prompt() || other.blocked_order.is_some());
         if workload.sequences.iter().any(has_priority) {
@@ -166,27 +178,31 @@ impl Admission {
             if !sequence.is_running()
                 && workload.blocks.can_reserve_pages(sequence.generation.id, count_needed_pages(workload, index))
             {
-                self.start_sequence(workload, index, now_ns);
+                self.start_sequence(workload, index);
             }
         }
     }
 }
 
 /// Returns the next long prompts and the next sequences that need a slot, in the order of service. Of the latter, each
-/// account has its oldest running one, its oldest waiting one and its blocked ones.
+/// account has its first running one, its first waiting one and its blocked ones.
 fn list_candidates(
     workload: &Workload,
     queue: &PrefillQueue,
     allocation: &Allocation,
     blocked_queue: &BlockedQueue,
-) -> Vec<usize> {
-    let (mut indexes, mut listed_kinds) = (Vec::new(), BTreeSet::new());
+) -> Vec<(QueueKey, usize)> {
+    let (mut indexes, mut first_entries) = (Vec::new(), BTreeMap::new());
     for (index, sequence) in workload.sequences.iter().enumerate() {
         if sequence.needs_slot() && !blocked_queue.is_at_owner_limit(allocation, sequence) {
-            let is_oldest = listed_kinds.insert((sequence.generation.get_account(), sequence.is_running()));
-            indexes.extend((is_oldest || sequence.blocked_order.is_some()).then_some(index));
+            let (kind, entry) =
+                ((sequence.generation.get_account(), sequence.is_running()), (sequence.get_slot_key(), index));
+            first_entries.entry(kind).and_modify(|first_entry| *first_entry = entry.min(*first_entry)).or_insert(entry);
+            indexes.extend(sequence.blocked_order.map(|_| index));
         }
     }
+    let first_indexes = first_entries.into_values().map(|(_, index)| index);
+    indexes.extend(first_indexes.filter(|&index| workload.sequences[index].blocked_order.is_none()));
     // A long prompt needs no slot, and takes memory only when its turn has come. An account that already waits for a
     // slot would only fill the memory with further prompts.
     let may_run = |sequence: &Sequence| {
@@ -221,6 +237,11 @@ fn list_candidates(
             || workload.blocks.can_reserve_pages(sequence.generation.id, count_needed_pages(workload, index));
         indexes.extend((!sequence.is_running() && has_memory()).then_some(index));
     }
-    indexes.sort_by_key(|&index| (allocation.get_queue_key(&workload.sequences[index]), index));
-    indexes
+    let get_key = |index: usize| allocation.get_queue_key(&workload.sequences[index]);
+    let mut candidates = Vec::from_iter(indexes.into_iter().map(|index| (get_key(index), index)));
+    candidates.sort_by_key(|&(key, index)| {
+        let sequence = &workload.sequences[index];
+        (key, sequence.queue_order, sequence.get_slot_key(), index)
+    });
+    candidates
 }

@@ -120,7 +120,7 @@ fn two_busy_owners_get_equal_slots() {
     simulation.run_steps(10);
     assert_eq!(
         [count_tokens(&simulation, 0..100), count_tokens(&simulation, 100..130)],
-        previous_counts.map(|count| count + 80)
+        previous_counts.map(|count| count + 160)
     );
 }
 

@@ -271,6 +271,7 @@ fn a_waiting_request_keeps_the_document_of_a_deleted_one() {
     let document = create_prompt(0, 10 * PAGE_TOKEN_COUNT);
     simulation.run_request(0, 0, &document);
     simulation.submit_request(1, 0, &create_prompt(1, 10), 50);
+    simulation.run_step();
     simulation.submit_request(2, 0, &[&document[..], &[1, 2]].concat(), 1);
     simulation.run_steps(10);
     assert_eq!(simulation.scheduler.get_statistics().queued_count, 1);

@@ -46,10 +46,10 @@ fn run_agents(seed: u64, fixed_step_ms: u64) -> [f64; 2] {
     [wait_s, turns.map(get_rate).fold(f64::INFINITY, f64::min)]
 }
 
-/// journal/shared-chunks.md has the figures of other policies.
+/// journal/shared-chunks.md and journal/expedited-prompts.md have the figures of other policies.
 #[test]
 fn queued_tool_results_get_more_prefill_time_at_any_step_time() {
-    for (fixed_step_ms, max_wait_s, min_tokens_per_s) in [(30, 48.0, 22.0), (150, 60.0, 4.0)] {
+    for (fixed_step_ms, max_wait_s, min_tokens_per_s) in [(30, 20.0, 13.0), (150, 50.0, 3.9)] {
         let results = [0, 1, 2].map(|seed| run_agents(seed, fixed_step_ms));
         let [wait_s, tokens_per_s] = [0, 1].map(|index| results.iter().map(|result| result[index]).sum::<f64>() / 3.0);
         assert!(wait_s < max_wait_s && tokens_per_s > min_tokens_per_s, "{fixed_step_ms} ms: {results:?}");
