@@ -3,6 +3,7 @@
 import json
 import shutil
 from pathlib import Path
+from typing import Any
 
 import pytest
 import torch
@@ -28,14 +29,16 @@ def quantize_matrix(matrix: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, t
     return weights, scales, weights.float() * factors
 
 
-def write_models(model_type: str, directory: Path) -> tuple[Path, Path]:
+def write_models(model: Any, directory: Path, float_suffixes: tuple[str, ...] = ()) -> tuple[Path, Path]:
     """Returns the directories of an FP8 model and of its decoded weights."""
     fp8_directory, decoded_directory = directory / "fp8", directory / "decoded"
-    create_model(model_type, query_key_gain=1.0).save_pretrained(decoded_directory)
+    model.save_pretrained(decoded_directory)
     shutil.copytree(decoded_directory, fp8_directory)
     decoded = load_file(decoded_directory / "model.safetensors")
     tensors = dict(decoded)
-    for name in [name for name in decoded if "_proj" in name and decoded[name].dim() == 2]:
+    for name in [
+        name for name in decoded if "_proj" in name and decoded[name].dim() == 2 and not name.endswith(float_suffixes)
+    ]:
         tensors[name], tensors[f"{name}_scale_inv"], decoded[name] = quantize_matrix(decoded[name])
     save_file(tensors, fp8_directory / "model.safetensors")
     save_file(decoded, decoded_directory / "model.safetensors")
@@ -47,14 +50,14 @@ def write_models(model_type: str, directory: Path) -> tuple[Path, Path]:
 
 @pytest.mark.parametrize("model_type", ["qwen3_moe", "deepseek_v3", "glm_moe_dsa", "mimo_v2_flash"])
 def test_fp8_model_equals_its_decoded_weights(model_type: str, tmp_path: Path) -> None:
-    fp8_directory, decoded_directory = write_models(model_type, tmp_path)
+    fp8_directory, decoded_directory = write_models(create_model(model_type, query_key_gain=1.0), tmp_path)
     expected = compute_caldera_logits(decoded_directory, [TOKEN_IDS], "--quantize=q8_0")
     logits = compute_caldera_logits(fp8_directory, [TOKEN_IDS], "--quantize=q8_0", rank_count=3)
     assert logits.tobytes() == expected.tobytes()
 
 
 def test_fp8_weights_are_held_as_q8_0_by_default(tmp_path: Path) -> None:
-    fp8_directory, decoded_directory = write_models("llama", tmp_path)
+    fp8_directory, decoded_directory = write_models(create_model("llama", query_key_gain=1.0), tmp_path)
     model = load_model(decoded_directory)
     for name, weight in model.named_parameters():
         if "_proj" in name and weight.dim() == 2:
@@ -64,7 +67,7 @@ def test_fp8_weights_are_held_as_q8_0_by_default(tmp_path: Path) -> None:
 
 
 def test_fp8_nan_is_named(tmp_path: Path) -> None:
-    directory, _ = write_models("llama", tmp_path)
+    directory, _ = write_models(create_model("llama", query_key_gain=1.0), tmp_path)
     name = "model.layers.0.mlp.up_proj.weight"
     tensors = {name: tensor.clone() for name, tensor in load_file(directory / "model.safetensors").items()}
     tensors[name].view(torch.uint8)[5, 7] = 0x7F

@@ -21,6 +21,7 @@ pub enum Architecture {
     Deepseek32,
     GlmDsa,
     Mimo2,
+    Glm5Next,
 }
 
 /// Whether a group of tensors occurs in each layer.
@@ -130,9 +131,10 @@ const MIMO2: Description = Description {
     attention: AttentionFamily::Windowed,
     ..LLAMA
 };
+const GLM5_NEXT: Description = Description { gguf_name: "glm5_next", model_type: "glm5_next", ..GLM_DSA };
 
 impl Architecture {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Llama,
         Self::Qwen2,
         Self::Qwen3,
@@ -144,6 +146,7 @@ impl Architecture {
         Self::Deepseek32,
         Self::GlmDsa,
         Self::Mimo2,
+        Self::Glm5Next,
     ];
 
     pub(crate) fn get_description(self) -> &'static Description {
@@ -159,6 +162,7 @@ impl Architecture {
             Self::Deepseek32 => &DEEPSEEK32,
             Self::GlmDsa => &GLM_DSA,
             Self::Mimo2 => &MIMO2,
+            Self::Glm5Next => &GLM5_NEXT,
         }
     }
 

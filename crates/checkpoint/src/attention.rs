@@ -1,9 +1,10 @@
 //! The kinds of attention, and what each stores and reads.
 
-use caldera_kernels::{MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout};
+use caldera_kernels::{BLOCK_WIDTH, INDEX_POOL_SIZES, MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout};
 
 use crate::architecture::Architecture;
 use crate::config::{ModelConfig, validate_dimension, validate_factor};
+use crate::delta::DeltaConfig;
 use crate::error::{Result, ensure};
 use crate::mixer_tensors::MixerKind;
 use crate::rope::RopeParameters;
@@ -43,6 +44,8 @@ pub struct LatentConfig {
     /// The last channels of a query and a key. Only they are rotated, and all heads share those of the key.
     pub rope_size: usize,
     pub indexer: Option<IndexerConfig>,
+    /// The layers that have the delta rule instead.
+    pub delta: Option<DeltaConfig>,
 }
 
 /// Sparse attention: a small attention without values selects the tokens that a row attends to.
@@ -50,9 +53,12 @@ pub struct LatentConfig {
 pub struct IndexerConfig {
     pub head_count: usize,
     pub head_size: usize,
+    /// In tokens.
     pub top_k: usize,
+    /// The aligned tokens that share an index key. A row also attends to its incomplete pool.
+    pub pool_size: usize,
     pub rope_layout: RopeLayout,
-    /// For each layer. A layer without an indexer uses the selection of the previous layer.
+    /// For each layer. A sparse layer without an indexer uses the selection of the previous layer.
     pub has_indexer: Vec<bool>,
 }
 
@@ -64,6 +70,12 @@ pub(crate) struct AttentionParameters {
     pub value_size: usize,
     pub rope: RopeParameters,
     pub scale: f64,
+}
+
+impl IndexerConfig {
+    pub fn count_selected_pools(&self) -> usize {
+        self.top_k / self.pool_size
+    }
 }
 
 impl LatentConfig {
@@ -85,7 +97,7 @@ impl ModelConfig {
             AttentionKind::Latent(LatentConfig { indexer: None, .. }) => MixerKind::Latent,
             AttentionKind::Latent(_) => MixerKind::Sparse,
         };
-        std::iter::repeat_n(kind, self.layer_count)
+        (0..self.layer_count).map(move |index| self.get_layer_delta(index).map_or(kind, |_| MixerKind::Delta))
     }
 
     pub fn get_latent(&self) -> Option<&LatentConfig> {
@@ -94,7 +106,8 @@ impl ModelConfig {
 
     /// Returns the epsilon of the norms of the query's and the key's latent vectors (journal/bug-latent-norm-epsilon.md).
     pub fn get_latent_norm_epsilon(&self) -> f32 {
-        if self.architecture == Architecture::GlmDsa { self.norm_epsilon } else { LatentConfig::NORM_EPSILON }
+        let is_glm = matches!(self.architecture, Architecture::GlmDsa | Architecture::Glm5Next);
+        if is_glm { self.norm_epsilon } else { LatentConfig::NORM_EPSILON }
     }
 
     /// Returns the number of key heads of layer `layer_index`, a multiple of `kv_head_count`.
@@ -153,7 +166,21 @@ impl ModelConfig {
                     "indexer top-k {} is outside 1..={MAX_TOP_K}",
                     indexer.top_k
                 );
-                ensure!(indexer.has_indexer[0], "layer 0 has no indexer, and no earlier layer to share one with");
+                latent.delta.iter().try_for_each(DeltaConfig::validate)?;
+                ensure!(
+                    indexer.has_indexer[0] || latent.delta.is_some(),
+                    "layer 0 has no indexer, and no earlier layer to share one with"
+                );
+                let IndexerConfig { pool_size, top_k, head_size, .. } = *indexer;
+                ensure!(
+                    pool_size == 1 || INDEX_POOL_SIZES.contains(&pool_size),
+                    "index_kpool = {pool_size} is not supported (supported: {INDEX_POOL_SIZES:?})"
+                );
+                ensure!(
+                    pool_size == 1 || top_k.is_multiple_of(pool_size) && head_size.is_multiple_of(BLOCK_WIDTH),
+                    "index_kpool = {pool_size} needs an index_topk that it divides and an index_head_dim that is a multiple \
+                     of {BLOCK_WIDTH}, not {top_k} and {head_size}"
+                );
                 ensure!(
                     indexer.head_size >= latent.rope_size,
                     "indexer head size {} is less than the {} channels of RoPE",

@@ -9,6 +9,7 @@ mod binding;
 mod block_checksums;
 mod checkpoint;
 mod config;
+mod delta;
 mod disk_file;
 mod error;
 mod file;
@@ -38,6 +39,7 @@ pub use attention::{AttentionKind, IndexerConfig, LatentConfig, WindowConfig};
 pub use caldera_kernels::WeightType;
 pub use checkpoint::{Checkpoint, OpenOptions, TokenizerSource};
 pub use config::{ExpertConfig, ModelConfig, Scoring};
+pub use delta::{DeltaConfig, DeltaTensors};
 pub use error::CheckpointError;
 pub use generate::{
     GeneratedAttention, GeneratedModel, GeneratedShape, WeightTypeMix, generate_model, is_generated_model,

@@ -1,5 +1,6 @@
 //! The tensors of each kind of token mixer, which is the part of a layer that reads other tokens.
 
+use crate::delta::DeltaTensors;
 use crate::tensor::Tensor;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -8,6 +9,7 @@ pub enum MixerKind {
     Windowed,
     Latent,
     Sparse,
+    Delta,
 }
 
 #[derive(Clone, Debug)]
@@ -16,6 +18,7 @@ pub enum MixerTensors {
     Windowed(Box<WindowedTensors>),
     Latent(Box<LatentTensors>),
     Sparse(Box<SparseTensors>),
+    Delta(Box<DeltaTensors>),
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +63,20 @@ pub struct IndexerTensors {
     pub key_norm: Tensor,
     pub key_bias: Tensor,
     pub head_weights: Tensor,
+    /// `None` unless `IndexerConfig::pool_size` exceeds 1.
+    pub pool: Option<PoolTensors>,
+}
+
+/// See `caldera_kernels::PoolGates`.
+#[derive(Clone, Debug)]
+pub struct PoolTensors {
+    pub gates: Tensor,
+    pub biases: Tensor,
+}
+
+impl PoolTensors {
+    pub(crate) const GATE_NAME: &str = "self_attn.indexer.index_kpool_compress_gate";
+    pub(crate) const BIAS_NAME: &str = "self_attn.indexer.index_kpool_compress_ape";
 }
 
 /// How the ranks divide the work of a mixer's matrix.
@@ -94,17 +111,24 @@ macro_rules! list_matrices {
             MixerTensors::Latent(tensors) => list_latent(tensors),
             MixerTensors::Sparse(tensors) => {
                 let mut matrices = list_latent(& $($mutability)? tensors.latent);
-                if let Some(IndexerTensors { query, key, .. }) = & $($mutability)? tensors.indexer {
+                if let Some(IndexerTensors { query, key, pool, .. }) = & $($mutability)? tensors.indexer {
                     matrices.extend([(IndexQuery, query), (KvHeads, key)]);
+                    matrices.extend(pool.into_iter().map(|PoolTensors { gates, .. }| (KvHeads, gates)));
                 }
                 matrices
+            }
+            MixerTensors::Delta(tensors) => {
+                let DeltaTensors { qkv, low_rank_inputs, low_rank_outputs, .. } = & $($mutability)? **tensors;
+                let head_matrices = qkv.into_iter().chain(low_rank_outputs).map(|matrix| (QueryHeads, matrix));
+                head_matrices.chain(low_rank_inputs.into_iter().map(|matrix| (KvHeads, matrix))).collect()
             }
         }
     }};
 }
 
 impl MixerTensors {
-    /// Omits the indexer's head weights, which like a router are small and decide a selection.
+    /// Omits the indexer's head weights, which like a router are small and decide a selection, and the delta rule's
+    /// equally small `update`.
     pub fn list_matrices(&self) -> Vec<(MatrixRole, &Tensor)> {
         list_matrices!(self,)
     }

@@ -43,8 +43,9 @@ impl ModelPart {
             AttentionKind::Windowed(window) => window.is_windowed = window.is_windowed[layers].to_vec(),
             AttentionKind::Latent(latent) => {
                 if let Some(indexer) = &mut latent.indexer {
-                    indexer.has_indexer = indexer.has_indexer[layers].to_vec();
+                    indexer.has_indexer = indexer.has_indexer[layers.clone()].to_vec();
                 }
+                latent.delta.iter_mut().for_each(|delta| delta.is_delta = delta.is_delta[layers.clone()].to_vec());
             }
         }
         BoundModel { config, tensors }

@@ -8,9 +8,18 @@ use crate::config::{validate_factor, validate_head_size};
 use crate::error::{Result, ensure};
 
 pub(crate) enum RopeScaling {
+    /// The model has no RoPE.
+    Absent,
     None,
-    Linear { factor: f64 },
-    Llama3 { factor: f64, low_frequency_factor: f64, high_frequency_factor: f64, original_context_length: f64 },
+    Linear {
+        factor: f64,
+    },
+    Llama3 {
+        factor: f64,
+        low_frequency_factor: f64,
+        high_frequency_factor: f64,
+        original_context_length: f64,
+    },
     Yarn(Yarn),
 }
 
@@ -39,8 +48,14 @@ pub(crate) fn compute_yarn_magnitude(factor: f64, multiplier: f64) -> f64 {
 }
 
 impl RopeParameters {
+    pub const ABSENT: Self =
+        Self { layout: RopeLayout::Halves, base: 1.0, rotary_size: 0, scaling: RopeScaling::Absent, divisors: None };
+
     pub fn build_rope(&self, head_size: usize) -> Result<Rope> {
         validate_head_size(head_size)?;
+        if let RopeScaling::Absent = self.scaling {
+            return Ok(Rope::new(self.layout, Vec::new(), 1.0));
+        }
         ensure!(
             (2..=head_size).contains(&self.rotary_size) && self.rotary_size.is_multiple_of(2),
             "RoPE dimension count {} is not an even number in 2..={head_size}",
@@ -70,7 +85,7 @@ impl RopeParameters {
         let frequency = libm::pow(self.base, -2.0 * pair_index as f64 / rotary_size);
         // `ramp` is 0 for an unscaled frequency, and 1 for a frequency divided by `factor`.
         let (factor, ramp) = match self.scaling {
-            RopeScaling::None => return frequency,
+            RopeScaling::Absent | RopeScaling::None => return frequency,
             RopeScaling::Linear { factor } => (factor, 1.0),
             RopeScaling::Llama3 { factor, low_frequency_factor, high_frequency_factor, original_context_length } => {
                 let rotation_count = original_context_length * frequency / TAU;

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::ops::Range;
 
 use crate::error::CheckpointError;
-use crate::mixer_tensors::{GroupedTensors, IndexerTensors, LatentTensors, MixerTensors, WindowedTensors};
+use crate::mixer_tensors::{GroupedTensors, IndexerTensors, LatentTensors, MixerTensors, PoolTensors, WindowedTensors};
 use crate::roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
 use crate::streams::StreamTensors;
 use crate::tensor::Tensor;
@@ -72,10 +72,12 @@ fn add_mixer_tensors<'a>(mixer: &'a mut MixerTensors, tensors: &mut Vec<&'a mut 
         MixerTensors::Latent(latent) => add_latent_tensors(latent, tensors),
         MixerTensors::Sparse(sparse) => {
             add_latent_tensors(&mut sparse.latent, tensors);
-            if let Some(IndexerTensors { query, key, key_norm, key_bias, head_weights }) = &mut sparse.indexer {
+            if let Some(IndexerTensors { query, key, key_norm, key_bias, head_weights, pool }) = &mut sparse.indexer {
                 tensors.extend([query, key, key_norm, key_bias, head_weights]);
+                tensors.extend(pool.iter_mut().flat_map(|PoolTensors { gates, biases }| [gates, biases]));
             }
         }
+        MixerTensors::Delta(delta) => tensors.extend(delta.list_tensors_mut()),
     }
 }
 

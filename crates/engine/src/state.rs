@@ -5,7 +5,7 @@
 
 use caldera_checkpoint::ModelConfig;
 use caldera_kernels::KvType;
-use caldera_model::{LayerState, Partition, ReplicaSet, list_layer_states};
+use caldera_model::{Partition, ReplicaSet, get_kv_shape};
 use caldera_system::{NodeId, NodeSet};
 
 use crate::protocol::StateGroupId;
@@ -19,13 +19,6 @@ pub struct StateGroup {
     pub byte_count: usize,
 }
 
-impl StateGroup {
-    fn from_layers(layers: &[LayerState], kv_type: KvType, holders: NodeSet) -> Self {
-        let get_byte_count = |LayerState::Paged(layer): &LayerState| layer.get_page_byte_count(kv_type);
-        Self { holders, byte_count: layers.iter().map(get_byte_count).sum() }
-    }
-}
-
 /// The state groups of one epoch. It is equal on all members.
 #[derive(Clone, Default)]
 pub struct StateLayout {
@@ -37,9 +30,8 @@ pub struct StateLayout {
 impl StateLayout {
     /// Group `i` is KV head `i` of all layers.
     pub fn new(config: &ModelConfig, kv_type: KvType, partition: &Partition, members: NodeSet) -> Self {
-        let layers = list_layer_states(config);
-        let create_group =
-            |kv_head| StateGroup::from_layers(&layers, kv_type, partition.get_kv_holders(kv_head) & members);
+        let byte_count = get_kv_shape(config, kv_type, 1).get_page_byte_count();
+        let create_group = |kv_head| StateGroup { holders: partition.get_kv_holders(kv_head) & members, byte_count };
         Self {
             groups: (0..config.kv_head_count).map(create_group).collect(),
             replica_sets: partition.list_replica_sets(),
@@ -110,7 +102,6 @@ impl StateLayout {
 #[cfg(test)]
 mod tests {
     use caldera_checkpoint::{Checkpoint, GeneratedShape};
-    use caldera_model::get_kv_shape;
 
     use super::*;
 

@@ -16,7 +16,8 @@ pub use error::ModelError;
 pub use forward::*;
 pub use local_group::InProcessGroup;
 pub use mixers::{
-    LayerState, LayerStates, MixerWeights, get_kv_shape, list_layer_states, predict_mixer_row_byte_count,
+    LayerState, LayerStates, MixerWeights, get_kv_shape, get_state_shape, list_layer_states,
+    predict_mixer_row_byte_count,
 };
 pub use numerics::{Numerics, Precision, PrecisionError, recommend_kv_type};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};

@@ -26,6 +26,7 @@ fn split_segments<'a>(token_ids: &'a [u32], pages: &'a [u32], is_output: impl Fn
         let end = (first_output..limit).find(|&position| !is_output(position)).unwrap_or(limit);
         segments.push(Segment {
             image_rows: &[],
+            state_pages: None,
             token_ids: &token_ids[first_position..end],
             first_position,
             pages: &pages[..end.div_ceil(PAGE_TOKEN_COUNT)],

@@ -1,10 +1,12 @@
-//! A pass through one part at a time gives the logits of the whole model, bit for bit.
+//! A pass through one part of the model, or of the prompt, at a time gives the logits of the whole model, bit for bit.
+
+use std::ops::Range;
 
 use caldera_checkpoint::{Architecture, Checkpoint, GeneratedShape, ModelPart, OpenOptions, generate_model};
 use caldera_kernels::Kernels;
 use caldera_model::{
-    AttentionSplit, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, Precision,
-    RankWeights, Segment, SegmentState, StepTimer,
+    AttentionSplit, BatchLayout, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition,
+    Precision, RankWeights, Segment, SegmentState, StepTimer,
 };
 use caldera_system::{PoolOptions, ThreadPool, WaitPolicy};
 
@@ -31,6 +33,7 @@ fn parts_give_the_logits_of_the_whole_model() {
     let (pages, attention_split) = (&PAGES, AttentionSplit::Heads);
     let segment = Segment {
         image_rows: &[],
+        state_pages: None,
         token_ids: &token_ids,
         first_position: 0,
         pages,
@@ -58,4 +61,33 @@ fn parts_give_the_logits_of_the_whole_model() {
             assert!(bits == expected_bits, "{architecture:?} with {precision} precision");
         }
     }
+}
+
+#[test]
+fn recurrent_state_gives_equal_logits_wherever_a_prompt_is_split() {
+    let checkpoint = Checkpoint::open("generated:tiny-delta", OpenOptions::default()).unwrap();
+    let token_ids = Vec::from_iter((0..140).map(|index| index * 13));
+    let create_segment = |positions: Range<usize>| Segment {
+        image_rows: &[],
+        state_pages: None,
+        token_ids: &token_ids[positions.clone()],
+        first_position: positions.start,
+        pages: &PAGES,
+        attention_split: AttentionSplit::Heads,
+        output_row_count: usize::from(positions.end == token_ids.len()),
+    };
+    compute_logit_bits(&checkpoint, Numerics::default(), |executor, batch| {
+        let whole_prompt = [create_segment(0..token_ids.len())];
+        executor.run_step(batch, &whole_prompt).unwrap();
+        let expected = batch.list_logits().flatten().copied().collect::<Vec<_>>();
+        for position in 1..token_ids.len() {
+            for positions in [0..position, position..token_ids.len()] {
+                executor.run_step(batch, &[create_segment(positions)]).unwrap();
+            }
+            assert!(batch.list_logits().flatten().eq(&expected), "two steps, split at {position}");
+            let layout = BatchLayout { split_row: Some(position), ..BatchLayout::default() };
+            executor.run_step_with_layout(batch, &whole_prompt, layout).unwrap();
+            assert!(batch.list_logits().flatten().eq(&expected), "two micro-batches, split at {position}");
+        }
+    });
 }

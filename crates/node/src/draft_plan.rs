@@ -39,6 +39,12 @@ pub(super) fn describe_draft_failure(path: &Path) -> String {
 }
 
 fn validate_draft_tokens(path: &Path, draft: &Checkpoint, model: &Checkpoint) -> Result<()> {
+    ensure!(
+        draft.get_config().get_delta().is_none(),
+        "{}: architecture {} has recurrent state",
+        describe_draft_failure(path),
+        draft.get_config().architecture
+    );
     let draft_tokens = list_token_bytes(draft).with_context(|| describe_draft_failure(path))?;
     let tokens = list_token_bytes(model)?;
     let token_count = tokens.len();

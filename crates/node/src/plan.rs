@@ -144,6 +144,12 @@ ByteSize(self.request_byte_count as u64)
     ) -> Result<Self> {
         let (mut settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
         let checkpoint = Arc::clone(&models.model);
+        let model = checkpoint.get_config();
+        anyhow::ensure!(
+            model.get_delta().is_none(),
+            "architecture {} cannot be served yet; only `caldera logits` and `caldera reference` run it",
+            model.architecture
+        );
         let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares, Default::default())?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or(default_memory_limit);

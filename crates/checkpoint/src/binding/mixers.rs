@@ -3,15 +3,21 @@
 use super::{LatentNames, LayerBinder, TensorNames, TensorSchema};
 use crate::attention::{AttentionKind, IndexerConfig, LatentConfig};
 use crate::config::ModelConfig;
+use crate::delta::DeltaTensors;
 use crate::error::Result;
 use crate::mixer_tensors::{
-    GroupedTensors, IndexerTensors, LatentTensors, MixerTensors, SparseTensors, WindowedTensors,
+    GroupedTensors, IndexerTensors, LatentTensors, MixerTensors, PoolTensors, SparseTensors, WindowedTensors,
 };
 use crate::tensor::Tensor;
 
 impl LayerBinder<'_> {
     pub(super) fn take_mixer(&mut self, layer_index: usize, schema: &TensorSchema) -> Result<MixerTensors> {
         let (names, config) = (&schema.names, self.config);
+        if let Some(delta) = config.get_layer_delta(layer_index) {
+            let qkv = self.take_qkv(names, [config.head_count * delta.shape.head_size; 3])?;
+            let tensors = DeltaTensors::take_tensors((self.table, &self.prefix), config, delta.shape, qkv)?;
+            return Ok(MixerTensors::Delta(tensors.into()));
+        }
         let kv_head_count = config.get_layer_kv_head_count(layer_index);
         let qkv_sizes =
             [config.head_count * config.head_size, kv_head_count * config.head_size, kv_head_count * config.value_size];
@@ -138,6 +144,13 @@ impl LayerBinder<'_> {
                 key_norm: self.take_weight(index_norm, &[indexer.head_size])?,
                 key_bias: self.take(index_norm, ".bias", &[indexer.head_size])?,
                 head_weights: self.take_weight(index_weights, &[indexer.head_count, hidden_size])?,
+                pool: match indexer.pool_size {
+                    1 => None,
+                    pool_size => Some(PoolTensors {
+                        gates: self.take(PoolTensors::GATE_NAME, "", &[indexer.head_size, hidden_size])?,
+                        biases: self.take(PoolTensors::BIAS_NAME, "", &[pool_size, indexer.head_size])?,
+                    }),
+                },
             }),
             None => None,
         };

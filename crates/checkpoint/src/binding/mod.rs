@@ -151,6 +151,7 @@ fn bind_prediction_model(
             window.is_windowed = vec![names.sinks.iter().any(|name| binder.has_tensor(name, ""))]
         }
         AttentionKind::Latent(latent) => {
+            latent.delta = None;
             latent.indexer.take_if(|_| !binder.has_weight(names.latent.indexer[0]));
             latent.indexer.iter_mut().for_each(|indexer| indexer.has_indexer = vec![true]);
         }
@@ -268,6 +269,7 @@ impl LayerBinder<'_> {
         let hidden_size = config.hidden_size;
         let attention_norm = self.take_weight(names.attention_norm, &[hidden_size])?;
         let mixer = self.take_mixer(layer_index, schema)?;
+        let value_size = config.get_layer_delta(layer_index).map_or(config.value_size, |delta| delta.shape.head_size);
         let experts = config.get_layer_experts(layer_index);
         let dense_names = if experts.is_some() { names.shared_expert } else { names.dense };
         let dense_width = config.get_dense_ffn_size(layer_index);
@@ -275,7 +277,7 @@ impl LayerBinder<'_> {
         let mut layer = LayerTensors {
             attention_norm,
             mixer,
-            output: self.take_weight(names.attention_output, &[hidden_size, config.head_count * config.value_size])?,
+            output: self.take_weight(names.attention_output, &[hidden_size, config.head_count * value_size])?,
             output_bias: output_bias.map(|[bias]| bias),
             ffn_norm: self.take_weight(names.ffn_norm, &[hidden_size])?,
             dense: (dense_width > 0).then(|| self.take_mlp(dense_names, &[], dense_width)).transpose()?,

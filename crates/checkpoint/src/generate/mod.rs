@@ -1,5 +1,6 @@
 //! Seeded random-weight GGUF models. Equal arguments give identical bytes for any thread count.
 
+mod glm5_next;
 mod name;
 mod shape;
 mod source;

@@ -5,7 +5,7 @@ use caldera_kernels::WeightType;
 use crate::architecture::{Architecture, AttentionFamily};
 use crate::config::Scoring;
 use crate::error::{Result, ensure, refusal};
-use crate::gguf::Metadata;
+use crate::gguf::{CONFIG_JSON_KEY, Metadata};
 
 /// The types of the matrices, except routers. A K-quant is replaced by Q8_0 in rows that are not a multiple of 256.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,13 +63,14 @@ pub struct GeneratedAttention {
 }
 
 impl GeneratedShape {
-    pub const PRESET_NAMES: [&str; 13] = [
+    pub const PRESET_NAMES: [&str; 15] = [
         "narrow-96",
         "wide-moe",
         "full-width",
         "full-width-draft",
         "rank-pair",
         "glm-5",
+        "glm-53-flash",
         "mimo-pro",
         "kimi-k2",
         "tiny",
@@ -77,12 +78,14 @@ impl GeneratedShape {
         "tiny-mtp",
         "tiny-sparse",
         "tiny-windowed",
+        "tiny-delta",
     ];
 
     /// `narrow-96` (183 MB) has 96 layers, so it is bound by collective latency. `wide-moe` (5.8 GB) has four layers
     /// shaped like those of Qwen3-235B. `full-width` (23 GB) is 4 of the 96 layers of a 1T model, and
     /// `full-width-draft` (26 MB) is its draft model. `rank-pair` (12 GB) is the part of 8 such layers that 2 of 8 ranks
-    /// own. `glm-5`, `mimo-pro` and `kimi-k2` have the sizes of GLM-5.2, MiMo-V2.5-Pro and Kimi K2, with experts in every
+    /// own. `glm-5`, `glm-53-flash`, `mimo-pro` and `kimi-k2` have the sizes of GLM-5.2, GLM-5.3-Flash,
+    /// MiMo-V2.5-Pro and Kimi K2, with experts in every
     /// layer. Those that start with `tiny` (under 3 MB) are for tests.
     pub fn from_name(name: &str) -> Result<Self> {
         let narrow = Self {
@@ -162,6 +165,15 @@ impl GeneratedShape {
                 attention: GeneratedAttention { value_size: 256, query_rank: 2048, ..large_attention },
                 ..large
             }),
+            "glm-53-flash" => Ok(Self {
+                architecture: Architecture::Glm5Next,
+                layer_count: 45,
+                head_size: 256,
+                expert_count: 288,
+                vocabulary_size: 154_880,
+                attention: GeneratedAttention { value_size: 256, rope_size: 0, ..large_attention },
+                ..large
+            }),
             "mimo-pro" => Ok(Self {
                 architecture: Architecture::Mimo2,
                 layer_count: 70,
@@ -186,6 +198,7 @@ impl GeneratedShape {
             "tiny-mtp" => Ok(Self { architecture: Architecture::Glm4Moe, has_prediction_layer: true, ..tiny }),
             "tiny-sparse" => Ok(Self { architecture: Architecture::GlmDsa, layer_count: 3, head_size: 48, ..tiny }),
             "tiny-windowed" => Ok(Self { architecture: Architecture::Mimo2, layer_count: 3, ..tiny }),
+            "tiny-delta" => Ok(Self { architecture: Architecture::Glm5Next, layer_count: 3, ..tiny }),
             "tiny-moe" => Ok(Self { architecture: Architecture::Qwen3Moe, ..tiny }),
             _ => Err(refusal!("unknown model preset {name:?} (presets: {})", Self::PRESET_NAMES.join(", "))),
         }
@@ -234,7 +247,7 @@ impl GeneratedShape {
 
     /// Returns whether the layer has an indexer or has no window, if the architecture has those.
     pub(super) fn is_global_layer(&self, layer_index: usize) -> bool {
-        layer_index.is_multiple_of(self.attention.layer_interval)
+        self.architecture == Architecture::Glm5Next || layer_index.is_multiple_of(self.attention.layer_interval)
     }
 
     pub(super) fn get_layer_kv_head_count(&self, layer_index: usize) -> usize {
@@ -332,6 +345,10 @@ impl GeneratedShape {
         metadata.insert("general.architecture", self.architecture.get_name());
         metadata.insert("general.name", self.name.as_str());
         metadata.insert("general.quantization_version", 2u32);
+        if self.architecture == Architecture::Glm5Next {
+            metadata.insert(CONFIG_JSON_KEY, self.build_glm5_next_config().to_string().as_str());
+            return metadata;
+        }
         for (key, count) in counts {
             metadata.insert(format!("{}.{key}", self.architecture), count as u32);
         }

@@ -2,7 +2,7 @@
 
 use caldera_kernels::WeightType;
 
-use super::shape::{GeneratedShape, WeightTypeMix};
+use super::shape::{GeneratedAttention, GeneratedShape, WeightTypeMix};
 use super::tokenizer::get_first_word_id;
 use super::values::{Distribution, Recipe, list_router_gains};
 use crate::architecture::{Architecture, AttentionFamily, Presence};
@@ -18,21 +18,21 @@ const ATTENTION_OUTPUT_GAIN: f32 = 0.1;
 const FFN_OUTPUT_GAIN: f32 = 0.2;
 const LOGIT_GAIN: f32 = 4.0;
 
-struct TensorList<'a> {
-    shape: &'a GeneratedShape,
+pub(super) struct TensorList<'a> {
+    pub shape: &'a GeneratedShape,
     prefix: String,
     matrix_count: usize,
     tensors: Vec<(TensorEntry, Recipe)>,
 }
 
 impl TensorList<'_> {
-    fn add_tensor(&mut self, name: &str, shape: &[usize], weight_type: WeightType, distribution: Distribution) {
+    pub fn add_tensor(&mut self, name: &str, shape: &[usize], weight_type: WeightType, distribution: Distribution) {
         let (name, stored_type) = (format!("{}{name}", self.prefix), weight_type);
         let entry = TensorEntry { name, stored_type, raw_type: None, shape: shape.to_vec(), offset: 0 };
         self.tensors.push((entry, Recipe { weight_type, distribution }));
     }
 
-    fn add_norm(&mut self, name: &str, size: usize, gain: f32) {
+    pub fn add_norm(&mut self, name: &str, size: usize, gain: f32) {
         let distribution = Distribution::Uniform { mean: gain, radius: 0.1 * gain };
         self.add_tensor(&format!("{name}.weight"), &[size], WeightType::F32, distribution);
     }
@@ -41,7 +41,7 @@ impl TensorList<'_> {
         self.add_tensor(name, &[size], WeightType::F32, Distribution::Uniform { mean: 0.0, radius: 0.2 });
     }
 
-    fn add_matrix(&mut self, name: &str, shape: &[usize], distribution: Distribution) {
+    pub fn add_matrix(&mut self, name: &str, shape: &[usize], distribution: Distribution) {
         let weight_type = match &self.shape.weight_types {
             WeightTypeMix::Uniform(weight_type) => *weight_type,
             WeightTypeMix::Cycle(types) => {
@@ -107,6 +107,8 @@ impl TensorList<'_> {
     /// Returns the size of a head's value.
     fn add_latent_attention(&mut self, has_indexer: bool) -> usize {
         let &GeneratedShape { architecture, hidden_size, head_count, head_size, attention: sizes, .. } = self.shape;
+        let is_glm5_next = architecture == Architecture::Glm5Next;
+        let sizes = GeneratedAttention { rope_size: if is_glm5_next { 0 } else { sizes.rope_size }, ..sizes };
         let (names, strong, unit) = (
             get_tensor_names(architecture).latent,
             || Distribution::Normal(QUERY_KEY_GAIN),
@@ -130,6 +132,9 @@ impl TensorList<'_> {
             self.add_bias(&format!("{norm_name}.bias"), sizes.index_head_size);
             self.add_matrix(weight_name, &[sizes.index_head_count, hidden_size], unit());
         }
+        if is_glm5_next {
+            self.add_pool_tensors();
+        }
         sizes.value_size
     }
 
@@ -148,7 +153,11 @@ impl TensorList<'_> {
         }
 
         self.add_norm(names.attention_norm, shape.hidden_size, 1.0);
+        if shape.architecture == Architecture::Glm5Next && layer_index < shape.layer_count {
+            self.add_stream_tensors();
+        }
         let value_size = match description.attention {
+            _ if shape.is_delta_layer(layer_index) => self.add_delta_rule(),
             AttentionFamily::Latent { indexer } => {
                 self.add_latent_attention(indexer.is_some() && shape.is_global_layer(layer_index))
             }

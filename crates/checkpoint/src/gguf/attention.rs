@@ -117,6 +117,7 @@ fn read_latent(
         (yarn.magnitude, scale) = (1.0, scale * magnitude * magnitude);
     }
     let latent = LatentConfig {
+        delta: None,
         query_rank: keys.get_count("attention.q_lora_rank")?.filter(|&rank| rank > 0),
         latent_size: keys.require_count("attention.kv_lora_rank")?,
         rope_size: grouped.rope.rotary_size,
@@ -181,6 +182,7 @@ fn read_indexer(
     // It describes the indexer's layer norm, whose epsilon is fixed.
     keys.get_float("attention.layer_norm_epsilon")?;
     Ok(IndexerConfig {
+        pool_size: 1,
         head_count: keys.require_count("attention.indexer.head_count")?,
         head_size: keys.require_count("attention.indexer.key_length")?,
         top_k: keys.require_count("attention.indexer.top_k")?,

@@ -108,10 +108,23 @@ impl Hyperparameters<'_> {
     }
 }
 
+/// A generated model whose architecture has no GGUF hyperparameters has the text of its `config.json` under this key.
+pub(crate) const CONFIG_JSON_KEY: &str = "caldera.config_json";
+
 pub(super) fn read_config(metadata: &Metadata, table: &mut TensorTable) -> Result<(ModelConfig, TensorSchema)> {
     let name = metadata.get_string("general.architecture")?;
     let architecture: Architecture =
         name.ok_or_else(|| refusal!("metadata key \"general.architecture\" is missing"))?.parse()?;
+    if let Some(text) = metadata.get_string(CONFIG_JSON_KEY)? {
+        let json = serde_json::from_str(text).map_err(|error| refusal!("{CONFIG_JSON_KEY}: {error}"))?;
+        let (config, schema, _) = crate::transformers::read_config(&json)?;
+        let names = get_tensor_names(config.architecture);
+        return Ok((config, TensorSchema { names, can_tie_output: true, ..schema }));
+    }
+    ensure!(
+        architecture != Architecture::Glm5Next,
+        "architecture \"{architecture}\" is not supported in GGUF files: use its safetensors files"
+    );
     let description = architecture.get_description();
     let keys = Hyperparameters { metadata, architecture, consumed_keys: RefCell::default() };
 

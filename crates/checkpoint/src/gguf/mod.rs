@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub(crate) use attention::has_corrected_schedule;
-pub(crate) use config::get_tensor_names;
+pub(crate) use config::{CONFIG_JSON_KEY, get_tensor_names};
 pub use header::{Header, parse_header};
 pub use metadata::{Metadata, MetadataValue};
 pub(crate) use types::get_type_id;

@@ -4,6 +4,7 @@ use caldera_kernels::RopeLayout;
 use serde_json::{Map, Value};
 
 use super::config::ConfigFields;
+use super::glm5_next;
 use crate::architecture::{Architecture, AttentionFamily};
 use crate::attention::{
     AttentionKind, AttentionParameters, IndexerConfig, LatentConfig, WindowConfig, is_indexing_layer,
@@ -22,6 +23,9 @@ pub(super) fn read_attention(
         fields.restrict("attention_bias", |has_bias: bool| !has_bias)?;
     }
     match family {
+        _ if architecture == Architecture::Glm5Next => {
+            return glm5_next::read_attention(fields, layer_count, head_count);
+        }
         AttentionFamily::Windowed => return read_windowed(fields, layer_count),
         AttentionFamily::Latent { indexer } => return read_latent(fields, architecture, layer_count, indexer),
         AttentionFamily::Grouped => {}
@@ -118,6 +122,7 @@ fn read_latent(
             None => 1.0,
         };
     let latent = LatentConfig {
+        delta: None,
         query_rank: fields.get("q_lora_rank")?,
         latent_size: fields.require("kv_lora_rank")?,
         rope_size,
@@ -133,7 +138,7 @@ fn read_latent(
     })
 }
 
-fn read_indexer(
+pub(super) fn read_indexer(
     fields: &ConfigFields,
     architecture: Architecture,
     layer_count: usize,
@@ -152,6 +157,7 @@ fn read_indexer(
         }
     };
     Ok(IndexerConfig {
+        pool_size: 1,
         head_count: fields.require("index_n_heads")?,
         head_size: fields.require("index_head_dim")?,
         top_k: fields.require("index_topk")?,

@@ -7,7 +7,7 @@ use serde_json::{Map, Value};
 use super::attention::read_attention;
 use super::names::{MULTIMODAL_TENSOR_NAMES, TENSOR_NAMES};
 use super::precedence::remove_unused_members;
-use super::{idefics, mimo};
+use super::{glm5_next, idefics, mimo};
 use crate::architecture::{Architecture, AttentionFamily, Presence};
 use crate::binding::{TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
@@ -35,7 +35,6 @@ impl ConfigFields<'_> {
 }
 
 /// Reads the members that all models with four residual streams have.
-#[allow(dead_code, reason = "the readers of those models follow")]
 pub(super) fn read_streams(fields: &ConfigFields, input: StreamInput) -> Result<StreamConfig> {
     fields.restrict("hc_mult", |count: usize| count == caldera_kernels::STREAM_COUNT)?;
     Ok(StreamConfig {
@@ -46,7 +45,7 @@ pub(super) fn read_streams(fields: &ConfigFields, input: StreamInput) -> Result<
 }
 
 /// The third result is whether a member that Transformers does not use would change the configuration.
-pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, TensorSchema, bool)> {
+pub(crate) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, TensorSchema, bool)> {
     let model_type: String = ConfigFields(json).require("model_type")?;
     if model_type == "kimi_k25" {
         let mut text_json: Map<String, Value> = ConfigFields(json).require("text_config")?;
@@ -60,6 +59,9 @@ pub(super) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, Ten
     if idefics::is_idefics(json) {
         let (config, schema, _) = read_config(&idefics::convert_config(json)?)?;
         return Ok((config, TensorSchema { names: idefics::IDEFICS_TENSOR_NAMES, ..schema }, false));
+    }
+    if model_type == "glm5_next" {
+        return glm5_next::read_config(json).map(|(config, schema)| (config, schema, false));
     }
     if model_type == "mimo_v2" {
         let (config, schema, _) = read_config(&mimo::convert_config(json)?)?;
@@ -77,7 +79,10 @@ pub(super) fn get_weight_file_name(json: &Map<String, Value>) -> Result<Option<S
     ConfigFields(json).get("transformers_weights")
 }
 
-fn read_members(json: &Map<String, Value>, architecture: Architecture) -> Result<(ModelConfig, TensorSchema)> {
+pub(super) fn read_members(
+    json: &Map<String, Value>,
+    architecture: Architecture,
+) -> Result<(ModelConfig, TensorSchema)> {
     let fields = ConfigFields(json);
     fields.restrict("hidden_act", |name: String| name == "silu" || name == "swish")?;
     fields.restrict("is_causal", |is_causal: bool| is_causal)?;
@@ -165,13 +170,15 @@ fn read_experts(
     // The defaults of the leading dense layers, the groups, the active groups and the weight scale.
     let defaults = match architecture {
         Architecture::Glm4Moe | Architecture::Mimo2 => (1, 1, 1, 1.0),
-        Architecture::GlmDsa => (3, 1, 1, 2.5),
+        Architecture::GlmDsa | Architecture::Glm5Next => (3, 1, 1, 2.5),
         Architecture::Deepseek2 | Architecture::Deepseek32 => (3, 8, 4, 2.5),
         _ => (0, 1, 1, 1.0),
     };
     let mut leading_dense_layer_count = fields.get("first_k_dense_replace")?.unwrap_or(defaults.0);
-    if matches!(architecture, Architecture::Deepseek32 | Architecture::GlmDsa | Architecture::Mimo2)
-        && let Some(types) = fields.get::<Vec<String>>("mlp_layer_types")?
+    if matches!(
+        architecture,
+        Architecture::Deepseek32 | Architecture::GlmDsa | Architecture::Glm5Next | Architecture::Mimo2
+    ) && let Some(types) = fields.get::<Vec<String>>("mlp_layer_types")?
     {
         leading_dense_layer_count = types.iter().take_while(|&name| name == "dense").count();
         ensure!(

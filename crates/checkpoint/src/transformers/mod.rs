@@ -2,6 +2,7 @@
 
 mod attention;
 mod config;
+mod glm5_next;
 mod idefics;
 mod mimo;
 mod names;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::config::read_config;
 use self::quantization::read_quantization;
 use crate::binding::bind_tensors;
 use crate::checkpoint::{ModelFiles, TokenizerSource};

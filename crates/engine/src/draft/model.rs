@@ -294,6 +294,7 @@ impl DraftModel {
             .iter()
             .map(|&PassRows { id, ref token_ids, first_position, .. }| Segment {
                 image_rows: &[],
+                state_pages: None,
                 token_ids,
                 first_position,
                 pages: &self.contexts[&id].pages[..(first_position + token_ids.len()).div_ceil(PAGE_TOKEN_COUNT)],

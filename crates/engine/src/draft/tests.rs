@@ -55,6 +55,7 @@ fn compute_expected_drafts(checkpoint: &Checkpoint, mut token_ids: Vec<u32>, mut
         let pages = &[0, 1, 2, 3][..token_ids.len().div_ceil(64)];
         let segments = [Segment {
             image_rows: &[],
+            state_pages: None,
             token_ids: &token_ids,
             first_position: 0,
             pages,

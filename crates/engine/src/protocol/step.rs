@@ -92,6 +92,7 @@ impl StepPlan {
             image_rows: &planned.image_rows,
             first_position: planned.first_position,
             pages: &planned.pages,
+            state_pages: None,
             attention_split: planned.attention_split,
             output_row_count: planned.sampling.len(),
         });

@@ -108,6 +108,7 @@ impl ModelRunner {
             let row_count = row_limit.min(max_row_count);
             let segment = Segment {
                 image_rows: &[],
+                state_pages: None,
                 token_ids: &vec![0; row_count],
                 first_position: 0,
                 pages: &Vec::from_iter(0..row_count.div_ceil(PAGE_TOKEN_COUNT) as u32),

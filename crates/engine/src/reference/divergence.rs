@@ -90,6 +90,7 @@ impl DivergenceMeasurement<'_> {
         let end_position = self.token_ids.len().min(first_position + CHUNK_ROW_COUNT);
         Segment {
             image_rows: &[],
+            state_pages: None,
             token_ids: &self.token_ids[first_position..end_position],
             first_position,
             pages: &pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],

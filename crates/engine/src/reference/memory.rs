@@ -1,8 +1,10 @@
 //! Upper estimates of the memory that both references allocate. journal/streaming-reference.md has measurements.
 
 use caldera_checkpoint::{Checkpoint, ModelConfig, ModelPart};
-use caldera_kernels::{PAGE_TOKEN_COUNT, PANEL_WIDTH};
-use caldera_model::{Numerics, Partition, RankWeights, SegmentState, get_kv_shape, predict_mixer_row_byte_count};
+use caldera_kernels::{PAGE_TOKEN_COUNT, PANEL_WIDTH, StatePages};
+use caldera_model::{
+    Numerics, Partition, RankWeights, SegmentState, get_kv_shape, get_state_shape, predict_mixer_row_byte_count,
+};
 use caldera_vision::ImageEncoder;
 
 use super::CHUNK_ROW_COUNT;
@@ -23,6 +25,8 @@ const SAMPLER_ROW_COUNT: usize = 8;
 struct ModelSize {
     weight_byte_count: usize,
     page_byte_count: usize,
+    /// The recurrent state of one sequence.
+    state_byte_count: usize,
     vocabulary_size: usize,
 }
 
@@ -36,6 +40,8 @@ impl ModelSize {
         Ok(Self {
             weight_byte_count: RankWeights::predict_byte_count(checkpoint, partition.get_share(0)) + copy_byte_count,
             page_byte_count: get_kv_shape(config, numerics.kv_type, config.kv_head_count).get_page_byte_count(),
+            state_byte_count: get_state_shape(config, config.head_count)
+                .map_or(0, |shape| StatePages::ONLY_SEQUENCE_PAGE_COUNT * shape.get_page_byte_count()),
             vocabulary_size: config.vocabulary_size,
         })
     }
@@ -106,6 +112,7 @@ impl<'a> ReferenceMemory<'a> {
             + image_row_count * config.hidden_size * size_of::<f32>()
             + (logit_row_count + SAMPLER_ROW_COUNT) * model.vocabulary_size * size_of::<f32>()
             + token_count.div_ceil(PAGE_TOKEN_COUNT) * model.page_byte_count
+            + model.state_byte_count
     }
 
     /// Returns the memory of a `Reference` that runs up to one of `generations` on each thread.

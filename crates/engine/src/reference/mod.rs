@@ -109,6 +109,7 @@ impl<'a> ReferenceSession<'a> {
             let end_position = self.position + chunk.len();
             let segment = Segment {
                 image_rows: &self.image_rows,
+                state_pages: None,
                 token_ids: chunk,
                 first_position: std::mem::replace(&mut self.position, end_position),
                 pages: &self.pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],

@@ -146,8 +146,8 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Updates `result` from the samples so far, and plans the `chunks` of the next pass. `chunks` are those of this one.
-    pub fn finish_pass(&mut self, mut chunks: Vec<Chunk>) {
+    /// Updates `result` from the samples so far, and plans the `chunks` of the next pass. Those of this one must be taken.
+    pub fn finish_pass(&mut self) {
         let (mut branches, prompt_length) = (BTreeSet::new(), self.generation.prompt.len());
         self.result = self.generate_tokens(&mut branches);
         self.processor = LogitsProcessor::default();
@@ -157,19 +157,21 @@ impl<'a> Replay<'a> {
             row_count += token_ids.len();
             row_count <= get_max_branch_row_count(&self.generation, self.context_length)
         });
-        let end_position = branches.last().map_or(0, |(common_length, _)| prompt_length + common_length);
-        chunks.retain(|chunk| !chunk.is_branch && chunk.first_position < end_position);
-        for chunk in &mut chunks {
-            (chunk.output_row_count, chunk.state) = (0, SegmentState::default());
-        }
-        // In descending order, no branch reads the KV of another.
-        chunks.extend(branches.into_iter().rev().map(|(common_length, token_ids)| Chunk {
-            token_ids,
-            first_position: prompt_length + common_length,
-            output_row_count: 1,
+        // Each branch directly follows the rows that it reads, since recurrent state can return by only one page.
+        let (row_ids, mut position) = ([&self.generation.prompt, self.input_ids].concat(), 0);
+        let create_chunk = |token_ids: &[u32], first_position, is_branch| Chunk {
+            token_ids: token_ids.to_vec(),
+            first_position,
+            output_row_count: usize::from(is_branch),
             state: SegmentState::default(),
-            is_branch: true,
-        }));
-        self.chunks = chunks;
+            is_branch,
+        };
+        for (common_length, branch_ids) in branches {
+            for token_ids in row_ids[position..prompt_length + common_length].chunks(CHUNK_ROW_COUNT) {
+                self.chunks.push(create_chunk(token_ids, position, false));
+                position += token_ids.len();
+            }
+            self.chunks.push(create_chunk(&branch_ids, position, true));
+        }
     }
 }

@@ -82,13 +82,12 @@ impl StreamingReference<'_> {
         let (mut batch, mut sampler) = (BatchState::default(), Sampler::new(self.kernels));
         for replay in replays.iter_mut().filter(|replay| !replay.chunks.is_empty()) {
             let mut chunks = std::mem::take(&mut replay.chunks);
-            // Later passes have only generated tokens.
-            let attachments =
-                if has_images && progress.pass_index == 0 { &replay.generation.attachments[..] } else { &[] };
+            let attachments = if has_images { &replay.generation.attachments[..] } else { &[] };
             let image_rows = encode_attachments(encoder.as_ref(), attachments, &pool);
             for chunk in &mut chunks {
                 let segment = Segment {
                     image_rows: &image_rows,
+                    state_pages: None,
                     token_ids: &chunk.token_ids,
                     first_position: chunk.first_position,
                     pages: &pages[..count_pages(chunk)],
@@ -105,7 +104,7 @@ impl StreamingReference<'_> {
                 (self.report_progress)(progress);
             }
             match part {
-                ModelPart::OutputHead => replay.finish_pass(chunks),
+                ModelPart::OutputHead => replay.finish_pass(),
                 _ => replay.chunks = chunks,
             }
         }

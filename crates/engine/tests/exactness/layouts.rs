@@ -52,6 +52,7 @@ pub fn load_ranks(models: [&TestModel; RANK_COUNT]) -> [TestRank; RANK_COUNT] {
 fn run_batch(ranks: &mut [TestRank], token_ids: &[u32], layout: BatchLayout, abort_index: Option<usize>) {
     let create_segment = |(token_ids, pages)| Segment {
         image_rows: &[],
+        state_pages: None,
         token_ids,
         first_position: 0,
         pages,

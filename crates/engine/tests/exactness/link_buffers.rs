@@ -126,8 +126,15 @@ fn flips_in_gathered_rows_fail_the_pass() {
     let (model, topology) = (TestModel::generate("tiny-moe"), Topology::mesh(3).unwrap());
     let (mut ranks, token_ids) = (load_ranks([&model; 3]), &create_token_ids(1, 21));
     let attention_split = AttentionSplit::Heads;
-    let segments =
-        &[Segment { image_rows: &[], token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 2 }];
+    let segments = &[Segment {
+        image_rows: &[],
+        state_pages: None,
+        token_ids,
+        first_position: 0,
+        pages: &[0],
+        attention_split,
+        output_row_count: 2,
+    }];
     for offset in (0..400).step_by(23).chain([usize::MAX]) {
         let communicators = connect_faulty_group(&topology, (Operation::AllGather, offset));
         std::thread::scope(|scope| {

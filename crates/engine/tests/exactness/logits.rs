@@ -6,10 +6,10 @@ use std::time::Duration;
 use caldera_checkpoint::{Architecture, ModelConfig};
 use caldera_collective::{Communicator, LinkEmulation, TopologyKind, connect_local_group};
 use caldera_engine::{Numerics, Precision, compute_fingerprint};
-use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT, StatePages, StatePair};
 use caldera_model::{
     Assignment, AttentionSplit, BackgroundWork, BatchLayout, BatchState, Executor, LayerStates, LoadOptions,
-    ModelShard, Partition, RankWeights, Segment, StandbyWeights, StepTimer, count_stages,
+    ModelShard, Partition, RankWeights, ReplicaSet, Segment, StandbyWeights, StepTimer, count_stages,
 };
 use caldera_system::{MAX_RANK_COUNT, NodeSet, PoolOptions, ThreadPool, WaitPolicy};
 use rand::seq::SliceRandom;
@@ -42,6 +42,11 @@ const DEEPSEEK32_GOLDEN_HASHES: [&str; 2] = [
 const ALL8_GOLDEN_HASHES: [&str; 2] = [
     "5f6568150a52e744993c007558e46300a17c87ce0ece3c30d66ea11825ca59ca",
     "6e32a0b97355d234af3f581235af4bdee5389dd9b10ed8012822aeca7cb080b2",
+];
+/// The hashes of `tiny-delta`, for `Precision::ALL`.
+const DELTA_GOLDEN_HASHES: [&str; 2] = [
+    "fafc12a788b4536f899306e244a6d6546f8f1d6b121532d9a2394f2c2d76000b",
+    "08342c2ab1b6876274eb6b8108d514f5e9cdeb7cc25fd02ab5c900d36881ff99",
 ];
 /// Sequence 0 exceeds a chunk of 512 tokens and two attention spans.
 const SEQUENCE_LENGTHS: [usize; 3] = [523, 270, 9];
@@ -131,15 +136,28 @@ fn create_sequences(is_prefix_cached: bool) -> [Sequence; 3] {
     sequences
 }
 
-fn plan_steps<'a>(partition: &Partition, scenario: &Scenario, sequences: &'a [Sequence; 3]) -> Vec<Step<'a>> {
+/// Each page of positions has its own pair. With a cached prefix, sequence 1 starts from a snapshot of sequence 0.
+fn get_state_pair(Sequence { pages, .. }: &Sequence, position: usize) -> StatePair {
+    let page_index = position / PAGE_TOKEN_COUNT;
+    StatePair { snapshot: 2 * pages[page_index.max(1) - 1], log: 2 * pages[page_index] + 1 }
+}
+
+fn plan_steps<'a>(
+    partition: &Partition,
+    scenario: &Scenario,
+    sequences: &'a [Sequence; 3],
+    has_state: bool,
+) -> Vec<Step<'a>> {
     let mut positions = sequences.each_ref().map(|sequence| sequence.cached_token_count);
     let mut rng = scenario.shuffle_seed.map(ChaCha8Rng::seed_from_u64);
     let (replica_sets, participants) =
         (partition.list_replica_sets(), scenario.assignment.get_participants(scenario.rank_count));
     let mut attention_splits = scenario.attention_nodes.iter().cycle().map(|&nodes| {
-        AttentionSplit::Nodes(
-            replica_sets.iter().flat_map(|set| set.select_widest_split(nodes & participants)).collect(),
-        )
+        // The pairs of a recurrent model are smaller than the sets for which some scenarios select nodes.
+        let select_nodes = |set: &ReplicaSet| {
+            set.select_widest_split(if (set.nodes & nodes).is_empty() { participants } else { nodes & participants })
+        };
+        AttentionSplit::Nodes(replica_sets.iter().flat_map(select_nodes).collect())
     });
     let plan_step = || {
         let is_ready = |&index: &usize| {
@@ -150,10 +168,16 @@ fn plan_steps<'a>(partition: &Partition, scenario: &Scenario, sequences: &'a [Se
         indexes.truncate(if scenario.is_batched { sequences.len() } else { 1 });
         let plan_segment = |index: usize| {
             let (Sequence { token_ids, pages, .. }, first_position) = (&sequences[index], positions[index]);
-            let end_position = token_ids.len().min(first_position + scenario.chunk_row_count);
+            // Only the last boundary of a segment gets a snapshot.
+            let shared_length = sequences[1].cached_token_count;
+            let max_end_position = if has_state && first_position < shared_length { shared_length } else { usize::MAX };
+            let end_position = token_ids.len().min(first_position + scenario.chunk_row_count).min(max_end_position);
+            let [source, target] =
+                [first_position, end_position].map(|position| get_state_pair(&sequences[index], position));
             positions[index] = end_position;
             let segment = Segment {
                 image_rows: &[],
+                state_pages: Some(StatePages { source, target }),
                 token_ids: &token_ids[first_position..end_position],
                 first_position,
                 pages: &pages[..end_position.div_ceil(PAGE_TOKEN_COUNT)],
@@ -171,7 +195,7 @@ fn plan_steps<'a>(partition: &Partition, scenario: &Scenario, sequences: &'a [Se
 fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicator: &mut Communicator) -> Vec<Vec<f32>> {
     let (thread_count, page_count) = (scenario.thread_count, SEQUENCE_LENGTHS.len() * PAGES_PER_SEQUENCE);
     let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
-    let mut states = LayerStates::new(shard, page_count + 1).unwrap();
+    let mut states = LayerStates::with_state_pages(shard, page_count + 1, 2 * page_count + 1).unwrap();
     (0..page_count as u32).for_each(|page| states.poison_page(page));
     // Randomizes the order in which the ranks' partial sums arrive.
     let rng =
@@ -190,6 +214,10 @@ fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicato
     let mut task_rng = ChaCha8Rng::seed_from_u64(shard.share.rank as u64);
     let other_segment = Segment {
         image_rows: &[],
+        state_pages: Some(StatePages {
+            source: StatePair { snapshot: 0, log: 2 * page_count as u32 },
+            ..Default::default()
+        }),
         token_ids: &[3, 4],
         first_position: 0,
         pages: &[page_count as u32],
@@ -246,7 +274,10 @@ fn compute_group_logits(
         assignment.absent_nodes.len(),
     )
     .unwrap();
-    let (steps, members) = (plan_steps(&partition, scenario, &sequences), assignment.get_participants(rank_count));
+    let (steps, members) = (
+        plan_steps(&partition, scenario, &sequences, config.get_delta().is_some()),
+        assignment.get_participants(rank_count),
+    );
     let linked_ranks = if scenario.is_excluded { NodeSet::from_count(rank_count) } else { members };
     let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(linked_ranks).unwrap();
     let (mut communicators, _excluded): (Vec<_>, Vec<_>) =
@@ -291,7 +322,7 @@ fn compute_hash(logits: &[f32]) -> String {
 }
 
 fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
-    let models = MODEL_NAMES.map(TestModel::generate);
+    let (models, delta_model) = (MODEL_NAMES.map(TestModel::generate), TestModel::generate("tiny-delta"));
     let get_architecture = |model: &TestModel| model.checkpoint.get_config().architecture;
     let sparse_model = models.iter().find(|model| get_architecture(model) == Architecture::GlmDsa).unwrap();
     for scenario in scenarios {
@@ -301,6 +332,8 @@ fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
         assert_eq!(hashes, GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
         let deepseek32_hash = hash_logits(sparse_model, Architecture::Deepseek32);
         assert_eq!(deepseek32_hash, DEEPSEEK32_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
+        let delta_hash = hash_logits(&delta_model, Architecture::Glm5Next);
+        assert_eq!(delta_hash, DELTA_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
         let all8_logits =
             compute_group_logits(&models[1], (get_architecture(&models[1]), Some(KvType::All8)), &scenario);
         assert_eq!(compute_hash(&all8_logits), ALL8_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
@@ -313,13 +346,15 @@ fn list_kernel_names() -> Vec<&'static str> {
 
 #[test]
 fn the_reference_gives_the_golden_logits() {
-    let hashes = MODEL_NAMES.map(TestModel::generate).map(|model| {
+    let hash_logits = |name| {
+        let model = TestModel::generate(name);
         let compute_logits = |Sequence { token_ids, .. }| {
             model.reference.compute_logits(&token_ids, token_ids.len() - OUTPUT_ROW_COUNT, 1).unwrap()
         };
         compute_hash(&create_sequences(false).map(compute_logits).concat())
-    });
-    assert_eq!(hashes, GOLDEN_HASHES[Precision::Standard as usize]);
+    };
+    assert_eq!(MODEL_NAMES.map(hash_logits), GOLDEN_HASHES[Precision::Standard as usize]);
+    assert_eq!(hash_logits("tiny-delta"), DELTA_GOLDEN_HASHES[Precision::Standard as usize]);
 }
 
 /// Saved requests hold this hash, and continue only if it is unchanged.

@@ -25,6 +25,7 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
             let pages: Vec<_> = (0..session_count as u32).collect();
             let create_segment = |pages| Segment {
                 image_rows: &[],
+                state_pages: None,
                 token_ids: &[5],
                 first_position: 0,
                 pages,

@@ -94,7 +94,7 @@ fn penalties_stop_tokens_and_chunk_boundaries_give_equal_outputs() {
 
 #[test]
 fn discarded_tentative_tokens_take_further_passes() {
-    for (id, name) in MODEL_NAMES.into_iter().enumerate() {
+    for (id, name) in MODEL_NAMES.into_iter().chain(["tiny-delta"]).enumerate() {
         let mut generation = add_tentative_runs(create_generation(id as u64, 230, 60), 3, Duration::ZERO);
         (generation.sampling.frequency_penalty, generation.sampling.repetition_penalty) = (0.5, 1.2);
         assert!(assert_equal_outputs(&TestModel::generate(name), Numerics::default(), &[generation]) > 1, "{name}");

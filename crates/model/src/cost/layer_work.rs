@@ -29,6 +29,12 @@ fn get_tensor_work(tensor: &Tensor, numerics: Numerics) -> Work {
     }
 }
 
+impl Work {
+    pub(crate) fn from_float_operations(operation_count: usize) -> Self {
+        Self { byte_count: 0.0, mac_count: operation_count as f64 / FLOAT_RATE_RATIO }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct MlpWork {
     pub matrices: Work,

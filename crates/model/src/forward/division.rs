@@ -125,6 +125,7 @@ mod tests {
         let (estimator, token_ids) = (AllReduceEstimator::new(&Topology::mesh(8).unwrap(), links), vec![0; row_count]);
         let create_segment = |&(first_position, replica): &(usize, usize)| Segment {
             image_rows: &[],
+            state_pages: None,
             token_ids: &token_ids,
             first_position,
             pages: &[],

@@ -45,7 +45,11 @@ impl Executor<'_> {
         let config = &self.shard.config;
         let row_length = if state.has_embeddings { config.hidden_size } else { get_residual_row_length(config) };
         let token_ids = &vec![0; state.residual.len() / row_length];
-        self.begin_batch(batch, &[Segment { token_ids, image_rows: &[], ..segment }], BatchLayout::default());
+        self.begin_batch(
+            batch,
+            &[Segment { token_ids, image_rows: &[], state_pages: None, ..segment }],
+            BatchLayout::default(),
+        );
         let [micro_batch] = batch.get_micro_batches_mut() else { return Ok(()) };
         match std::mem::take(&mut state.has_embeddings) {
             true => micro_batch.residual.get_values_mut().copy_from_slice(&state.residual),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use caldera_kernels::StatePages;
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +45,18 @@ pub struct Segment<'a> {
     pub first_position: usize,
     /// Covers every position up to the end of the segment.
     pub pages: &'a [u32],
+    /// The pages of recurrent state. `None` stands for `StatePages::for_only_sequence`.
+    pub state_pages: Option<StatePages>,
     pub attention_split: AttentionSplit,
     /// This many rows at the end of the segment get a final hidden state and logits.
     pub output_row_count: usize,
+}
+
+impl Segment<'_> {
+    pub(crate) fn get_state_pages(&self) -> StatePages {
+        let positions = self.first_position..self.first_position + self.token_ids.len();
+        self.state_pages.unwrap_or_else(|| StatePages::for_only_sequence(positions))
+    }
 }
 
 /// A copy of the segments that cover some rows of a batch. It outlives the step that planned them.
@@ -63,6 +73,7 @@ pub(super) struct SegmentList {
 struct SegmentEntry {
     rows: Range<usize>,
     pages: Range<usize>,
+    state_pages: StatePages,
     image_rows: Range<usize>,
     first_position: usize,
     attention_split: AttentionSplit,
@@ -95,6 +106,9 @@ impl SegmentList {
                 rows: end_row - (end - start)..end_row,
                 pages: end_page - segment.pages.len()..end_page,
                 image_rows: self.image_rows.len() - segment.image_rows.len()..self.image_rows.len(),
+                state_pages: segment
+                    .get_state_pages()
+                    .skip_positions(segment.first_position..segment.first_position + start),
                 first_position: segment.first_position + start,
                 attention_split: segment.attention_split,
                 output_row_count,
@@ -117,6 +131,7 @@ impl SegmentList {
             image_rows: &self.image_rows[entry.image_rows.clone()],
             first_position: entry.first_position,
             pages: &self.pages[entry.pages.clone()],
+            state_pages: Some(entry.state_pages),
             attention_split: entry.attention_split,
             output_row_count: entry.output_row_count,
         };

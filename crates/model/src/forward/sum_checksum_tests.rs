@@ -161,8 +161,15 @@ fn run_rank(
     let communicator = Some(communicator).filter(|_| shard.share.rank_count > 1);
     let mut executor = Executor { communicator, on_progress, ..Executor::with_single_rank(shard, pool, states, timer) };
     let (token_ids, attention_split) = (&TOKEN_IDS, AttentionSplit::Heads);
-    let segment =
-        Segment { image_rows: &[], token_ids, first_position: 0, pages: &[0], attention_split, output_row_count: 1 };
+    let segment = Segment {
+        image_rows: &[],
+        state_pages: None,
+        token_ids,
+        first_position: 0,
+        pages: &[0],
+        attention_split,
+        output_row_count: 1,
+    };
     executor.begin_batch(batch, &[segment], layout);
     let mut stages = 0..count_stages(shard.config.layer_count);
     if let Fault::StageOutput { stage_index, .. }
@@ -294,8 +301,15 @@ fn the_residual_of_a_large_batch_is_checked_without_a_pause() {
     let (pool, timer) = (&ThreadPool::new(&PoolOptions::with_parked_threads(2)), &mut StepTimer::default());
     let states = &mut LayerStates::new(shard, 2).unwrap();
     let (token_ids, attention_split) = (&[5; 2 * MIN_CHECKED_ROW_COUNT], AttentionSplit::Heads);
-    let segment =
-        Segment { image_rows: &[], token_ids, first_position: 0, pages: &[0, 1], attention_split, output_row_count: 1 };
+    let segment = Segment {
+        image_rows: &[],
+        state_pages: None,
+        token_ids,
+        first_position: 0,
+        pages: &[0, 1],
+        attention_split,
+        output_row_count: 1,
+    };
     let layout = BatchLayout { split_row: Some(MIN_CHECKED_ROW_COUNT), ..BatchLayout::default() };
     Executor::with_single_rank(shard, pool, states, timer).begin_batch(batch, &[segment], layout);
     let value = &batch.buffers[1].residual.get_row(0)[0];

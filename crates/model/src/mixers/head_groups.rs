@@ -31,13 +31,22 @@ impl HeadSplit<'_> {
 
     /// Adds the rows of `query` for each of `RankShare::head_groups`.
     pub fn add_queries<S: WeightSink>(&self, sink: &mut S, query: &Tensor) -> Vec<S::Matrix> {
-        self.list_group_channels(self.config.head_size).map(|channels| sink.add_outputs(query, channels)).collect()
+        self.add_head_rows(sink, query, self.config.head_size)
+    }
+
+    /// Like `add_queries`, for heads of `head_size` rows.
+    pub fn add_head_rows<S: WeightSink>(&self, sink: &mut S, tensor: &Tensor, head_size: usize) -> Vec<S::Matrix> {
+        self.list_group_channels(head_size).map(|channels| sink.add_outputs(tensor, channels)).collect()
     }
 
     /// Adds the columns of `output` for each of `RankShare::head_groups`. Each head's inputs are zero-padded to a multiple
     /// of 32.
     pub fn add_output_projections<S: WeightSink>(&self, sink: &mut S) -> Vec<S::Matrix> {
-        let value_size = self.config.value_size;
+        self.add_head_columns(sink, self.config.value_size)
+    }
+
+    /// Like `add_output_projections`, for heads of `value_size` columns.
+    pub fn add_head_columns<S: WeightSink>(&self, sink: &mut S, value_size: usize) -> Vec<S::Matrix> {
         self.list_group_channels(value_size)
             .map(|channels| sink.add_inputs(self.output, channels, value_size))
             .collect()
@@ -56,8 +65,9 @@ pub struct HeadGroupRows {
 pub struct HeadGroups {
     /// One for each of `RankShare::head_groups`.
     pub groups: Vec<HeadGroupRows>,
-    /// The result of attention. Each stored head has `get_padded_size(value_size)` columns.
+    /// The result of attention. Each stored head has `slice_width` columns.
     pub attended: Activations,
+    slice_width: usize,
 }
 
 /// Activation blocks never cross a head, so each head is padded to whole blocks.
@@ -67,8 +77,14 @@ pub fn get_padded_size(head_size: usize) -> usize {
 
 impl HeadGroups {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
-        let width = shard.share.stored_heads.len() * get_padded_size(shard.config.value_size);
+        Self::with_value_size(shard, row_capacity, shard.config.value_size)
+    }
+
+    pub fn with_value_size(shard: &ModelShard, row_capacity: usize, value_size: usize) -> Self {
+        let slice_width = get_padded_size(value_size);
+        let width = shard.share.stored_heads.len() * slice_width;
         Self {
+            slice_width,
             groups: shard.share.head_groups.iter().map(|_| HeadGroupRows::default()).collect(),
             attended: Activations::new(row_capacity, width, shard.get_activation_forms()),
         }
@@ -101,18 +117,29 @@ impl HeadGroups {
 
     /// The queries of the stored heads fill the first columns of the output.
     pub fn list_query_jobs<'a>(&'a self, shard: &ModelShard, queries: &'a [Matrix]) -> Vec<Projection<'a>> {
-        let groups = self.groups.iter().zip(&shard.share.head_groups).zip(queries);
+        self.list_head_jobs(shard, queries, shard.config.head_size, 0)
+    }
+
+    /// The stored heads, each with `head_size` outputs of the matrix of its group, start at `first_column` of the output.
+    pub fn list_head_jobs<'a>(
+        &'a self,
+        shard: &ModelShard,
+        matrices: &'a [Matrix],
+        head_size: usize,
+        first_column: usize,
+    ) -> Vec<Projection<'a>> {
+        let groups = self.groups.iter().zip(&shard.share.head_groups).zip(matrices);
         groups
             .map(|((group, heads), matrix)| Projection {
                 matrix,
                 rows: &group.rows,
-                output_column: heads.start * shard.config.head_size,
+                output_column: first_column + heads.start * head_size,
             })
             .collect()
     }
 
     pub fn list_output_jobs<'a>(&'a self, shard: &ModelShard, matrices: &'a [Matrix]) -> Vec<ReducedProjection<'a>> {
-        let slice_width = get_padded_size(shard.config.value_size);
+        let slice_width = self.slice_width;
         let groups = self.groups.iter().zip(&shard.share.head_groups).zip(matrices);
         groups
             .map(|((HeadGroupRows { rows, output_rows, multipliers }, heads), matrix)| ReducedProjection {

@@ -3,7 +3,7 @@
 use caldera_checkpoint::{AttentionKind, MixerKind, MixerTensors, ModelConfig, Tensor};
 use caldera_kernels::{KvType, Matrix};
 
-use super::{HeadSplit, LayerState, TokenMixer, grouped, latent, qkv, sparse, windowed};
+use super::{HeadSplit, LayerState, TokenMixer, delta, grouped, latent, qkv, sparse, windowed};
 use crate::ModelShard;
 use crate::cost::MixerWork;
 use crate::partition::HeadReplication;
@@ -14,6 +14,7 @@ pub enum MixerWeights<M = Matrix> {
     Windowed(windowed::WindowedWeights<M>),
     Latent(latent::LatentWeights<M>),
     Sparse(sparse::SparseWeights<M>),
+    Delta(delta::DeltaWeights<M>),
 }
 
 impl<M> MixerWeights<M> {
@@ -28,6 +29,7 @@ impl<M> MixerWeights<M> {
             MixerTensors::Windowed(tensors) => windowed::split_tensors(sink, tensors, split).map(Self::Windowed),
             MixerTensors::Latent(tensors) => latent::split_tensors(sink, tensors, split).map(Self::Latent),
             MixerTensors::Sparse(tensors) => sparse::split_tensors(sink, tensors, split).map(Self::Sparse),
+            MixerTensors::Delta(tensors) => delta::split_tensors(sink, tensors, split).map(Self::Delta),
         }
     }
 }
@@ -39,6 +41,7 @@ pub fn list_input_matrices(tensors: &MixerTensors) -> Vec<&Tensor> {
         MixerTensors::Windowed(tensors) => tensors.qkv.iter().collect(),
         MixerTensors::Latent(tensors) => latent::list_input_matrices(tensors),
         MixerTensors::Sparse(tensors) => sparse::list_input_matrices(tensors),
+        MixerTensors::Delta(tensors) => delta::list_input_matrices(tensors),
     }
 }
 
@@ -49,6 +52,7 @@ pub fn list_layer_states(config: &ModelConfig) -> Vec<LayerState> {
         MixerKind::Windowed => windowed::describe_state(config, layer_index),
         MixerKind::Latent => latent::describe_state(config),
         MixerKind::Sparse => sparse::describe_state(config, layer_index),
+        MixerKind::Delta => delta::describe_state(config),
     };
     config.list_mixer_kinds().enumerate().map(describe_state).collect()
 }
@@ -57,6 +61,7 @@ pub fn list_layer_states(config: &ModelConfig) -> Vec<LayerState> {
 pub fn describe_replication(config: &ModelConfig, rank_count: usize) -> HeadReplication {
     match config.attention {
         AttentionKind::Grouped { .. } | AttentionKind::Windowed(_) => qkv::describe_replication(config, rank_count),
+        AttentionKind::Latent(_) if config.get_delta().is_some() => delta::describe_replication(rank_count),
         AttentionKind::Latent(_) => latent::describe_replication(rank_count),
     }
 }
@@ -67,6 +72,7 @@ pub fn describe_mixer_work(kind: MixerKind, config: &ModelConfig, layer_index: u
         MixerKind::Windowed => windowed::describe_work(config, layer_index, kv_type),
         MixerKind::Latent => latent::describe_work(config, kv_type),
         MixerKind::Sparse => sparse::describe_work(config, layer_index, kv_type),
+        MixerKind::Delta => delta::describe_work(config),
     }
 }
 
@@ -75,7 +81,9 @@ pub fn describe_mixer_work(kind: MixerKind, config: &ModelConfig, layer_index: u
 pub fn predict_mixer_row_byte_count(config: &ModelConfig, head_count: usize) -> usize {
     let byte_count = match config.attention {
         AttentionKind::Grouped { .. } | AttentionKind::Windowed(_) => 0,
-        AttentionKind::Latent(_) => latent::predict_row_byte_count(config, head_count),
+        AttentionKind::Latent(_) => {
+            latent::predict_row_byte_count(config, head_count) + delta::predict_row_byte_count(config, head_count)
+        }
     };
     byte_count + crate::predict_stream_row_byte_count(config)
 }
@@ -91,7 +99,7 @@ pub fn predict_selection_byte_count(config: &ModelConfig) -> usize {
 /// Returns whether `TokenMixer::get_exchange_sums` can have a result.
 pub fn has_exchange(kind: MixerKind) -> bool {
     match kind {
-        MixerKind::Grouped | MixerKind::Windowed | MixerKind::Latent => false,
+        MixerKind::Grouped | MixerKind::Windowed | MixerKind::Latent | MixerKind::Delta => false,
         MixerKind::Sparse => true,
     }
 }
@@ -102,5 +110,6 @@ pub fn create_mixer(kind: MixerKind, shard: &ModelShard, row_capacity: usize) ->
         MixerKind::Windowed => Box::new(windowed::WindowedAttention::new(shard, row_capacity)),
         MixerKind::Latent => Box::new(latent::LatentAttention::new(shard, row_capacity, 0)),
         MixerKind::Sparse => Box::new(sparse::SparseAttention::new(shard, row_capacity)),
+        MixerKind::Delta => Box::new(delta::DeltaRule::new(shard, row_capacity)),
     }
 }

@@ -1,7 +1,7 @@
 //! Latent attention, computed in the latent space: each head projects its query into that space, attends to the cached
 //! latent vectors, and projects the result to its value. Every rank stores all tokens and computes its own heads.
 
-use caldera_checkpoint::{LatentConfig, LatentTensors, ModelConfig, Tensor};
+use caldera_checkpoint::{IndexerConfig, LatentConfig, LatentTensors, ModelConfig, Tensor};
 use caldera_kernels::{
     Activations, AttendedTokens, HeadLayout, HeadSource, KvLayer, KvType, Matrix, Norm, Projection, RopeTable,
     TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSequence,
@@ -56,21 +56,21 @@ pub fn list_input_matrices(tensors: &LatentTensors) -> Vec<&Tensor> {
     vec![tensors.query_down.as_ref().map_or(&tensors.query, |[matrix, _]| matrix), &tensors.kv_down]
 }
 
-/// Each token also stores `index_key_size` values for an indexer.
-pub fn get_kv_layer(config: &ModelConfig, index_key_size: usize) -> KvLayer {
+/// The layer also stores the keys of `indexer`.
+pub fn get_kv_layer(config: &ModelConfig, indexer: Option<&IndexerConfig>) -> KvLayer {
     let latent = get_config(config);
     KvLayer::TokenMajor(TokenMajorShape {
         head_count: 1,
         key_size: latent.rope_size,
         value_size: latent.latent_size,
         is_value_in_key: true,
-        index_key_size,
-        index_pool_size: 1,
+        index_key_size: indexer.map_or(0, |indexer| indexer.head_size),
+        index_pool_size: indexer.map_or(1, |indexer| indexer.pool_size),
     })
 }
 
 pub fn describe_state(config: &ModelConfig) -> LayerState {
-    LayerState::Paged(get_kv_layer(config, 0))
+    LayerState::Paged(get_kv_layer(config, None))
 }
 
 /// Every rank stores the one KV head, but the weights of all query heads would be too much to read.
@@ -79,7 +79,7 @@ pub fn describe_replication(rank_count: usize) -> HeadReplication {
 }
 
 pub fn describe_work(config: &ModelConfig, kv_type: KvType) -> MixerWork {
-    let (latent, token_byte_count) = (get_config(config), count_token_bytes(get_kv_layer(config, 0), kv_type));
+    let (latent, token_byte_count) = (get_config(config), count_token_bytes(get_kv_layer(config, None), kv_type));
     MixerWork {
         attention: MixerWork::get_attention_work(config, token_byte_count, 2 * latent.latent_size + latent.rope_size),
         attended_token_limit: None,

@@ -19,17 +19,10 @@
 //!
 //! All layers share one split of the heads, so a kind with its own head count also changes `partition.rs` in `model`.
 //!
-//! No kind has recurrent state, and the engine assumes that every prefix of a page is a valid state. A recurrent kind
-//! therefore needs at least these further changes:
-//!
-//! | Crate | Files | Change |
-//! |---|---|---|
-//! | `model` | `mixers/states.rs` | A variant of `LayerState`, and its memory in `LayerStates` |
-//! | `model` | `forward/segment.rs`, and the code that creates a `Segment` | The index of a sequence's state, beside its pages |
-//! | `engine` | `state.rs`, `kv_store/{memory,page_table}.rs` | State groups for snapshots, and their export, import and verification |
-//! | `engine` | `protocol/step.rs`, `scheduler`, `block_manager` | Allocation of states, snapshot positions, and rollback of rejected drafts |
-//! | `node`, `engine` | `memory_plan.rs`, `reference/memory.rs` | Its size in the memory predictions |
+//! A recurrent kind keeps a snapshot and a log in the state pages of its segment, as `delta` does. The engine allocates,
+//! caches and transfers those without knowing their contents.
 
+mod delta;
 mod grouped;
 mod head_groups;
 mod kinds;
@@ -47,7 +40,7 @@ pub use self::kinds::{MixerWeights, list_layer_states, predict_mixer_row_byte_co
 pub(crate) use self::kinds::{
     describe_mixer_work, describe_replication, has_exchange, list_input_matrices, predict_selection_byte_count,
 };
-pub use self::states::{LayerState, LayerStates, get_kv_shape};
+pub use self::states::{LayerState, LayerStates, get_kv_shape, get_state_shape};
 use crate::layers::{LayerContext, PoolThread, StageInput, StageOutput};
 use crate::{ModelShard, Segment};
 

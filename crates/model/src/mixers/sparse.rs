@@ -3,11 +3,11 @@
 
 use std::cmp::Reverse;
 
-use caldera_checkpoint::{IndexerConfig, LatentConfig, ModelConfig, SparseTensors, Tensor};
+use caldera_checkpoint::{IndexerConfig, LatentConfig, ModelConfig, PoolTensors, SparseTensors, Tensor};
 use caldera_collective::CollectiveError;
 use caldera_kernels::{
-    AttendedTokens, HeadSource, IndexQueries, KvLayer, KvType, Matrix, Norm, Projection, TokenInput, TokenSelections,
-    TokenSequence, compute_checksum,
+    AttendedTokens, HeadSource, IndexQueries, KvLayer, KvType, Matrix, Norm, PoolGates, Projection, TokenInput,
+    TokenSelections, TokenSequence, compute_checksum,
 };
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
@@ -37,6 +37,8 @@ pub struct IndexerWeights<M = Matrix> {
     pub key_norm: Vector,
     pub key_bias: Vector,
     pub head_weights: M,
+    /// The gates and the biases of pooled keys.
+    pub pool: Option<(M, Vector)>,
 }
 
 pub fn split_tensors<S: WeightSink>(
@@ -51,6 +53,13 @@ pub fn split_tensors<S: WeightSink>(
             key_bias: sink.add_whole_vector(&indexer.key_bias)?,
             head_weights: sink.add_whole_matrix(&indexer.head_weights),
             query: sink.add_whole_matrix(&indexer.query),
+            pool: match &indexer.pool {
+                Some(PoolTensors { gates, biases }) => Some((
+                    sink.add_whole_matrix(gates),
+                    sink.add_vector(biases, 0..biases.row_count * biases.column_count)?,
+                )),
+                None => None,
+            },
         }),
         None => None,
     };
@@ -60,12 +69,12 @@ pub fn split_tensors<S: WeightSink>(
 pub fn list_input_matrices(tensors: &SparseTensors) -> Vec<&Tensor> {
     let mut matrices = latent::list_input_matrices(&tensors.latent);
     matrices.extend(tensors.indexer.iter().flat_map(|indexer| [&indexer.query, &indexer.key, &indexer.head_weights]));
+    matrices.extend(tensors.indexer.iter().flat_map(|indexer| &indexer.pool).map(|pool| &pool.gates));
     matrices
 }
 
 fn get_kv_layer(config: &ModelConfig, layer_index: usize) -> KvLayer {
-    let indexer = latent::get_config(config).get_layer_indexer(layer_index);
-    latent::get_kv_layer(config, indexer.map_or(0, |indexer| indexer.head_size))
+    latent::get_kv_layer(config, latent::get_config(config).get_layer_indexer(layer_index))
 }
 
 pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
@@ -74,19 +83,27 @@ pub fn describe_state(config: &ModelConfig, layer_index: usize) -> LayerState {
 
 pub fn describe_work(config: &ModelConfig, layer_index: usize, kv_type: KvType) -> MixerWork {
     let indexer = latent::get_config(config).get_layer_indexer(layer_index);
+    // Scoring reads one key for each pool, and not the slots from which those are computed.
+    let unpooled_indexer = indexer.map(|indexer| IndexerConfig { pool_size: 1, ..indexer.clone() });
+    let keys_per_token = 1.0 / indexer.map_or(1, |indexer| indexer.pool_size) as f64;
     MixerWork {
         attended_token_limit: config.get_attended_token_limit(layer_index),
         indexing: Work {
-            byte_count: count_token_bytes(get_kv_layer(config, layer_index), kv_type)
-                - count_token_bytes(latent::get_kv_layer(config, 0), kv_type),
+            byte_count: count_token_bytes(latent::get_kv_layer(config, unpooled_indexer.as_ref()), kv_type)
+                - count_token_bytes(latent::get_kv_layer(config, None), kv_type),
             mac_count: indexer.map_or(0, |indexer| indexer.head_count * indexer.head_size) as f64,
-        },
+        }
+        .scale(keys_per_token, keys_per_token),
         ..latent::describe_work(config, kv_type)
     }
 }
 
 pub fn predict_selection_byte_count(latent: &LatentConfig) -> usize {
-    latent.indexer.as_ref().map_or(0, |indexer| indexer.top_k * size_of::<u32>())
+    latent.indexer.as_ref().map_or(0, |indexer| indexer.count_selected_pools() * size_of::<u32>())
+}
+
+fn create_selections(config: &IndexerConfig) -> TokenSelections {
+    TokenSelections::with_pools(config.count_selected_pools(), config.pool_size)
 }
 
 fn get_config(shard: &ModelShard) -> &IndexerConfig {
@@ -100,7 +117,7 @@ fn get_weights(shard: &ModelShard, layer_index: usize) -> &SparseWeights {
     }
 }
 
-/// The extra columns of `latent.compressed` hold the indexer's key, and then its head weights.
+/// The extra columns of `latent.compressed` hold the indexer's key, its head weights, and the gates of a pooled key.
 pub struct SparseAttention {
     latent: LatentAttention,
     indexer: Indexer,
@@ -109,8 +126,9 @@ pub struct SparseAttention {
 impl SparseAttention {
     pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
         let config = get_config(shard);
+        let gate_count = if config.pool_size > 1 { config.head_size } else { 0 };
         Self {
-            latent: LatentAttention::new(shard, row_capacity, config.head_size + config.head_count),
+            latent: LatentAttention::new(shard, row_capacity, config.head_size + config.head_count + gate_count),
             indexer: Indexer::new(config, row_capacity),
         }
     }
@@ -160,7 +178,7 @@ impl TokenMixer for SparseAttention {
     fn project_input(&mut self, context: &LayerContext, layer_index: usize, input: &StageInput) {
         let weights = get_weights(context.shard, layer_index);
         let jobs = self.indexer.list_input_jobs(weights, &input.rows, self.latent.compressed.first_extra_column);
-        self.latent.compress_input(context, &weights.latent, input, jobs.as_slice().as_flattened());
+        self.latent.compress_input(context, &weights.latent, input, &jobs);
         if let Some(IndexerWeights { query, .. }) = &weights.indexer {
             let job = Projection { matrix: query, rows: &self.indexer.own_rows, output_column: 0 };
             let query_input = self.latent.get_query_input(&weights.latent, input);
@@ -178,7 +196,11 @@ impl TokenMixer for SparseAttention {
             rope: Some((&compressed.rope_table, config.rope_layout)),
             ..compressed.select_columns(compressed.first_extra_column, config.head_size)
         });
-        let tokens = TokenInput { index_keys, ..compressed.describe_tokens(shard, &weights.latent) };
+        let pool_gates = weights.indexer.iter().flat_map(|indexer| &indexer.pool).next().map(|(_, biases)| {
+            let column = compressed.first_extra_column + config.head_size + config.head_count;
+            PoolGates { gates: compressed.select_columns(column, config.head_size), biases }
+        });
+        let tokens = TokenInput { index_keys, pool_gates, ..compressed.describe_tokens(shard, &weights.latent) };
         shard.kernels.store_tokens(pool, &mut self.latent.batch, states.get_kv_cache_mut(), layer_index, tokens);
         if weights.indexer.is_some() {
             self.select_tokens(context, layer_index, states);
@@ -208,7 +230,7 @@ impl TokenMixer for SparseAttention {
     }
 
     fn swap_selections(&mut self, shard: &ModelShard, stored: &mut Option<TokenSelections>) {
-        let stored = stored.get_or_insert_with(|| TokenSelections::new(get_config(shard).top_k));
+        let stored = stored.get_or_insert_with(|| create_selections(get_config(shard)));
         std::mem::swap(&mut self.indexer.selections, stored);
     }
 
@@ -220,7 +242,7 @@ impl TokenMixer for SparseAttention {
     ) -> PrefetchJobs<'a> {
         let (latent, weights) = (&self.latent, get_weights(shard, layer_index));
         let index_jobs = self.indexer.list_input_jobs(weights, rows, latent.compressed.first_extra_column);
-        let input_jobs = latent.list_input_jobs(&weights.latent, rows, index_jobs.into_iter().flatten());
+        let input_jobs = latent.list_input_jobs(&weights.latent, rows, index_jobs);
         (input_jobs, latent.groups.list_output_jobs(shard, &weights.latent.outputs))
     }
 }
@@ -240,12 +262,12 @@ struct Indexer {
 impl Indexer {
     fn new(config: &IndexerConfig, row_capacity: usize) -> Self {
         Self {
-            selections: TokenSelections::new(config.top_k),
+            selections: create_selections(config),
             sparse_rows: Vec::new(),
             own_rows: Vec::new(),
             queries: vec![0.0; row_capacity * config.head_count * config.head_size],
             sums: Vec::new(),
-            row_sum_count: config.top_k.div_ceil(2),
+            row_sum_count: config.count_selected_pools().div_ceil(2),
         }
     }
 
@@ -255,13 +277,16 @@ impl Indexer {
         weights: &'a SparseWeights,
         rows: &'a [u32],
         key_column: usize,
-    ) -> Option<[Projection<'a>; 2]> {
-        let IndexerWeights { key, head_weights, .. } = weights.indexer.as_ref()?;
+    ) -> Vec<Projection<'a>> {
+        let Some(IndexerWeights { key, head_weights, pool, .. }) = &weights.indexer else { return Vec::new() };
         let weight_column = key_column + key.get_layout().output_count;
-        Some([
+        let mut jobs = vec![
             Projection { matrix: key, rows, output_column: key_column },
             Projection { matrix: head_weights, rows: &self.own_rows, output_column: weight_column },
-        ])
+        ];
+        let output_column = weight_column + head_weights.get_layout().output_count;
+        jobs.extend(pool.iter().map(|(matrix, _)| Projection { matrix, rows, output_column }));
+        jobs
     }
 
     /// Gives each run of rows, the most expensive first, to the rank with the least work. All ranks get the same result.

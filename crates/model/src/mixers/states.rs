@@ -3,7 +3,9 @@
 use std::io;
 
 use caldera_checkpoint::ModelConfig;
-use caldera_kernels::{KvCache, KvLayer, KvShape, KvType};
+use caldera_kernels::{
+    DeltaShape, KvCache, KvLayer, KvShape, KvType, StateCache, StatePages, StateShape, TokenMajorShape,
+};
 
 use super::list_layer_states;
 use crate::ModelShard;
@@ -13,23 +15,65 @@ use crate::ModelShard;
 pub enum LayerState {
     /// An entry for each token and KV head, in pages of this layout. Every prefix of the entries is a valid state.
     Paged(KvLayer),
+    /// A snapshot at a page boundary and a log of the later tokens, for each query head. Each takes a state page.
+    Recurrent(DeltaShape),
 }
+
+/// It keeps the index of a recurrent layer in the KV cache, and has no bytes.
+const EMPTY_KV_LAYER: KvLayer = KvLayer::TokenMajor(TokenMajorShape {
+    head_count: 0,
+    key_size: 0,
+    value_size: 0,
+    is_value_in_key: false,
+    index_key_size: 0,
+    index_pool_size: 1,
+});
 
 /// Returns the shape of a cache that holds the paged state of `kv_head_count` of the model's KV heads.
 pub fn get_kv_shape(config: &ModelConfig, kv_type: KvType, kv_head_count: usize) -> KvShape {
-    let layers = list_layer_states(config).into_iter().map(|LayerState::Paged(layer)| layer).collect();
-    KvShape { kv_type, kv_head_count, layers }
+    let get_layer = |state| if let LayerState::Paged(layer) = state { layer } else { EMPTY_KV_LAYER };
+    KvShape { kv_type, kv_head_count, layers: list_layer_states(config).into_iter().map(get_layer).collect() }
+}
+
+/// Returns the shape of a cache that holds the recurrent state of `head_count` query heads, if the model has any.
+pub fn get_state_shape(config: &ModelConfig, head_count: usize) -> Option<StateShape> {
+    let states = list_layer_states(config).into_iter();
+    let layers = Vec::from_iter(
+        states.filter_map(|state| if let LayerState::Recurrent(layer) = state { Some(layer) } else { None }),
+    );
+    layers.first().map(|&layer| StateShape { layer, layer_count: layers.len(), head_count })
 }
 
 /// One rank's state of all layers and sequences. The forward pass treats it as opaque: only the mixers and the engine's
 /// `kv_store` access its contents.
 pub struct LayerStates {
     kv_cache: KvCache,
+    /// It shares the mismatch flag of `kv_cache`.
+    state_cache: Option<StateCache>,
 }
 
 impl LayerStates {
+    /// The result has the state pages of one sequence, whose segments name none.
     pub fn new(shard: &ModelShard, page_count: usize) -> io::Result<Self> {
-        Ok(Self { kv_cache: KvCache::new(shard.get_kv_shape(), page_count)? })
+        Self::with_state_pages(shard, page_count, StatePages::ONLY_SEQUENCE_PAGE_COUNT)
+    }
+
+    /// `state_page_count` is ignored if the model has no recurrent state.
+    pub fn with_state_pages(shard: &ModelShard, page_count: usize, state_page_count: usize) -> io::Result<Self> {
+        let kv_cache = KvCache::new(shard.get_kv_shape(), page_count)?;
+        let create_cache = |shape| StateCache::new(shape, state_page_count, kv_cache.get_mismatch_flag().clone());
+        let state_cache =
+            get_state_shape(&shard.config, shard.share.stored_heads.len()).map(create_cache).transpose()?;
+        Ok(Self { kv_cache, state_cache })
+    }
+
+    pub fn get_state_cache(&self) -> Option<&StateCache> {
+        self.state_cache.as_ref()
+    }
+
+    /// Panics if the model has no recurrent state.
+    pub fn get_state_cache_mut(&mut self) -> &mut StateCache {
+        self.state_cache.as_mut().expect("the model has recurrent state")
     }
 
     pub fn get_kv_cache(&self) -> &KvCache {

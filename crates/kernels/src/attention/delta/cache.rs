@@ -131,13 +131,6 @@ impl StateCache {
         page as usize * byte_count..(page as usize + 1) * byte_count
     }
 
-    /// Commits the memory of one layer of `page` without changing it. An error only affects speed.
-    pub fn commit_layer(&self, page: u32, layer_index: usize) -> io::Result<()> {
-        let byte_count = self.shape.head_count * self.shape.layer.get_page_byte_count();
-        let start = self.locate_page(page).start + layer_index * byte_count;
-        if byte_count == 0 { Ok(()) } else { self.buffer.commit_range(start..start + byte_count) }
-    }
-
     /// `bytes` are any number of heads of one layer each.
     fn are_heads_intact(&self, bytes: &[u8]) -> bool {
         let layout = self.shape.layer.get_layout();

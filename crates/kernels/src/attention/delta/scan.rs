@@ -67,24 +67,25 @@ impl<S: Simd, const WIDTH: usize> Pass<'_, S, WIDTH> {
         vectors: [&[f32]; 4],
     ) -> [[S::F32; WIDTH]; 2] {
         let (simd, rows) = (self.simd, self.state.as_chunks_mut::<CHAIN_COUNT>().0);
-        let get_pairs = |index: usize| &vectors[index].as_chunks::<CHAIN_COUNT>().0[..rows.len()];
-        let (key, query, decays, next_key) = (get_pairs(0), get_pairs(1), get_pairs(2), get_pairs(3));
+        let [key, query, decays, next_key] = vectors.map(|vector| vector.as_chunks::<CHAIN_COUNT>().0);
         let [mut outputs, mut dots] = [[[simd.splat_f32(0.0); WIDTH]; CHAIN_COUNT]; 2];
-        for (index, rows) in rows.iter_mut().enumerate() {
+        for ((((rows, key), query), decays), next_key) in rows.iter_mut().zip(key).zip(query).zip(decays).zip(next_key)
+        {
             for chain in 0..CHAIN_COUNT {
+                // The compiler would load these again after each store.
+                let (key, query) = (simd.splat_f32(key[chain]), simd.splat_f32(query[chain]));
+                let (decay, next_key) = (simd.splat_f32(decays[chain]), simd.splat_f32(next_key[chain]));
                 for (column, line) in rows[chain][self.first_line..][..WIDTH].iter_mut().enumerate() {
                     let mut values = simd.load_f32(&line.0);
                     if HAS_UPDATE {
-                        values = simd.fma_f32(simd.splat_f32(key[index][chain]), self.updates[column], values);
+                        values = simd.fma_f32(key, self.updates[column], values);
                     }
                     if HAS_OUTPUT {
-                        let sum = &mut outputs[chain][column];
-                        *sum = simd.fma_f32(simd.splat_f32(query[index][chain]), values, *sum);
+                        outputs[chain][column] = simd.fma_f32(query, values, outputs[chain][column]);
                     }
                     if HAS_NEXT {
-                        values = simd.mul_f32(simd.splat_f32(decays[index][chain]), values);
-                        let sum = &mut dots[chain][column];
-                        *sum = simd.fma_f32(simd.splat_f32(next_key[index][chain]), values, *sum);
+                        values = simd.mul_f32(decay, values);
+                        dots[chain][column] = simd.fma_f32(next_key, values, dots[chain][column]);
                     }
                     line.0 = simd.to_array_f32(values);
                 }
