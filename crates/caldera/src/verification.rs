@@ -12,7 +12,7 @@ use caldera_engine::{
     Generation, RecordedGeneration, Reference, ReferenceMemory, Refusal, StreamingProgress, StreamingReference,
 };
 use caldera_grammar::GrammarCompiler;
-use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, EncodedPrompt, Endpoint, ServerOptions, parse_request};
+use caldera_server::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, EncodedPrompt, Endpoint, ServerOptions, parse_model_request};
 use caldera_system::MAX_THREAD_COUNT;
 use caldera_text::{OutputDecoder, OutputOptions, TextModel};
 use indicatif::ProgressBar;
@@ -148,14 +148,13 @@ fn create_job<'a>(
 ) -> Result<Job<'a>> {
     let body = serde_json::to_vec(&record.body)?;
     let endpoint = if record.body["prompt"].is_null() { Endpoint::ChatCompletions } else { Endpoint::Completions };
-    let request =
-        parse_request(endpoint, &body, text_model.get_sampling_defaults()).map_err(|error| anyhow!(error.message))?;
+    let request = parse_model_request(endpoint, &body, text_model).map_err(|error| anyhow!(error.message))?;
     ensure!(request.has_seed || request.sampling.temperature == 0.0, "a sampled request needs a seed");
     let has_one_choice = request.prompts.len() == 1 && request.choices_per_prompt == 1;
     ensure!(has_one_choice && !request.echoes_prompt, "a record must have one prompt and one choice, without `echo`");
     let definition = OnceCell::new();
-    let EncodedPrompt { token_ids: prompt, output_options, stop_token_ids, constraint_json } = request
-        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars, &definition)
+    let EncodedPrompt { token_ids: prompt, attachments, output_options, stop_token_ids, constraint_json } = request
+        .encode_prompt(endpoint, &request.prompts[0], text_model, grammars, &definition, usize::MAX)
         .map_err(|error| anyhow!(error.message))?;
     // One token more than the record has is enough to show that the record ends too early. After an error, that
     // token may fail in the reference too.
@@ -166,6 +165,7 @@ fn create_job<'a>(
         + DECODE_COST * output_length * (1.0 + prompt_length / ATTENTION_PARITY_LENGTH / 2.0);
     let generation = Generation {
         prompt: prompt.into(),
+        attachments: attachments.into(),
         sampling: request.sampling,
         max_token_count: Some(max_token_count),
         stop_token_ids,

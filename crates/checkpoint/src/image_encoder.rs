@@ -51,7 +51,7 @@ pub struct EncoderLayerTensors {
 #[derive(Clone, Debug)]
 pub struct EncoderModel {
     pub config: EncoderConfig,
-    /// Its inputs are ordered by colour, then by row and column of the patch.
+    /// Its inputs are ordered by color, then by row and column of the patch.
     pub patch_embedding: AffineTensors,
     /// One row for each patch of a tile.
     pub position_embedding: Tensor,

@@ -42,7 +42,9 @@ use crate::http::tls::ApiAcceptor;
 pub use crate::http::tls::TlsFiles;
 use crate::http::{listener, routes};
 pub use crate::options::{DEFAULT_MAX_OUTPUT_TOKEN_COUNT, ServerOptions};
-pub use crate::parse::{CompletionRequest, Endpoint, Prompt, extract_prompt, parse_duration_s, parse_request};
+pub use crate::parse::{
+    CompletionRequest, Endpoint, Prompt, extract_prompt, parse_duration_s, parse_model_request, parse_request,
+};
 pub use crate::submission::prepare::{EncodedPrompt, encode_prompt};
 
 #[derive(Debug, thiserror::Error)]

@@ -15,7 +15,7 @@ mod saved_floats;
 mod token_table;
 mod tokenizer;
 
-pub use chat::{ChatInput, ChatPrompt, TemplateClock, VERBATIM_MEMBER};
+pub use chat::{ChatInput, ChatPrompt, IMAGE_PART_TYPE, ImagePart, PromptImage, TemplateClock, VERBATIM_MEMBER};
 pub use definition::RequestStops;
 pub use definition::plain::{
     CHATML_TEMPLATE, PLAIN_BOS_ID, PLAIN_END_OF_TURN_ID, PLAIN_EOS_ID, PLAIN_FIRST_PIECE_ID, PLAIN_START_OF_TURN_ID,

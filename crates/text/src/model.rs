@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use caldera_checkpoint::{Checkpoint, Metadata, TextFiles, TokenizerSource};
+use caldera_checkpoint::{Checkpoint, EncoderConfig, Metadata, TextFiles, TokenizerSource};
 
-use crate::chat::{ChatInput, ChatPrompt, ChatTemplate, TemplateClock};
+use crate::chat::{ChatInput, ChatPrompt, ChatTemplate, TemplateClock, expand_placeholders};
 use crate::definition::directory::read_directory;
 use crate::definition::gguf::read_metadata;
 use crate::definition::plain::define_plain_vocabulary;
@@ -34,6 +34,7 @@ pub struct TextModel {
     request_stops: RequestStops,
     prefix_ids: Vec<u32>,
     adds_prefix_to_chat: bool,
+    image_config: Option<EncoderConfig>,
     /// By the names of template variables, such as `eos_token`.
     token_spellings: BTreeMap<String, String>,
     chat_template: Result<ChatTemplate, TextError>,
@@ -142,8 +143,22 @@ impl TextModel {
         if request_stops != RequestStops::default() {
             template_hash = hash_json(&(template_hash, &request_stops));
         }
+        let (image_config, mut image_placeholder) = (definition.image_config, None);
+        if let Some(EncoderConfig { image_token_id, tiling, .. }) = image_config {
+            template_hash = hash_json(&(template_hash, tiling.longest_edge, tiling.is_split));
+            let entry = table.entries.get(image_token_id as usize).filter(|entry| entry.is_special);
+            let create_error =
+                || TextLoadError::InvalidTokenizer(format!("image_token_id {image_token_id} is no special token"));
+            image_placeholder = Some(String::from_utf8_lossy(&entry.ok_or_else(create_error)?.bytes).into_owned());
+        }
         let compile = |source: String| {
-            ChatTemplate::compile(&source, &token_spellings, tokenizer.get_escaper(), options.clock.clone())
+            ChatTemplate::compile(
+                &source,
+                &token_spellings,
+                image_placeholder.clone(),
+                tokenizer.get_escaper(),
+                options.clock.clone(),
+            )
         };
         let chat_template = chat_template.map(compile);
         if let (Some(path), Some(Err(cause))) = (options.chat_template_override, &chat_template) {
@@ -162,6 +177,7 @@ impl TextModel {
             request_stops,
             prefix_ids,
             adds_prefix_to_chat,
+            image_config,
             token_spellings,
             chat_template,
             tool_template,
@@ -187,10 +203,19 @@ impl TextModel {
     /// Validates a conversation, renders it with the generation prompt, and encodes it.
     pub fn encode_chat(&self, input: &ChatInput) -> Result<ChatPrompt, TextError> {
         let template = self.tool_template.as_ref().filter(|_| !input.tools.is_empty()).unwrap_or(&self.chat_template);
-        let (text, chat) = template.as_ref().map_err(Clone::clone)?.render(input, self.tokenizer.get_escaper())?;
+        let (text, image_parts, chat) =
+            template.as_ref().map_err(Clone::clone)?.render(input, self.tokenizer.get_escaper())?;
         let needs_prefix = input.adds_special_tokens.unwrap_or(self.adds_prefix_to_chat);
+        let token_ids = self.ensure_prefix(self.tokenizer.encode_escaped(&text)?, needs_prefix);
+        let (token_ids, images) = match &self.image_config {
+            Some(config) => {
+                expand_placeholders(&token_ids, image_parts, config, |text| self.tokenizer.encode_raw(text))?
+            }
+            None => (token_ids, Vec::new()),
+        };
         Ok(ChatPrompt {
-            token_ids: self.ensure_prefix(self.tokenizer.encode_escaped(&text)?, needs_prefix),
+            token_ids,
+            images,
             output_options: OutputOptions { chat: Some(chat), ..OutputOptions::default() },
         })
     }
@@ -200,6 +225,11 @@ impl TextModel {
             token_ids.splice(..0, self.prefix_ids.iter().copied());
         }
         token_ids
+    }
+
+    /// Returns `None` if the model reads no images.
+    pub fn get_image_config(&self) -> Option<&EncoderConfig> {
+        self.image_config.as_ref()
     }
 
     /// Returns the model's defaults for omitted parameters, after `TextOptions::sampling_overrides`.
@@ -269,17 +299,18 @@ impl TextModel {
         self.encoding_hash
     }
 
-    /// Returns a hash of the chat templates, their special-token variables, their clock and the `RequestStops`.
+    /// Returns a hash of the chat templates, their special-token variables and clock, the `RequestStops` and the tiling of images.
     pub fn get_template_hash(&self) -> [u8; 32] {
         self.template_hash
     }
 }
 
 fn read_definition(checkpoint: &Checkpoint) -> Result<TextDefinition, TextLoadError> {
-    match checkpoint.get_tokenizer_source() {
+    let definition = match checkpoint.get_tokenizer_source() {
         TokenizerSource::Gguf(metadata) => read_metadata(metadata),
         TokenizerSource::Directory(files) => read_directory(files),
-    }
+    }?;
+    Ok(TextDefinition { image_config: checkpoint.get_image_encoder().map(|encoder| encoder.config), ..definition })
 }
 
 fn hash_json(value: &impl serde::Serialize) -> [u8; 32] {

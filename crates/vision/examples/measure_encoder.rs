@@ -24,7 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     print_time("load");
     let mut file = ImageFile::open(std::fs::read(image_path)?)?;
     let page = file.list_pages()[0];
-    let raster = file.decode_page(page)?;
+    let raster = file.decode_page(0)?;
     print_time("decode");
     let tiles = ImageLayout::new(&model.config, page.width, page.height, false).cut_tiles(raster);
     print_time(&format!("cut {} bytes", tiles.iter().map(|tile| tile.compressed_pixels.len()).sum::<usize>()));

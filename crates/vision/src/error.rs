@@ -8,7 +8,7 @@ pub enum ImageError {
     UnknownFormat,
     #[error("the {format} file is damaged or truncated")]
     Damaged { format: &'static str },
-    #[error("the {format} file uses a compression or colour type that is not supported; convert it to PNG")]
+    #[error("the {format} file uses a compression or color type that is not supported; convert it to PNG")]
     Unsupported { format: &'static str },
     #[error(
         "the image has {width} x {height} pixels, and the limits are {MAX_IMAGE_PIXEL_COUNT} pixels and {MAX_SIDE_LENGTH} on a \

@@ -3,13 +3,14 @@
 use caldera_checkpoint::{EncoderConfig, Tiling};
 
 use crate::attachment::Tile;
+use crate::file::Page;
 use crate::raster::Raster;
 
 const DELIMITER: &str = "<fake_token_around_image>";
 const WHOLE_IMAGE_TAG: &str = "<global-img>";
 
 /// It follows from the size alone, so a prompt's tokens are known before any pixel is decoded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ImageLayout {
     tile_size: usize,
     /// (width, height) after the first resizing.
@@ -47,10 +48,12 @@ impl ImageLayout {
         self.tile_token_count
     }
 
-    /// Returns the memory that `cut_tiles` takes beside its input, including its result.
-    pub fn predict_byte_count(&self, source_height: u32) -> usize {
+    /// Returns the memory that decoding `page` and `cut_tiles` take, including the result.
+    pub fn predict_byte_count(&self, page: &Page) -> usize {
         let (column_count, row_count) = self.grid.unwrap_or((1, 1));
-        3 * (self.scaled_size.0 * source_height as usize + 3 * column_count * row_count * self.tile_size.pow(2))
+        let plane_byte_count =
+            self.scaled_size.0 * page.height as usize + 3 * column_count * row_count * self.tile_size.pow(2);
+        page.decoder_byte_count as usize + plane_byte_count * if page.has_color { 3 } else { 1 }
     }
 
     /// Returns the text before each tile, and last that after all tiles. It spells control tokens.

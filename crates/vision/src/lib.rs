@@ -10,8 +10,10 @@ mod file;
 mod layout;
 mod raster;
 mod resize;
+mod tiff_directories;
 
 pub use attachment::{Attachment, Tile, TileDigest};
+pub use caldera_checkpoint::EncoderConfig;
 pub use encoder::{EncoderJob, ImageEncoder};
 pub use error::ImageError;
 pub use file::{ImageFile, MAX_IMAGE_COUNT, MAX_IMAGE_PIXEL_COUNT, Page};

@@ -39,9 +39,9 @@ impl Raster {
         Self { width, height, planes }
     }
 
-    /// `colour_index` is 0 for red, 1 for green and 2 for blue.
-    pub fn get_plane(&self, colour_index: usize) -> &[u8] {
-        &self.planes[colour_index % self.planes.len()]
+    /// `color_index` is 0 for red, 1 for green and 2 for blue.
+    pub fn get_plane(&self, color_index: usize) -> &[u8] {
+        &self.planes[color_index % self.planes.len()]
     }
 
     /// Returns the square of `size` pixels whose top left corner is at `left` and `top`.
@@ -56,8 +56,8 @@ impl Raster {
     fn compute_digest(&self) -> TileDigest {
         let mut hasher = blake3::Hasher::new_derive_key("caldera image tile v1");
         hasher.update(&(self.width as u32).to_le_bytes()).update(&(self.height as u32).to_le_bytes());
-        for colour_index in 0..3 {
-            hasher.update(blake3::hash(self.get_plane(colour_index)).as_bytes());
+        for color_index in 0..3 {
+            hasher.update(blake3::hash(self.get_plane(color_index)).as_bytes());
         }
         hasher.finalize().into()
     }

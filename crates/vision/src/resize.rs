@@ -1,4 +1,4 @@
-//! Lanczos resampling with integer coefficients. It gives the pixels of Pillow, with which the models were trained.
+//! Lanczos resampling with integer coefficients. It gives the pixels of Pillow 13, which Transformers uses.
 
 use std::f64::consts::PI;
 
@@ -66,8 +66,13 @@ fn resize_columns(plane: &[u8], width: usize, all_taps: &[Taps]) -> Vec<u8> {
 }
 
 impl Raster {
-    /// Resizes the rows and then the columns, and rounds to 8 bits after each.
+    /// Resizes one axis after the other, and rounds to 8 bits after each. The rows are first, unless the height shrinks by over
+    /// twice as many pixels as the width.
     pub fn resize(mut self, width: usize, height: usize) -> Self {
+        if width != self.width && self.height > height && self.height + 2 * width > height + 2 * self.width {
+            let source_width = self.width;
+            self = self.resize(source_width, height);
+        }
         if width != self.width {
             let taps = list_taps(self.width, width);
             self.planes.iter_mut().for_each(|plane| *plane = resize_rows(plane, self.width, &taps));

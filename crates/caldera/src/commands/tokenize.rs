@@ -47,6 +47,6 @@ pub fn run(arguments: TokenizeArguments) -> Result<()> {
 }
 
 fn encode_request(model: &TextModel, line: &str) -> Result<Vec<u32>> {
-    let prompt = extract_prompt(line.as_bytes()).map_err(|error| anyhow!(error.message))?;
+    let prompt = extract_prompt(line.as_bytes(), model).map_err(|error| anyhow!(error.message))?;
     Ok(encode_prompt(model, &prompt)?.0)
 }

@@ -35,6 +35,9 @@ pub struct Presentation {
     /// The chat messages before the reply, for `previous_response_id`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<Box<RawValue>>,
+    /// The memory that decoding the images of `history` takes, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image_byte_count: Option<usize>,
     /// `Some` for a compaction: the chat messages that precede the summary in its result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retained_messages: Option<Vec<Value>>,

@@ -248,9 +248,11 @@ impl ServerState {
 
     fn describe_model(&self) -> Result<Value, ApiError> {
         let (max_length, model_name) = (self.get_usable_context_length()?, self.get_model_name()?);
-        Ok(
-            json!({"id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": max_length}),
-        )
+        let image_modality = self.get_services()?.text.get_image_config().map(|_| "image");
+        Ok(json!({
+            "id": model_name, "object": "model", "created": self.start_unix_s, "owned_by": "caldera", "max_model_len": max_length,
+            "input_modalities": Vec::from_iter(["text"].into_iter().chain(image_modality)),
+        }))
     }
 }
 

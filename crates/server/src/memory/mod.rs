@@ -9,7 +9,7 @@ mod work;
 
 use std::sync::Arc;
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use caldera_requests::{CallMemoryLimits, Owner, RequestId, RequestSnapshot, RequestStream};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -21,6 +21,7 @@ pub use self::work::{WorkBudget, WorkPermit};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::http::routes::ServerState;
+use crate::limits::MAX_SAVED_BYTE_COUNT;
 
 /// The peak of the tokenizer, for text that has one token per byte.
 pub const TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE: usize = 48;
@@ -103,6 +104,20 @@ impl CallMemory {
             .max(MIN_TEXT_BYTE_COUNT_PER_TOKEN * context_length)
     }
 
+    /// Refuses an image whose decoding takes `byte_count`, if that exceeds what the largest text may take.
+    pub fn check_image_bytes(&self, byte_count: usize) -> Result<(), ApiError> {
+        let max_byte_count = 2 * self.limits.work_byte_count;
+        let message = format!(
+            "decoding an image takes {byte_count} bytes, and the memory_limit of this node allows {max_byte_count}; reduce its \
+             resolution"
+        );
+        (byte_count <= max_byte_count).then_some(()).ok_or(ApiError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "call_too_large",
+            message,
+        ))
+    }
+
     /// For `streams` of saved requests, which the caller drops after an error.
     pub fn charge_streams(
         &self,
@@ -158,6 +173,20 @@ impl ServerState {
 pub fn estimate_value_bytes(json: &[u8]) -> usize {
     PARSED_VALUE_BYTE_COUNT * memchr::memchr_iter(b',', json).count()
         + PARSED_CONTAINER_BYTE_COUNT * memchr::memchr2_iter(b'{', b'[', json).count()
+}
+
+/// `image_byte_count` is for decoding one image at a time, or 0. The result includes the tiles of all, and their copy in transit.
+pub fn add_tile_bytes(image_byte_count: usize) -> usize {
+    if image_byte_count == 0 { 0 } else { image_byte_count + 2 * MAX_SAVED_BYTE_COUNT }
+}
+
+/// Returns `Presentation::image_byte_count`, without allocating the stored conversation.
+pub fn read_image_byte_count(presentation: &[u8]) -> usize {
+    #[derive(Deserialize)]
+    struct StoredImages {
+        image_byte_count: usize,
+    }
+    serde_json::from_slice(presentation).map_or(0, |stored: StoredImages| stored.image_byte_count)
 }
 
 /// Returns the memory that rendering `snapshot` takes.

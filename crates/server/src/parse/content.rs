@@ -1,8 +1,9 @@
-//! Converts the content parts of every API to text parts. A part without text is refused or becomes a note.
+//! Converts the content parts of every API to text parts and pending images. Any other part is refused or becomes a note.
 
 use serde_json::{Value, json};
 
 use super::fields::normalize_object;
+use super::images::{OMITTED_IMAGE_TEXT, create_pending_image};
 use super::text_files::decode_text_file;
 use crate::delivery::presentation::is_v3_call_id;
 use crate::error::ApiError;
@@ -10,7 +11,7 @@ use crate::error::ApiError;
 /// The response header with the result of `count_omitted_attachments`, unless that is 0.
 pub const OMITTED_ATTACHMENTS_HEADER: &str = "x-caldera-omitted-attachments";
 /// Replaces a part that `Omission` covers.
-const OMITTED_ATTACHMENT_TEXT: &str = "[An attachment was omitted, because only text is supported.]";
+pub const OMITTED_ATTACHMENT_TEXT: &str = "[An attachment was omitted, because only text is supported.]";
 /// (member, label) of the texts that precede the content of a document or a search result.
 const HEADER_MEMBERS: [(&str, &str); 3] = [("title", "Title"), ("context", "Context"), ("source", "Source")];
 
@@ -49,7 +50,7 @@ pub fn is_instruction(role: &str) -> bool {
 /// Counts the parts of converted `messages` that are the note for an attachment.
 pub fn count_omitted_attachments(messages: &[Value]) -> usize {
     let parts = messages.iter().filter_map(|message| message["content"].as_array()).flatten();
-    parts.filter(|part| part["text"] == OMITTED_ATTACHMENT_TEXT).count()
+    parts.filter(|part| part["text"] == OMITTED_ATTACHMENT_TEXT || part["text"] == OMITTED_IMAGE_TEXT).count()
 }
 
 pub fn create_omission_note() -> Value {
@@ -102,9 +103,10 @@ pub fn convert_content(content: Value, path: &str, omission: Omission) -> Result
     Ok(text_parts.into())
 }
 
-/// Returns the text parts that stand for `part`.
+/// Returns the parts that stand for `part`.
 pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<Vec<Value>, ApiError> {
-    let create_error = || ApiError::invalid_parameter(path, "text or a plain-text file; this model reads nothing else");
+    let create_error =
+        || ApiError::invalid_parameter(path, "text, a plain-text file or, if the model has an image encoder, an image");
     let omit_part = || match omission {
         Omission::Attachments => Ok(vec![create_omission_note()]),
         Omission::Nothing => Err(create_error()),
@@ -118,11 +120,15 @@ pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<V
             (part["text"].take(), "text")
         }
         Some("refusal") => (part["refusal"].take(), "refusal"),
+        Some("image" | "image_url" | "input_image") => return Ok(vec![create_pending_image(part, path, omission)]),
         Some("file" | "input_file") => {
             // A chat has the members of the file in an object of their own.
             let mut file = part.get_mut("file").map(Value::take).unwrap_or(part);
             normalize_object(&mut file, path)?;
             let data = file["file_data"].as_str().or(file["file_url"].as_str());
+            if data.is_some_and(|data| data.starts_with("data:image/")) {
+                return Ok(vec![create_pending_image(json!({"data": data}), path, omission)]);
+            }
             let Some(text) = data.and_then(|data| decode_text_file(data, None)) else { return omit_part() };
             let header = file["filename"].as_str().filter(|name| !name.is_empty()).map(|name| format!("File: {name}"));
             return Ok(header.into_iter().chain([text]).map(create_text_part).collect());
@@ -145,7 +151,7 @@ pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<V
                 }
             }
         }
-        // An image, audio, or a part of a provider's own tools.
+        // Audio, or a part of a provider's own tools.
         _ => return omit_part(),
     };
     if !content.is_string() && !content.is_array() {
@@ -166,10 +172,13 @@ pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<V
 /// Moves the content that a chat message has outside `content` into it: OpenAI's `refusal` and Ollama's `images`.
 pub fn gather_content(message: &mut Value) -> Value {
     let refusal = message["refusal"].as_str().filter(|text| !text.is_empty()).map(create_text_part);
-    let image = message.get("images").filter(|images| **images != json!([])).map(|_| json!({"type": "image"}));
+    let images = message.get_mut("images").map(Value::take).map(list_parts).unwrap_or_default();
+    let images = Vec::from_iter(images.into_iter().map(|image| {
+        json!({"type": "image", "data": image.as_str().or(image["text"].as_str()).or(image["image_url"]["url"].as_str())})
+    }));
     let content = message["content"].take();
-    if refusal.is_none() && image.is_none() {
+    if refusal.is_none() && images.is_empty() {
         return content;
     }
-    list_parts(content).into_iter().chain(refusal).chain(image).collect()
+    list_parts(content).into_iter().chain(refusal).chain(images).collect()
 }

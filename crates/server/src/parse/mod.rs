@@ -1,4 +1,4 @@
-//! Validates the body of a request for any of the APIs, and converts it to one neutral form. It needs no model.
+//! Validates the body of a request for any of the APIs, and converts it to one neutral form.
 //!
 //! Conversations become OpenAI's chat messages, which the text crate validates.
 
@@ -7,6 +7,7 @@ mod cache;
 mod content;
 mod delivery;
 mod fields;
+mod images;
 mod labels;
 mod messages;
 mod omitted_tools;
@@ -26,7 +27,7 @@ use std::collections::BTreeMap;
 use axum::http::HeaderMap;
 use caldera_grammar::{OutputRules, ToolChoice};
 use caldera_sampling::SamplingParameters;
-use caldera_text::SamplingDefaults;
+use caldera_text::{SamplingDefaults, TextModel};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -35,6 +36,11 @@ pub use self::content::OMITTED_ATTACHMENTS_HEADER;
 pub use self::delivery::Delivery;
 pub use self::fields::Fields;
 use self::fields::{list_rounded_integers, replace_unpaired_surrogates};
+use self::images::resolve_images;
+pub use self::images::{
+    check_image_totals, describe_image_error, estimate_image_bytes, list_inline_images, omit_images, open_image,
+    supersede_images,
+};
 pub use self::messages::join_user_messages;
 pub use self::omitted_tools::{OMITTED_TOOLS_HEADER, OmittedTools};
 pub use self::responses::{ResponsesParameters, check_included_data};
@@ -142,6 +148,11 @@ pub struct CompletionRequest {
 }
 
 impl CompletionRequest {
+    /// Returns the messages of a conversation, or none.
+    pub fn get_messages(&self) -> &[Value] {
+        if let [Prompt::Chat(chat)] = &self.prompts[..] { &chat.messages } else { &[] }
+    }
+
     /// Follows the parsing of the prompts and of `tool_choice`.
     fn set_output_format(&mut self, (json_schema, description): openai::OutputFormat) {
         self.rules.json_schema = json_schema;
@@ -165,11 +176,29 @@ impl CompletionRequest {
     }
 }
 
-/// `defaults` has the values of omitted sampling parameters.
+/// Parses a body for a model without an image encoder. `defaults` has the values of omitted sampling parameters.
 pub fn parse_request(
     endpoint: Endpoint,
     body: &[u8],
     defaults: &SamplingDefaults,
+) -> Result<CompletionRequest, ApiError> {
+    parse_body(endpoint, body, defaults, None)
+}
+
+/// Like `parse_request`, with the defaults of `text_model`, and with images if it reads them.
+pub fn parse_model_request(
+    endpoint: Endpoint,
+    body: &[u8],
+    text_model: &TextModel,
+) -> Result<CompletionRequest, ApiError> {
+    parse_body(endpoint, body, text_model.get_sampling_defaults(), Some(text_model))
+}
+
+fn parse_body(
+    endpoint: Endpoint,
+    body: &[u8],
+    defaults: &SamplingDefaults,
+    text_model: Option<&TextModel>,
 ) -> Result<CompletionRequest, ApiError> {
     // A client that cuts a tool's output inside an emoji would otherwise be refused in every later turn.
     let json = if endpoint == Endpoint::Completions { body.into() } else { replace_unpaired_surrogates(body) };
@@ -213,6 +242,9 @@ pub fn parse_request(
         Endpoint::Compaction => responses::parse_compaction_request(&body, &mut request),
         Endpoint::Messages => anthropic::parse_message_request(&body, &mut request),
     }?;
+    if let [Prompt::Chat(chat)] = &mut request.prompts[..] {
+        resolve_images(&mut chat.messages, text_model)?;
+    }
     anthropic::check_context_edits(&body)?;
     verdicts::check_nested_members(endpoint, &body)?;
     if let [Prompt::Chat(chat)] = &mut request.prompts[..] {
@@ -232,7 +264,7 @@ fn selects_batch_class(body: &Fields) -> Result<bool, ApiError> {
 }
 
 /// Reads only what determines the prompt, from the body of a completion or a chat completion.
-pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
+pub fn extract_prompt(body: &[u8], text_model: &TextModel) -> Result<Prompt, ApiError> {
     let body = Fields::parse_body(body)?;
     if body.get_raw("prompt")?.is_none() {
         let (json_schema, description) = openai::parse_response_format(&body)?;
@@ -241,6 +273,8 @@ pub fn extract_prompt(body: &[u8]) -> Result<Prompt, ApiError> {
         let has_optional_tools = rules.tool_choice == ToolChoice::None;
         let mut chat = Chat { has_optional_tools, ..openai::parse_chat(&body, &mut OmittedTools::default())? };
         chat.schema_note = SchemaNote::from_rules(&rules, !chat.tools.is_empty(), description);
+        resolve_images(&mut chat.messages, Some(text_model))?;
+        check_image_totals(&chat.messages)?;
         verdicts::check_nested_members(Endpoint::ChatCompletions, &body)?;
         return Ok(Prompt::Chat(chat));
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod choices;
 pub(crate) mod compaction;
+mod images;
 pub(crate) mod next_turn;
 pub(crate) mod overflow;
 pub(crate) mod prepare;

@@ -1,5 +1,6 @@
 //! Turns a parsed call into the requests that the group saves. It runs on a worker thread.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,11 +18,15 @@ use crate::delivery::presentation::{ChoicePosition, Presentation, PromptEcho};
 use crate::error::{ApiError, TOO_MANY_CHOICES_CODE};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::memory::estimate_stream_bytes;
-use crate::parse::{Chat, CompletionRequest, Endpoint, Prompt, join_user_messages};
+use crate::parse::{
+    Chat, CompletionRequest, Endpoint, Prompt, check_image_totals, estimate_image_bytes, join_user_messages,
+    omit_images,
+};
 use crate::submission::choices::derive_choice_key;
 use crate::submission::compaction::{
     expand_summaries, is_retainable, limit_retained_messages, move_name_into_content, request_summary,
 };
+use crate::submission::images::DecodedImages;
 use crate::submission::next_turn::PendingConversation;
 use crate::submission::overflow::refuse_certain_overflow;
 use crate::submission::schema_note::append_schema_note;
@@ -105,6 +110,8 @@ type DefinitionCell = OnceCell<Result<DefinedConstraint, GrammarError>>;
 /// What the engine and the decoder need of one prompt.
 pub struct EncodedPrompt {
     pub token_ids: Vec<u32>,
+    /// Empty if `token_ids` fill the context.
+    pub attachments: Vec<Attachment>,
     pub output_options: OutputOptions,
     /// The tokens at which the engine ends the reply.
     pub stop_token_ids: Vec<u32>,
@@ -144,6 +151,10 @@ impl CompletionRequest {
                     .chain(&chat.messages)
                     .filter(|message| is_retainable(message))
                     .cloned()
+                    .map(|mut message| {
+                        omit_images(std::slice::from_mut(&mut message), |_| true);
+                        message
+                    })
                     .map(move_name_into_content),
             );
         }
@@ -162,8 +173,10 @@ impl CompletionRequest {
         text_model: &TextModel,
         grammars: &GrammarCompiler,
         definition: &DefinitionCell,
+        context_length: usize,
     ) -> Result<EncodedPrompt, ApiError> {
-        let (token_ids, mut output_options) = encode_prompt(text_model, prompt)?;
+        let (ChatPrompt { token_ids, mut output_options, .. }, attachments) =
+            encode_with_images(text_model, prompt, context_length)?;
         let tools = match prompt {
             Prompt::Chat(chat) if chat.continues_final_message && self.rules.json_schema.is_some() => {
                 let hint = "a schema applies to a whole reply, so omit it when a final message is continued";
@@ -204,7 +217,7 @@ impl CompletionRequest {
         additional_ids.retain(|token_id| !stop_token_ids.contains(token_id));
         stop_token_ids.extend(&additional_ids);
         output_options.additional_stop_token_ids.extend(additional_ids);
-        Ok(EncodedPrompt { token_ids, output_options, stop_token_ids, constraint_json })
+        Ok(EncodedPrompt { token_ids, attachments, output_options, stop_token_ids, constraint_json })
     }
 }
 
@@ -256,6 +269,8 @@ pub fn prepare_call(
         system_fingerprint: Some(services.system_fingerprint.clone()),
         choice: None,
         echo: None,
+        image_byte_count: Some(estimate_image_bytes(parsed.get_messages()))
+            .filter(|&count| count > 0 && history.is_some()),
         history,
         retained_messages: None,
         max_token_count: Some(parsed.max_token_count.unwrap_or(u32::MAX).min(max_output_token_count)),
@@ -277,13 +292,13 @@ pub fn prepare_call(
     let (first_id, mut choices, mut saved_byte_count) = (RequestId(rand::random()), Vec::new(), 0);
     let definition = OnceCell::new();
     for prompt in &parsed.prompts {
-        let EncodedPrompt { token_ids, output_options, stop_token_ids, constraint_json } =
+        let EncodedPrompt { token_ids, attachments, output_options, stop_token_ids, constraint_json } =
             encode_within_context(services, endpoint, &parsed, prompt, &definition)?;
         let request = NewRequest {
             owner,
             idempotency: idempotency.clone(),
             prompt: token_ids,
-            attachments: Vec::new(),
+            attachments,
             sampling: parsed.sampling.clone(),
             max_token_count: presentation.max_token_count,
             policy: SchedulingPolicy {
@@ -338,6 +353,7 @@ pub fn prepare_call(
     let has_next_turn = |prompt: &Prompt| {
         class == ServiceClass::Interactive
             && choice_count == 1
+            && choices[0].1.attachments.is_empty()
             && endpoint != Endpoint::Compaction
             && matches!(prompt, Prompt::Chat(chat) if !chat.continues_final_message)
     };
@@ -369,7 +385,7 @@ fn encode_within_context(
     let Services { text, grammars, context_length, .. } = services;
     let name_prompt = |error: ApiError| error.with_parameter(endpoint.get_prompt_parameter());
     refuse_certain_overflow(text, prompt, *context_length).map_err(name_prompt)?;
-    let encoded = parsed.encode_prompt(endpoint, prompt, text, grammars, definition)?;
+    let encoded = parsed.encode_prompt(endpoint, prompt, text, grammars, definition, *context_length)?;
     // The leader checks this too, but a prompt of millions of tokens should not be sent to it.
     if encoded.token_ids.len() >= *context_length {
         let refusal = Refusal::ContextLengthExceeded {
@@ -404,12 +420,41 @@ impl PreparedChoice {
     }
 }
 
+/// Decodes no image of a prompt that fills `context_length`, which the caller refuses.
+fn encode_with_images(
+    text_model: &TextModel,
+    prompt: &Prompt,
+    context_length: usize,
+) -> Result<(ChatPrompt, Vec<Attachment>), ApiError> {
+    let (mut prompt, mut decoded_images) = (Cow::Borrowed(prompt), DecodedImages::default());
+    loop {
+        let messages = if let Prompt::Chat(chat) = &*prompt { &chat.messages[..] } else { &[] };
+        check_image_totals(messages)?;
+        let rendered = render_prompt(text_model, &prompt)?;
+        let images = if rendered.token_ids.len() < context_length { &rendered.images[..] } else { &[] };
+        let damaged_ids = decoded_images.decode_images(messages, images)?;
+        if damaged_ids.is_empty() {
+            let attachments = decoded_images.list_attachments(images);
+            return Ok((rendered, attachments));
+        }
+        if let Prompt::Chat(chat) = prompt.to_mut() {
+            omit_images(&mut chat.messages, |file_id| damaged_ids.contains(file_id));
+        }
+    }
+}
+
 /// Returns the token IDs, and how to decode the reply apart from its stop strings.
 pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32>, OutputOptions), TextError> {
+    render_prompt(text_model, prompt).map(|rendered| (rendered.token_ids, rendered.output_options))
+}
+
+fn render_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<ChatPrompt, TextError> {
+    let wrap_tokens =
+        |token_ids| ChatPrompt { token_ids, images: Vec::new(), output_options: OutputOptions::default() };
     Ok(match prompt {
-        Prompt::TokenIds(token_ids) => (token_ids.clone(), OutputOptions::default()),
+        Prompt::TokenIds(token_ids) => wrap_tokens(token_ids.clone()),
         Prompt::Text { text, adds_special_tokens } => {
-            (text_model.encode_prompt(text, *adds_special_tokens)?, OutputOptions::default())
+            wrap_tokens(text_model.encode_prompt(text, *adds_special_tokens)?)
         }
         Prompt::Chat(chat) => {
             let noted_messages = append_schema_note(chat);
@@ -422,7 +467,7 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
                 continues_final_message: chat.continues_final_message,
                 always_parses_calls: chat.always_parses_calls,
             };
-            let ChatPrompt { token_ids, output_options } = match text_model.encode_chat(&input) {
+            let rendered = match text_model.encode_chat(&input) {
                 Err(error) if chat.has_optional_tools && error.get_parameter() == "tools" => {
                     text_model.encode_chat(&ChatInput { tools: &[], ..input })
                 }
@@ -433,12 +478,13 @@ pub fn encode_prompt(text_model: &TextModel, prompt: &Prompt) -> Result<(Vec<u32
                 }
                 result => result,
             }?;
-            let starts_in_reasoning = output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);
+            let starts_in_reasoning =
+                rendered.output_options.chat.as_ref().is_some_and(|chat| chat.starts_in_reasoning);
             if let Some(parameter) = chat.thinking_off_parameter.filter(|_| starts_in_reasoning) {
                 let problem = "cannot turn reasoning off, because the model's chat template always starts it";
                 return Err(TextError::InvalidParameter { parameter: parameter.into(), problem });
             }
-            (token_ids, output_options)
+            rendered
         }
     })
 }

@@ -26,11 +26,13 @@ use crate::http::headers::prefers_async_response;
 use crate::http::routes::{ServerState, SharedState};
 use crate::limits::MAX_SAVED_BYTE_COUNT;
 use crate::memory::{
-    MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE, WorkPermit, estimate_rendering_bytes, estimate_value_bytes,
-    sum_stream_bytes,
+    MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE, WorkPermit, add_tile_bytes, estimate_rendering_bytes,
+    estimate_value_bytes, read_image_byte_count, sum_stream_bytes,
 };
 use crate::monitoring::trace::CallStart;
-use crate::parse::{CompletionRequest, Delivery, Endpoint, parse_request};
+use crate::parse::{
+    CompletionRequest, Delivery, Endpoint, estimate_image_bytes, omit_images, parse_model_request, supersede_images,
+};
 use crate::submission::choices::{join_choices, submit_choices};
 use crate::submission::compaction::{create_summary_message, extract_summary};
 use crate::submission::next_turn::prefill_after_reply;
@@ -70,7 +72,7 @@ async fn submit_and_respond(
             let hash_body =
                 || *blake3::Hasher::new().update(&[endpoint as u8]).update(body.get_bytes()).finalize().as_bytes();
             let idempotency = idempotency_key.map(|key| Idempotency::new(owner, key.as_bytes(), &hash_body()));
-            let parsed = parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults());
+            let parsed = parse_model_request(endpoint, body.get_bytes(), &services.text);
             let delivery = match &parsed {
                 Ok(request) => Delivery::from_request(request),
                 Err(error) => Delivery::parse_body(endpoint, body.get_bytes()).map_err(|_| error.clone())?,
@@ -92,13 +94,16 @@ async fn submit_and_respond(
         let body_byte_count = body.get_bytes().len();
         // Each choice has a copy of the prompt, and another in transit.
         let copied_byte_count = (2 * size_of::<u32>() * body_byte_count * choice_count).min(2 * MAX_SAVED_BYTE_COUNT);
-        let work_byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * body_byte_count + copied_byte_count;
+        let image_byte_count = estimate_image_bytes(parsed.get_messages());
+        let work_byte_count =
+            TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * body_byte_count + copied_byte_count + add_tile_bytes(image_byte_count);
         let grammar_guard = match parsed.rules.needs_compilation(parsed.get_tools()) {
             true => Some(state.grammar_workers.lock_owner(owner).await),
             false => None,
         };
         let History { messages: history, labels, parsed_byte_count, permit } =
             load_history(&state, owner, &parsed, work_byte_count).await?;
+        memory.check_image_bytes(image_byte_count.max(estimate_image_bytes(&history)))?;
         // The SDKs have no `metadata` for a compaction, and LiteLLM removes it. A deletion by label must find it anyway.
         if let Some(parameters) = &mut parsed.responses_parameters
             && endpoint == Endpoint::Compaction
@@ -108,7 +113,7 @@ async fn submit_and_respond(
             parsed.labels = labels;
         }
         let parsed_byte_count = parsed_byte_count + body.estimate_parsed_bytes();
-        let is_small = is_small && history.is_empty() && parsed.get_tools().is_empty();
+        let is_small = is_small && image_byte_count == 0 && history.is_empty() && parsed.get_tools().is_empty();
         let submission = Submission {
             endpoint,
             owner,
@@ -245,7 +250,8 @@ pub async fn load_history(
     let not_found = create_error("previous_response_not_found", "no stored response has this ID; it may have expired");
     let estimate_bytes = |snapshot: &RequestSnapshot| {
         let tokenizer_byte_count = TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * snapshot.info.presentation.len();
-        work_byte_count + tokenizer_byte_count + estimate_rendering_bytes(snapshot)
+        let image_byte_count = add_tile_bytes(read_image_byte_count(&snapshot.info.presentation));
+        work_byte_count + tokenizer_byte_count + image_byte_count + estimate_rendering_bytes(snapshot)
     };
     let (snapshot, permit) = match state.load_snapshot(owner, id, estimate_bytes).await {
         Err(error) if error.code == RequestError::NotFound.get_code() => return Err(not_found),
@@ -266,6 +272,8 @@ pub async fn load_history(
         let history =
             summary.request.presentation.history.as_ref().and_then(|json| serde_json::from_str(json.get()).ok());
         let mut messages: Vec<Value> = history.ok_or(not_found)?;
+        supersede_images(&mut messages);
+        omit_images(&mut messages, |_| services.text.get_image_config().is_none());
         let mut reply = render_reply_message(&summary.request, tokens);
         reply[VERBATIM_MEMBER] = true.into();
         messages.push(reply);

@@ -17,7 +17,7 @@ use crate::error::ApiError;
 use crate::http::body::read_body;
 use crate::http::routes::{ServerState, SharedState};
 use crate::memory::{MemoryAccount, TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE};
-use crate::parse::{Endpoint, Fields, extract_prompt, parse_request};
+use crate::parse::{Endpoint, Fields, check_image_totals, extract_prompt, parse_model_request};
 use crate::submission::prepare::encode_prompt;
 use crate::submission::submit::{History, load_history};
 
@@ -60,7 +60,7 @@ pub async fn tokenize_prompt(
 ) -> Result<Response, ApiError> {
     let max_model_len = state.get_usable_context_length()?;
     let tokenize = move |services: &Services, body: &[u8]| {
-        let (tokens, _) = encode_prompt(&services.text, &extract_prompt(body)?)?;
+        let (tokens, _) = encode_prompt(&services.text, &extract_prompt(body, &services.text)?)?;
         Ok(encode_json(&Tokens { count: tokens.len(), max_model_len, tokens }))
     };
     run_with_body(&state, &caller, request, tokenize).await
@@ -116,14 +116,13 @@ pub async fn count_input_tokens(
     let body = read_body(request, state.get_memory().buffers.create_empty_charge(&account)).await?;
     let (is_small, byte_count) = (body.is_small(), TOKENIZER_BYTE_COUNT_PER_TEXT_BYTE * body.get_bytes().len());
     // The job returns the body, whose charge covers its parsed form.
-    let parse = move |services: &Services| {
-        Ok((parse_request(endpoint, body.get_bytes(), services.text.get_sampling_defaults())?, body))
-    };
+    let parse = move |services: &Services| Ok((parse_model_request(endpoint, body.get_bytes(), &services.text)?, body));
     let (mut parsed, body) = state.run_job(is_small, parse).await?;
     let History { messages, permit, .. } = load_history(&state, owner?, &parsed, byte_count).await?;
     let count_tokens = move |services: &Services| {
         let _charges = (body, permit);
         parsed.prepend_history(messages);
+        check_image_totals(parsed.get_messages())?;
         Ok(encode_prompt(&services.text, &parsed.prompts[0])?.0.len())
     };
     let mut result = json!({"input_tokens": state.run_job(false, count_tokens).await?});

@@ -6,6 +6,7 @@ use std::io;
 use minijinja::{Error, ErrorKind, Value as TemplateValue};
 
 use super::clock::RequestTime;
+use super::images::{ImagePart, list_image_parts};
 use super::messages::{
     CallConvention, Message, convert_messages, describe_tools, parse_messages, starts_with_reasoning_tag,
 };
@@ -136,6 +137,13 @@ impl<'a> Conversation<'a> {
         message.and_then(|message| message.content.strip_suffix(CONTINUATION_MARKER)).unwrap_or_default()
     }
 
+    /// Returns the images of `input`, from which this conversation was made, in the order in which the template gets them.
+    pub(super) fn list_image_parts(&self, input: &ChatInput) -> Result<Vec<ImagePart>, TextError> {
+        let contents = self.messages.iter().map(|message| message.content.as_str());
+        let placeholder = self.template.image_placeholder.as_deref();
+        placeholder.map_or(Ok(Vec::new()), |placeholder| list_image_parts(contents, placeholder, input.messages))
+    }
+
     pub(super) fn render_text(&self, convention: CallConvention) -> Result<String, Error> {
         self.render_messages(&self.messages, self.tools.clone(), convention)
     }
@@ -147,8 +155,8 @@ impl<'a> Conversation<'a> {
         convention: CallConvention,
     ) -> Result<String, Error> {
         let tools = (!tools.is_empty()).then(|| (self.template.tool_variable, tools.into()));
-        let variables =
-            self.variables.iter().cloned().chain(tools).chain([("messages", convert_messages(messages, convention))]);
+        let messages = convert_messages(messages, convention, self.template.image_placeholder.as_deref());
+        let variables = self.variables.iter().cloned().chain(tools).chain([("messages", messages)]);
         let mut environment = self.template.environment.clone();
         environment.set_fuel(Some(self.fuel as u64));
         let mut buffer = BoundedBuffer { bytes: Vec::new(), max_byte_count: self.max_output_byte_count };

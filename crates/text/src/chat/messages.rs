@@ -7,6 +7,7 @@ use minijinja::Value as TemplateValue;
 use minijinja::value::ValueKind;
 use serde_json::Value;
 
+use super::images::{IMAGE_PART_TYPE, convert_content, create_marker};
 use super::json::format_json;
 use super::results::{pair_results, split_parallel_calls};
 use super::values::ValueConverter;
@@ -93,10 +94,10 @@ pub(super) fn parse_messages<'a>(
             }
         };
         let is_assistant = role == "assistant";
-        let text = join_content(message, is_assistant, &path)?;
         let mut content = match is_assistant {
-            false => converter.escape_text(&text, &[]),
+            false => escape_input(message, index, template.image_placeholder.as_deref(), converter)?,
             true => {
+                let text = join_content(message, true, &path)?;
                 // The template may have opened the reasoning of a continued message.
                 let has_reasoning = continues_final_message && index + 1 == messages.len()
                     || message[VERBATIM_MEMBER] != true && starts_with_reasoning_tag(&text);
@@ -137,7 +138,10 @@ pub(super) fn parse_messages<'a>(
                     content += ToolCallFormat::Granite.get_start_markers()[0];
                     content += &format_json(&functions.into());
                 }
-                Some(ToolCallFormat::Hermes) => {
+                // A model without tools can still read the images that the tools of another have returned.
+                format @ (Some(ToolCallFormat::Hermes) | None)
+                    if format.is_some() || template.image_placeholder.is_some() =>
+                {
                     for function in &functions {
                         let separator = if content.is_empty() { "" } else { "\n" };
                         content += &format!("{separator}<tool_call>\n{}\n</tool_call>", format_json(function));
@@ -230,13 +234,17 @@ pub(super) fn describe_tools(messages: &mut Vec<Message>, tools: &[TemplateValue
 }
 
 /// Returns the template variable `messages`.
-pub(super) fn convert_messages(messages: &[Message], convention: CallConvention) -> TemplateValue {
+pub(super) fn convert_messages(
+    messages: &[Message],
+    convention: CallConvention,
+    image_placeholder: Option<&str>,
+) -> TemplateValue {
     let mut values = Vec::with_capacity(messages.len());
     // The ID that the template gets for each ID of the client. A client may use one ID for several calls in turn.
     let (mut named_ids, mut call_count) = (HashMap::<String, TemplateValue>::new(), 0);
     for Message { role, content, optional_fields, calls, .. } in messages {
         let mut fields = vec![("role", TemplateValue::from(*role))];
-        let mut content_value = TemplateValue::from(content.as_str());
+        let mut content_value = convert_content(content, image_placeholder);
         if !calls.is_empty() && (convention.needs_null_content || convention.needs_separate_content) {
             if !content.trim().is_empty() {
                 values.push(TemplateValue::from_pairs([fields[0].clone(), ("content", content_value)]));
@@ -285,19 +293,42 @@ impl ToolCallFields {
     }
 }
 
+/// Returns the escaped content of a message that is no reply, with a marker for each image.
+fn escape_input(
+    message: &Value,
+    index: usize,
+    image_placeholder: Option<&str>,
+    converter: &ValueConverter,
+) -> Result<String, TextError> {
+    let path = format!("messages[{index}]");
+    let Some((placeholder, parts)) = image_placeholder.zip(message["content"].as_array()) else {
+        return Ok(converter.escape_text(&join_content(message, false, &path)?, &[]));
+    };
+    let (mut content, mut first_index) = (String::new(), 0_usize);
+    for run in parts.split(|part| part["type"] == IMAGE_PART_TYPE) {
+        content.extend(first_index.checked_sub(1).map(|part_index| create_marker(placeholder, index, part_index)));
+        content += &converter.escape_text(&join_parts(run, first_index, &path)?, &[]);
+        first_index += run.len() + 1;
+    }
+    Ok(content)
+}
+
+/// `parts` are those from `first_index` on of the message at `path`.
+fn join_parts(parts: &[Value], first_index: usize, path: &str) -> Result<String, TextError> {
+    let texts = (first_index..).zip(parts).map(|(index, part)| {
+        part["text"].as_str().filter(|_| part["type"] == "text").ok_or_else(|| {
+            let problem = "must be a text part; images, audio and files are not supported";
+            TextError::for_parameter(format!("{path}.content[{index}]"), problem)
+        })
+    });
+    Ok(texts.collect::<Result<Vec<_>, _>>()?.join(PART_SEPARATOR))
+}
+
 fn join_content<'a>(message: &'a Value, is_optional: bool, path: &str) -> Result<Cow<'a, str>, TextError> {
     match &message["content"] {
         Value::String(text) => Ok(text.into()),
         Value::Null if is_optional => Ok("".into()),
-        Value::Array(parts) => {
-            let texts = parts.iter().enumerate().map(|(index, part)| {
-                part["text"].as_str().filter(|_| part["type"] == "text").ok_or_else(|| {
-                    let problem = "must be a text part; images, audio and files are not supported";
-                    TextError::for_parameter(format!("{path}.content[{index}]"), problem)
-                })
-            });
-            Ok(texts.collect::<Result<Vec<_>, _>>()?.join(PART_SEPARATOR).into())
-        }
+        Value::Array(parts) => Ok(join_parts(parts, 0, path)?.into()),
         _ => Err(TextError::for_parameter(format!("{path}.content"), "must be a string or an array of text parts")),
     }
 }

@@ -3,6 +3,7 @@
 mod clock;
 mod conversation;
 mod fragments;
+mod images;
 mod json;
 mod markup;
 mod messages;
@@ -22,6 +23,8 @@ use crate::output::{ChatOutputOptions, OutputOptions, REASONING_END, REASONING_S
 use clock::RequestTime;
 pub use clock::TemplateClock;
 use conversation::{Conversation, cut_at_continuation, is_limit_error};
+pub(crate) use images::expand_placeholders;
+pub use images::{IMAGE_PART_TYPE, ImagePart, PromptImage};
 use messages::{CallConvention, SystemConvention, validate_tools};
 
 const TEMPLATE_NAME: &str = "chat";
@@ -47,6 +50,8 @@ pub struct ChatInput<'a> {
 
 pub struct ChatPrompt {
     pub token_ids: Vec<u32>,
+    /// In the order of their positions.
+    pub images: Vec<PromptImage>,
     /// How to parse the reply. It has no stop strings yet.
     pub output_options: OutputOptions,
 }
@@ -61,6 +66,8 @@ pub(crate) struct ChatTemplate {
     source_tags: HashSet<String>,
     /// Variables such as `bos_token`.
     token_spellings: BTreeMap<String, String>,
+    /// The spelling of the token that stands for an image, if the model reads images.
+    image_placeholder: Option<String>,
     call_convention: CallConvention,
     system_convention: SystemConvention,
     renders_developer_role: bool,
@@ -79,6 +86,7 @@ impl ChatTemplate {
     pub(crate) fn compile(
         source: &str,
         token_spellings: &BTreeMap<String, String>,
+        image_placeholder: Option<String>,
         escaper: &Escaper,
         clock: TemplateClock,
     ) -> Result<Self, String> {
@@ -107,6 +115,7 @@ impl ChatTemplate {
             source_words: source.split(|next| !is_word_character(next)).map(str::to_ascii_lowercase).collect(),
             source_tags: list_tags(&source).map(|(_, tag)| tag.to_owned()).collect(),
             token_spellings: token_spellings.clone(),
+            image_placeholder,
             call_convention: CallConvention::default(),
             system_convention: SystemConvention::default(),
             // The samples below must reach the template unchanged.
@@ -212,12 +221,12 @@ impl ChatTemplate {
             .is_some_and(|text| values.iter().all(|value| text.contains(value)))
     }
 
-    /// Returns the prompt, with client text still escaped, and how to parse the reply.
+    /// Returns the prompt, with client text still escaped, its images, and how to parse the reply.
     pub(crate) fn render(
         &self,
         input: &ChatInput,
         escaper: &Escaper,
-    ) -> Result<(String, ChatOutputOptions), TextError> {
+    ) -> Result<(String, Vec<ImagePart>, ChatOutputOptions), TextError> {
         validate_tools(input.tools)?;
         let has_tools = !input.tools.is_empty();
         if has_tools && self.tool_call_format.is_none() {
@@ -270,7 +279,7 @@ impl ChatTemplate {
             tool_types: if needs_types { ToolTypes::from_tools(input.tools) } else { ToolTypes::default() },
             ..ChatOutputOptions::default()
         };
-        Ok((text, options))
+        Ok((text, conversation.list_image_parts(input)?, options))
     }
 
     /// An error's detail may quote client text, so it is reported only if it is a literal of the template.

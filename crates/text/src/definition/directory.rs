@@ -47,6 +47,7 @@ pub(crate) fn read_directory(files: &TextFiles) -> Result<TextDefinition, TextLo
     let prefix_ids = list_prefix_ids(&tokenizer_json["post_processor"]);
     let [chat_template, tool_template] = read_templates(files, &config.tokenizer_config["chat_template"])?;
     Ok(TextDefinition {
+        image_config: None,
         request_stops: RequestStops {
             token_ids: list_values(&model_configs[1]["text_config"]["eos_token_id"])
                 .iter()

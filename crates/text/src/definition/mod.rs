@@ -27,6 +27,7 @@ pub struct RequestStops {
 
 #[derive(Default)]
 pub(crate) struct TextDefinition {
+    pub image_config: Option<caldera_checkpoint::EncoderConfig>,
     pub tokenizer_json: Value,
     /// The added tokens with those that the configuration files add or change, if the model has such files.
     pub configured_tokens: Option<Vec<AddedToken>>,

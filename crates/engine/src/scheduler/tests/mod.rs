@@ -7,6 +7,7 @@ mod drafts;
 mod exclusion;
 mod expedite;
 mod fairness;
+mod images;
 mod long_queue;
 mod node;
 mod pages;

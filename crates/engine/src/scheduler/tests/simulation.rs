@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::disks::Disks;
+use super::images::Encoders;
 use super::node::Node;
 use crate::api::*;
 use crate::block_manager::{GroupMemory, LOOKAHEAD_PAGE_COUNT, merge_reports, merge_tails};
@@ -112,6 +113,7 @@ pub struct Simulation {
     pub nodes: Vec<Node>,
     /// The next epoch begins to use them.
     pub disks: Option<Disks>,
+    pub encoders: Encoders,
     /// Those of the next epoch. The others keep their memory.
     pub members: NodeSet,
     pub now_ns: u64,
@@ -200,6 +202,7 @@ impl Simulation {
             scheduler,
             nodes,
             disks: None,
+            encoders: Encoders::default(),
             members,
             now_ns: 0,
             fixed_step_ns,
@@ -228,6 +231,12 @@ impl Simulation {
         self.scheduler.handle_command(SchedulerCommand::PurgeRequests(request_tags));
     }
 
+    fn plan_step(&mut self) -> Option<StepPlan> {
+        let mut plan = self.scheduler.plan_step(self.now_ns)?;
+        self.encoders.embed_images(&mut plan);
+        Some(plan)
+    }
+
     /// A rank begins its segments only after its transfers, so one that awaits a transfer does nothing.
     fn fill_first_layer(&mut self, node: NodeId, plan: &StepPlan) {
         let awaits_transfer = plan.transfers.iter().any(|transfer| transfer.missing_nodes.contains(node));
@@ -239,7 +248,7 @@ impl Simulation {
 
     /// Plans a step of which only `nodes` receive the plan, and fill the first layer. The epoch must end next.
     pub fn interrupt_step(&mut self, nodes: NodeSet) {
-        let Some(plan) = self.scheduler.plan_step(self.now_ns) else { return };
+        let Some(plan) = self.plan_step() else { return };
         for node in nodes & self.members {
             self.apply_operations(node, &plan);
             self.fill_first_layer(node, &plan);
@@ -250,7 +259,7 @@ impl Simulation {
     /// Plans a step, and abandons it if `silent_node` may be excluded. Only `nodes` have then filled the first layer, and
     /// no transfer has happened. Returns whether the step was abandoned.
     pub fn abandon_step(&mut self, silent_node: NodeId, nodes: NodeSet) -> bool {
-        let Some(plan) = self.scheduler.plan_step(self.now_ns) else { return false };
+        let Some(plan) = self.plan_step() else { return false };
         if !self.scheduler.list_abandonment_nodes().contains(silent_node) {
             self.complete_plan(&plan);
             return false;
@@ -305,7 +314,7 @@ impl Simulation {
 
     /// Returns false if the scheduler is idle.
     pub fn run_step(&mut self) -> bool {
-        let plan = self.scheduler.plan_step(self.now_ns);
+        let plan = self.plan_step();
         plan.iter().for_each(|plan| self.complete_plan(plan));
         self.record_events();
         plan.is_some()
@@ -393,7 +402,9 @@ impl Simulation {
         let sealed_pages = self.scheduler.workload.blocks.list_sealed_pages();
         for node_id in self.members {
             let node = &self.nodes[node_id];
-            node.assert_hashes_match(self.now_ns);
+            if !self.encoders.is_used {
+                node.assert_hashes_match(self.now_ns);
+            }
             let reported_pages = node.table.list_sealed_pages(self.now_ns).into_iter();
             let actual = reported_pages.map(|page| (page.page, page.identity.hash, page.is_present, page.request_tags));
             let expected = sealed_pages.iter().map(|(page, hash, missing_nodes, request_tags)| {
@@ -473,6 +484,7 @@ impl Simulation {
         let compute_outcome = |segment| self.compute_outcome(segment, participants, stages.end == STAGE_COUNT);
         StepOutcome {
             segments: plan.segments.iter().map(compute_outcome).collect(),
+            finished_tiles: self.encoders.execute_plan(plan, &mut self.now_ns),
             disk_reports,
             transfers,
             ..Default::default()
