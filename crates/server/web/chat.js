@@ -1,6 +1,7 @@
 // The chat page. The conversation is in the tab's session storage, so that it survives a reload.
 
-import { confirmAction, formatNumber, getElement } from "./dom.js";
+import { confirmAction, createElement, formatNumber, getElement } from "./dom.js";
+import { createThumbnail, createUserContent, readImage } from "./images.js";
 import { renderMarkdown, renderStandaloneHtml } from "./markdown.js";
 import { SilenceWatchdog, connectToGroup, discardPage, fetchFromActiveNode, fetchJson, getOwner, runWithRetries, selectNode, sessionSignal } from "./nodes.js";
 import { ReplyStream } from "./reply.js";
@@ -13,6 +14,7 @@ const UNCONFIRMED = "Stopped before a confirmation. The group may have saved thi
  * @typedef {object} Turn
  * @property {"running" | "stopped" | "failed" | "ended"} state
  * @property {string} prompt
+ * @property {import("./images.js").ChatImage[]} [images]
  * @property {string} content
  * @property {string} reasoning
  * @property {number} tokenCount
@@ -31,12 +33,14 @@ const createRandomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-"
 /** `id` labels every request, so that a deletion also finds one whose own ID never arrived. */
 const createConversation = () => ({ id: createRandomId(), turns: [] });
 
-/** @type {{id: string, turns: Turn[], lostTurns?: Partial<Turn>[], draft?: string, isDraftLost?: boolean, isTruncated?: boolean}} */
+/** @type {{id: string, turns: Turn[], lostTurns?: Partial<Turn>[], draft?: string, draftImages?: Turn["images"], isDraftLost?: boolean, isTruncated?: boolean}} */
 let conversation = JSON.parse(sessionStorage.getItem(CONVERSATION_ITEM)) ?? createConversation();
 /** @type {WeakMap<Turn, HTMLElement>} */
 const turnElements = new WeakMap();
 /** @type {AbortController | null} Set while a reply streams. */
 let activeController = null;
+/** The images of the unsent message. */
+let draftImages = [];
 
 function showNotice(text) {
   Object.assign(getElement("notice"), { textContent: text, hidden: !text });
@@ -49,11 +53,11 @@ const listAllTurns = () => [...(conversation.lostTurns ?? []), ...conversation.t
 function saveConversation() {
   if (sessionSignal.aborted) return;
   const draft = promptInput.value;
-  const withoutDraft = { draft: "", isDraftLost: draft !== "" };
+  const withoutDraft = { draft: "", draftImages: [], isDraftLost: draft !== "" || draftImages.length > 0 };
   const withoutTurns = { turns: [], lostTurns: listAllTurns().map(({ requestId, owner }) => ({ requestId, owner })), isTruncated: true };
   for (const omission of [{}, withoutDraft, withoutTurns, { ...withoutDraft, ...withoutTurns }]) {
     try {
-      return sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ ...conversation, draft, isDraftLost: false, ...omission }));
+      return sessionStorage.setItem(CONVERSATION_ITEM, JSON.stringify({ ...conversation, draft, draftImages, isDraftLost: false, ...omission }));
     } catch (error) {
       if (error.name !== "QuotaExceededError") throw error;
     }
@@ -98,7 +102,7 @@ async function copyReply(turn, button) {
 
 function createTurnElement(turn) {
   const element = getElement("turn").content.firstElementChild.cloneNode(true);
-  element.querySelector(".user").textContent = turn.prompt;
+  element.querySelector(".user").append(...(turn.images ?? []).map(createThumbnail), turn.prompt);
   element.querySelector(".continue").onclick = () => runTurn(turn);
   element.querySelector(".copy").onclick = (event) => copyReply(turn, event.target);
   turnElements.set(turn, element);
@@ -120,11 +124,11 @@ function updatePage() {
 }
 
 function createRequestBody(turn) {
-  const history = conversation.turns.filter((earlier) => earlier !== turn && earlier.requestId).flatMap(({ prompt, content }) => [
-    { role: "user", content: prompt },
-    { role: "assistant", content },
+  const history = conversation.turns.filter((earlier) => earlier !== turn && earlier.requestId).flatMap((earlier) => [
+    { role: "user", content: createUserContent(earlier) },
+    { role: "assistant", content: earlier.content },
   ]);
-  return { messages: [...history, { role: "user", content: turn.prompt }], temperature: 0.7, metadata: { conversation: conversation.id } };
+  return { messages: [...history, { role: "user", content: createUserContent(turn) }], temperature: 0.7, metadata: { conversation: conversation.id } };
 }
 
 /** Streams the last turn until it ends, fails or is stopped. */
@@ -148,6 +152,7 @@ async function runTurn(turn) {
   if (turn.state === "failed" && !turn.requestId) {
     conversation.turns.pop();
     setPromptText([turn.prompt, promptInput.value].filter(Boolean).join("\n\n"));
+    setDraftImages([...(turn.images ?? []), ...draftImages]);
     showNotice(`Not sent. ${turn.errorMessage}`);
   }
   cancelAnimationFrame(frameId);
@@ -167,11 +172,29 @@ function setPromptText(text) {
   fitPromptHeight();
 }
 
+function setDraftImages(images) {
+  draftImages = images;
+  const createButton = (image) =>
+    Object.assign(createElement("button", "", createThumbnail(image), "Remove"), { onclick: () => setDraftImages(draftImages.filter((other) => other !== image)) });
+  getElement("draft-images").replaceChildren(...images.map(createButton));
+}
+
+async function attachFiles(files) {
+  if (getElement("attach").hidden) return showNotice("This model reads no images.");
+  try {
+    const images = await Promise.all([...files].map(readImage));
+    if (!sessionSignal.aborted) setDraftImages([...draftImages, ...images]);
+  } catch (error) {
+    showNotice(error.message);
+  }
+}
+
 function sendPrompt() {
-  const prompt = promptInput.value;
-  if (activeController || !prompt.trim()) return;
+  const [prompt, images] = [promptInput.value, draftImages];
+  if (activeController || (!prompt.trim() && !images.length)) return;
   setPromptText("");
-  conversation.turns.push({ state: "running", prompt, content: "", reasoning: "", tokenCount: 0, owner: getOwner(), idempotencyKey: createRandomId() });
+  setDraftImages([]);
+  conversation.turns.push({ state: "running", prompt, images, content: "", reasoning: "", tokenCount: 0, owner: getOwner(), idempotencyKey: createRandomId() });
   runTurn(conversation.turns.at(-1));
 }
 
@@ -234,6 +257,15 @@ promptInput.onkeydown = (event) => {
   sendPrompt();
 };
 promptInput.oninput = fitPromptHeight;
+// A word processor copies text together with a picture of it.
+promptInput.onpaste = ({ clipboardData }) => {
+  if (clipboardData.files.length && !clipboardData.types.includes("text/plain")) attachFiles(clipboardData.files);
+};
+getElement("attach").onclick = () => getElement("files").click();
+getElement("files").onchange = async ({ target }) => {
+  await attachFiles(target.files);
+  target.value = "";
+};
 // Send and Stop replace each other, so each receives the second click of a double-click on the other.
 getElement("send").onclick = (event) => event.detail < 2;
 getElement("stop").onclick = (event) => event.detail < 2 && activeController?.abort();
@@ -247,14 +279,20 @@ addEventListener("pagehide", saveConversation);
 addEventListener("pageshow", (event) => event.persisted && discardPage());
 sessionSignal.addEventListener("abort", () => {
   setPromptText("");
+  setDraftImages([]);
   resetConversation();
 });
 
 setPromptText(conversation.draft ?? "");
+setDraftImages(conversation.draftImages ?? []);
 updatePage();
 transcript.scrollTop = transcript.scrollHeight;
 if (conversation.turns.at(-1)?.state === "running") runTurn(conversation.turns.at(-1));
 if (conversation.isDraftLost) showNotice("Your unsent message was too large for this browser to restore.");
 if (conversation.isTruncated) showNotice("The conversation was too large for this browser to restore. You can still delete it from the group.");
 await connectToGroup();
-await runWithRetries(async () => (getElement("model").textContent = (await fetchJson("v1/models")).data[0].id));
+await runWithRetries(async () => {
+  const [model] = (await fetchJson("v1/models")).data;
+  getElement("model").textContent = model.id;
+  getElement("attach").hidden = !model.input_modalities.includes("image");
+});

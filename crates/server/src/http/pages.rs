@@ -19,12 +19,13 @@ const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// (path, content type, content).
-const ASSETS: [(&str, &str, &str); 10] = [
+const ASSETS: [(&str, &str, &str); 11] = [
     ("/", HTML, include_str!("../../web/cluster.html")),
     ("/chat", HTML, include_str!("../../web/chat.html")),
     ("/cluster.js", JAVASCRIPT, include_str!("../../web/cluster.js")),
     ("/chat.js", JAVASCRIPT, include_str!("../../web/chat.js")),
     ("/dom.js", JAVASCRIPT, include_str!("../../web/dom.js")),
+    ("/images.js", JAVASCRIPT, include_str!("../../web/images.js")),
     ("/markdown.js", JAVASCRIPT, include_str!("../../web/markdown.js")),
     ("/reply.js", JAVASCRIPT, include_str!("../../web/reply.js")),
     ("/nodes.js", JAVASCRIPT, include_str!("../../web/nodes.js")),
