@@ -394,6 +394,9 @@ impl ClusterConfig {
         if settings.max_missing_nodes.is_some() {
             return Err("max_missing_nodes must be equal on all nodes; move it to [settings]".to_owned());
         }
+        if settings.subgroups.is_some() {
+            return Err("subgroups must be equal on all nodes; move it to [settings]".to_owned());
+        }
         settings.validate_ranges()?;
         self.validate_link_emulation(rank)?;
         let NodeConfig { store, store_dial, .. } = self.nodes[rank];

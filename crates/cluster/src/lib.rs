@@ -31,6 +31,6 @@ pub use local::{LocalCluster, LocalClusterOptions, write_local_cluster};
 pub use own_certificate::OwnCertificate;
 pub use own_thread::run_on_own_thread;
 pub use port::PortReservation;
-pub use settings::{ByteSize, Settings};
+pub use settings::{ByteSize, Settings, SubgroupCount};
 pub use status::*;
 pub use store_nodes::StoreNodes;

@@ -24,6 +24,48 @@ fn serialize_exact_size<S: serde::Serializer>(size: &Option<ByteSize>, serialize
     }
 }
 
+/// Whether a step may run as two subgroups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "toml::Value")]
+pub enum SubgroupCount {
+    /// Where the group can form them and they measure faster.
+    Auto,
+    One,
+    /// In every step that can be divided.
+    Two,
+}
+
+impl std::str::FromStr for SubgroupCount {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match &*text.trim().to_ascii_lowercase() {
+            "auto" => Ok(Self::Auto),
+            "1" => Ok(Self::One),
+            "2" => Ok(Self::Two),
+            _ => Err(format!("subgroups is {text}; set it to \"auto\", 1 or 2")),
+        }
+    }
+}
+
+impl TryFrom<toml::Value> for SubgroupCount {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        value.as_str().map_or_else(|| value.to_string(), str::to_owned).parse()
+    }
+}
+
+impl From<SubgroupCount> for toml::Value {
+    fn from(count: SubgroupCount) -> Self {
+        match count {
+            SubgroupCount::Auto => "auto".into(),
+            SubgroupCount::One => 1.into(),
+            SubgroupCount::Two => 2.into(),
+        }
+    }
+}
+
 macro_rules! define_settings {
     ($($(#[$documentation:meta])* $name:ident: $type:ty,)*) => {
         /// Relative paths are relative to the directory of the cluster file. `None` selects the default.
@@ -117,6 +159,11 @@ define_settings! {
     /// Copies of other nodes' weights, with which the group balances its load and can do without one node. Default: true
     /// with `max_missing_nodes = 1`, and otherwise if they leave enough KV memory. See journal/standby-copies.md.
     standby_copies: bool,
+    /// Whether each half of the nodes may compute half of a step's requests. It needs standby copies, and a third copy of the
+    /// weights. Must be equal on all nodes. Default: 1. See journal/subgroups.md.
+    subgroups: SubgroupCount,
+    /// Fixes how the leader runs steps, for benchmarks. Default: `auto`, which compares the ways on real steps.
+    step_choices: String,
     /// Whether a step that waits for a paused node is planned again without it. It needs standby copies. Default: true.
     step_retry: bool,
     /// Time from the end of a request to its erasure. The group uses the longest value of its nodes, absent ones included.

@@ -13,7 +13,7 @@ use crate::channel::{Channel, Wait, poll_channels};
 use crate::choices::LinkChoices;
 use crate::error::{CollectiveError, LinkError};
 use crate::reduction::packing::Packer;
-use crate::routes::Routes;
+use crate::routes::{Participants, Routes};
 use crate::schedule::{AllReduceEstimator, LinkModel};
 use crate::times::{CollectiveTimes, OperationTimer};
 use crate::topology::Topology;
@@ -44,7 +44,7 @@ pub struct Communicator {
     channels: [Channel; BROADCAST_CHANNEL],
     times: CollectiveTimes,
     routes: Routes,
-    /// Those of the other ranks that have been excluded, or of none.
+    /// Those of the other participants that earlier steps had.
     inactive_routes: Vec<Routes>,
     forced_plan_index: Option<usize>,
     packer: Packer,
@@ -75,7 +75,8 @@ impl Communicator {
             transport: Transport::new(links, options.epoch, options.emulation, options.wait_policy)?,
             channels: Default::default(),
             times: CollectiveTimes::default(),
-            routes: Routes::new(topology, rank, None, LinkModel::default()).expect("a topology is connected"),
+            routes: Routes::new(topology, rank, Participants::All, LinkModel::default())
+                .expect("a topology is connected"),
             inactive_routes: Vec::new(),
             forced_plan_index: None,
             packer: Packer::detect(),
@@ -208,15 +209,26 @@ impl Communicator {
     /// the leader before its next broadcast, which still reaches every member. An excluded leader also takes part in
     /// exchanges and gathers.
     pub fn set_excluded_rank(&mut self, excluded_rank: Option<usize>) -> Result<(), CollectiveError> {
-        if excluded_rank == self.routes.excluded_rank {
+        self.select_routes(excluded_rank.map_or(Participants::All, Participants::Without))
+    }
+
+    /// Limits the following reductions and all-gathers to `members`, which include this rank, until `set_excluded_rank`.
+    /// Every member of the topology calls it between the same two steps, each with its own subgroup.
+    pub fn set_subgroup(&mut self, members: NodeSet) -> Result<(), CollectiveError> {
+        self.select_routes(Participants::Subgroup(members))
+    }
+
+    fn select_routes(&mut self, participants: Participants) -> Result<(), CollectiveError> {
+        if participants == self.routes.participants {
             return Ok(());
         }
-        let routes = match self.inactive_routes.iter().position(|routes| routes.excluded_rank == excluded_rank) {
+        let routes = match self.inactive_routes.iter().position(|routes| routes.participants == participants) {
             Some(index) => Some(self.inactive_routes.swap_remove(index)),
-            None => Routes::new(&self.options.topology, self.options.rank, excluded_rank, self.get_link_model()),
+            None => Routes::new(&self.options.topology, self.options.rank, participants, self.get_link_model()),
         };
-        self.check_argument(routes.is_some(), || {
-            format!("the members are not connected without rank {excluded_rank:?}")
+        self.check_argument(routes.is_some(), || match participants.get_excluded_rank() {
+            excluded_rank @ Some(_) => format!("the members are not connected without rank {excluded_rank:?}"),
+            None => format!("{participants:?} is not connected, or lacks this rank"),
         })?;
         self.inactive_routes.extend(routes.map(|routes| std::mem::replace(&mut self.routes, routes)));
         self.forced_plan_index = None;
@@ -226,7 +238,7 @@ impl Communicator {
     }
 
     fn is_excluded(&self) -> bool {
-        self.routes.excluded_rank == Some(self.options.rank)
+        self.routes.participants == Participants::Without(self.options.rank)
     }
 
     /// Writes what the sockets accept of the bytes that are still queued, such as those for an excluded rank.
@@ -265,7 +277,7 @@ impl Communicator {
         let (context, connections) = self.transport.borrow_links();
         let context = WaitContext { step_id: 0, ..context };
         let result = if is_leader {
-            self.broadcaster.send_message(context, connections, self.routes.excluded_rank, message)
+            self.broadcaster.send_message(context, connections, self.routes.participants.get_excluded_rank(), message)
         } else {
             self.broadcaster.receive_message(context, connections, message)
         };

@@ -40,6 +40,10 @@ pub enum EpochError {
     WorkShareMismatch { rank: usize, actual: Vec<usize>, expected: Vec<usize> },
     #[error("rank {rank} was not loaded for max_missing_nodes = {expected}")]
     AbsentCountMismatch { rank: usize, expected: usize },
+    #[error(
+        "rank {rank} splits the heads for other subgroups than the leader; give all nodes the same subgroups setting"
+    )]
+    PairingMismatch { rank: usize },
     #[error("rank {rank} has no standby copies for the absent ranks {absent_nodes:?}")]
     StandbyCopiesMissing { rank: usize, absent_nodes: NodeSet },
     #[error("rank {rank} refused a transfer of KV page {page}, whose content it lacks or is loading from disk")]

@@ -62,7 +62,7 @@ pub use reference::{
     StreamingReference,
 };
 pub use scheduler::{
-    DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
+    ChoicePolicy, DecodeLoad, MAX_SHORT_PROMPT_TOKEN_COUNT, SchedulerOptions, StallLimits, get_max_sampled_row_count,
     predict_free_prefill_ns, predict_kv_repair_ns,
 };
 

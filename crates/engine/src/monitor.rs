@@ -53,6 +53,8 @@ pub struct SchedulerStatistics {
     pub exclusion_total: u64,
     /// Steps that were planned again without a silent node.
     pub abandoned_step_total: u64,
+    /// The steps that were planned as two subgroups.
+    pub subgroup_step_total: u64,
     pub preemption_total: u64,
     /// How often a prefill chunk stopped between two stages.
     pub chunk_pause_total: u64,

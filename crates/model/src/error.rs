@@ -6,6 +6,8 @@ use caldera_checkpoint::CheckpointError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ModelError {
+    #[error("{rank_count} ranks cannot form subgroups: {reason}")]
+    Subgroups { rank_count: usize, reason: String },
     #[error(transparent)]
     Checkpoint(#[from] CheckpointError),
     #[error("cannot split the model across {rank_count} ranks: {reason} (usable rank counts: 1 to {max_rank_count})")]

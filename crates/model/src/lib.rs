@@ -10,6 +10,7 @@ mod numerics;
 mod partition;
 mod placement;
 mod shard;
+mod subgroups;
 mod weights;
 
 pub use error::ModelError;
@@ -23,6 +24,7 @@ pub use numerics::{Numerics, Precision, PrecisionError, recommend_kv_type};
 pub use partition::{MAX_RANK_COUNT, Partition, RankShare, ReplicaSet, get_slice_width};
 pub use placement::{Assignment, MAX_ABSENT_COUNT, StandbyPortion};
 pub use shard::ModelShard;
+pub use subgroups::{MirrorPairing, Mirroring};
 pub use weights::{
     Embedding, LayerWeights, LoadOptions, Mlp, PredictionWeights, RankWeights, Router, StandbyWeights,
     StreamProjection, Vector, WeightLocation, list_share_areas,

@@ -12,6 +12,7 @@ use crate::AttentionSplit;
 use crate::error::ModelError;
 use crate::mixers::describe_replication;
 use crate::placement::MAX_ABSENT_COUNT;
+use crate::subgroups::{MirrorPairing, Mirroring, find_subgroup_obstacle};
 
 const MIN_SLICE_COUNT: usize = 48;
 
@@ -48,7 +49,11 @@ pub struct RankShare {
     pub has_standby_copies: bool,
     /// From 1 to `MAX_ABSENT_COUNT`, and equal on all ranks.
     pub max_absent_count: usize,
-    /// The consecutive ranks, this one included, that can compute each other's query heads.
+    /// Equal on all ranks. It orders them for the split of the heads, even if none has mirror copies.
+    pub pairing: MirrorPairing,
+    /// Whether the standby copies include the weights of the rank's mirror, so that it can compute in a subgroup.
+    pub has_mirror_copies: bool,
+    /// The ranks, this one included, that can compute each other's query heads.
     pub replicas: NodeSet,
     /// Whether `stored_heads` are the `owned_heads` of all `replicas`. Otherwise they are this rank's.
     pub is_full_replica: bool,
@@ -97,8 +102,10 @@ impl RankShare {
         if nodes == self.replicas {
             return self.owned_heads.start - self.stored_heads.start..self.owned_heads.end - self.stored_heads.start;
         }
-        let is_valid_count =
-            nodes.len() == 1 || nodes.len() + self.max_absent_count >= self.replicas.len() && !nodes.is_empty();
+        let is_subgroup = self.has_mirror_copies && 2 * nodes.len() == self.replicas.len();
+        let is_valid_count = is_subgroup
+            || nodes.len() == 1
+            || nodes.len() + self.max_absent_count >= self.replicas.len() && !nodes.is_empty();
         assert!(is_valid_count, "{nodes:?} cannot compute the query heads of {:?}", self.replicas);
         let Some(position) = nodes.find_position(self.rank) else { return 0..0 };
         assert!(self.is_full_replica, "rank {} lacks query heads of {:?}", self.rank, self.replicas);
@@ -106,7 +113,7 @@ impl RankShare {
     }
 }
 
-/// Consecutive ranks that can compute each other's query heads.
+/// Ranks that can compute each other's query heads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaSet {
     pub nodes: NodeSet,
@@ -171,6 +178,17 @@ impl Partition {
         standby_nodes: NodeSet,
         max_missing_count: usize,
     ) -> Result<Self, ModelError> {
+        Self::with_mirrors(config, work_shares, standby_nodes, max_missing_count, None)
+    }
+
+    /// Like `with_max_absent_count`. With `mirroring`, it fails unless the ranks can form subgroups.
+    pub fn with_mirrors(
+        config: &ModelConfig,
+        work_shares: &[usize],
+        standby_nodes: NodeSet,
+        max_missing_count: usize,
+        mirroring: Option<Mirroring>,
+    ) -> Result<Self, ModelError> {
         let max_absent_count = max_missing_count.max(1);
         let is_supported =
             max_absent_count == 1 || max_absent_count <= MAX_ABSENT_COUNT && 2 * max_absent_count < work_shares.len();
@@ -193,25 +211,33 @@ impl Partition {
             false if has_full_replicas || rank_count >= 4 * set_size => 2 * set_size,
             false => max_absent_count + 1,
         };
+        if let Some(reason) = mirroring.and_then(|_| find_subgroup_obstacle(config, rank_count, set_size)) {
+            return Err(ModelError::Subgroups { rank_count, reason });
+        }
+        let Mirroring { pairing, nodes: mirror_nodes } = mirroring.unwrap_or_default();
         let replica_count = has_full_replicas.then_some(set_size);
         // Without whole-group replicas, ranks without heads come last, so the ranks of a KV head are consecutive.
         let primary_count = if has_full_replicas { rank_count } else { rank_count.min(head_count) };
-        let get_first_head =
-            |rank| if rank < primary_count { split_evenly(head_count, primary_count, rank).start } else { head_count };
+        let get_first_head = |position| {
+            if position < primary_count { split_evenly(head_count, primary_count, position).start } else { head_count }
+        };
         let build_share = |rank: usize| {
+            let position = pairing.get_position(rank, rank_count);
             // The last set also takes a rank that is left over.
-            let first_replica = (rank / set_size).min(rank_count / set_size - 1) * set_size;
+            let first_replica = (position / set_size).min(rank_count / set_size - 1) * set_size;
             let is_last_set = first_replica + 2 * set_size > rank_count;
             let replicas = first_replica..if is_last_set { rank_count } else { first_replica + set_size };
             let has_standby_copies = rank_count > 1 && standby_nodes.contains(rank);
-            let owned_heads = get_first_head(rank)..get_first_head(rank + 1);
+            let has_mirror_copies = has_standby_copies && mirror_nodes.contains(rank);
+            let owned_heads = get_first_head(position)..get_first_head(position + 1);
             let set_heads = get_first_head(replicas.start)..get_first_head(replicas.end);
             let stored_heads =
                 if has_full_replicas || has_standby_copies { set_heads.clone() } else { owned_heads.clone() };
             let mut bounds = BTreeSet::from([0, stored_heads.len()]);
             if stored_heads == set_heads {
                 bounds.extend(replicas.clone().map(|replica| get_first_head(replica) - set_heads.start));
-                for peer_count in replicas.len().saturating_sub(max_absent_count)..replicas.len() {
+                let peer_counts = replicas.len().saturating_sub(max_absent_count)..replicas.len();
+                for peer_count in peer_counts.chain(has_mirror_copies.then_some(replicas.len() / 2)) {
                     bounds.extend((0..peer_count).map(|index| split_evenly(set_heads.len(), peer_count, index).start));
                 }
             }
@@ -225,7 +251,9 @@ impl Partition {
                 rank_count,
                 has_standby_copies,
                 max_absent_count,
-                replicas: replicas.collect(),
+                pairing,
+                has_mirror_copies,
+                replicas: replicas.map(|position| pairing.get_rank(position, rank_count)).collect(),
                 is_full_replica: stored_heads == set_heads,
                 owned_heads,
                 stored_heads,
@@ -237,6 +265,16 @@ impl Partition {
             }
         };
         Ok(Self { shares: (0..rank_count).map(build_share).collect(), replica_count })
+    }
+
+    /// Fails with the reason if `rank_count` ranks cannot form subgroups.
+    pub fn check_subgroups(
+        config: &ModelConfig,
+        rank_count: usize,
+        max_missing_count: usize,
+    ) -> Result<(), ModelError> {
+        let mirroring = Some(Mirroring::default());
+        Self::with_mirrors(config, &vec![1; rank_count], NodeSet::EMPTY, max_missing_count, mirroring).map(drop)
     }
 
     pub fn get_rank_count(&self) -> usize {

@@ -97,7 +97,7 @@ fn assert_absences_are_covered(
             let assignment = Assignment { absent_nodes, ..Assignment::default() };
             assert_covered(vocabulary_size, &|share| share.list_vocabulary(&assignment));
             assert_covered(1536, &|share| {
-                let portions = share.list_standby_portions(absent_nodes);
+                let portions = share.list_standby_portions(&assignment);
                 portions
                     .map(|portion| share.get_standby_channels(portion, 1536))
                     .chain([share.get_ffn_channels(1536)])

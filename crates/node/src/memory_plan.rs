@@ -9,7 +9,9 @@ use caldera_engine::{
     predict_queue_byte_count,
 };
 use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
-use caldera_model::{Partition, RankWeights, StandbyWeights, get_kv_shape, predict_mixer_row_byte_count};
+use caldera_model::{
+    MirrorPairing, Mirroring, Partition, RankWeights, StandbyWeights, get_kv_shape, predict_mixer_row_byte_count,
+};
 use caldera_system::NodeSet;
 
 use crate::NodePlan;
@@ -57,14 +59,27 @@ pub struct MemoryDemand<'a> {
     /// `Some(true)` holds standby copies if they fit at all, and `None` only if they leave enough for KV and steps.
     pub standby_copies: Option<bool>,
     pub max_missing_count: usize,
+    /// `Some` if the group may form subgroups. The rank then holds mirror copies if they leave enough for KV and steps.
+    pub pairing: Option<MirrorPairing>,
+    /// Whether it holds them if they fit at all.
+    pub needs_mirror_copies: bool,
+}
+
+/// The weights of other ranks that a rank holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Copies {
+    None,
+    Standby,
+    StandbyAndMirror,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryPlan {
     pub has_standby_copies: bool,
+    pub mirroring: Option<Mirroring>,
     /// Includes the standby copies of attention weights, which load with the rank's own.
     pub weight_byte_count: usize,
-    /// The standby copies that load in the background.
+    /// The standby and mirror copies that load in the background.
     pub standby_byte_count: usize,
     /// The buffers of latent attention.
     pub latent_byte_count: usize,
@@ -113,12 +128,11 @@ impl MemoryDemand<'_> {
     }
 
     fn choose_plan(&self, measurement: Option<ProcessMemory>) -> Result<MemoryPlan> {
-        let plain = self.plan_alternative(false, self.available_memory, measurement)?;
+        let plain = self.plan_alternative(Copies::None, self.available_memory, measurement)?;
         if self.work_shares.len() == 1 || self.standby_copies == Some(false) {
             return Ok(plain);
         }
         let peak_token_count = self.peak_token_count.min(plain.count_kv_tokens() / 100 * MIN_KV_CAPACITY_PERCENT);
-        let min_token_count = if self.standby_copies.is_some() { PAGE_TOKEN_COUNT } else { peak_token_count };
         let own_memory = ByteSize(self.available_memory.0 / self.sharing_node_count as u64);
         let is_within_limit = |plan: &MemoryPlan, measurement| {
             let max_excess_byte_count = match plain.get_excess_byte_count() {
@@ -127,27 +141,29 @@ impl MemoryDemand<'_> {
             };
             plan.get_excess_byte_count() <= max_excess_byte_count && plan.check_measurement(measurement).is_ok()
         };
-        Ok(self
-            .plan_alternative(true, own_memory, measurement)
-            .ok()
-            .filter(|plan| plan.count_kv_tokens() >= min_token_count)
-            .filter(|plan| {
-                self.standby_copies.is_some()
-                    || measurement.is_none_or(|measurement| is_within_limit(plan, measurement))
-            })
-            .unwrap_or(plain))
+        let plan_copies = |copies, is_required: bool| {
+            self.plan_alternative(copies, own_memory, measurement)
+                .ok()
+                .filter(|plan| plan.count_kv_tokens() >= if is_required { PAGE_TOKEN_COUNT } else { peak_token_count })
+                .filter(|plan| is_required || measurement.is_none_or(|measurement| is_within_limit(plan, measurement)))
+        };
+        let mirror_plan = self.pairing.and_then(|_| plan_copies(Copies::StandbyAndMirror, self.needs_mirror_copies));
+        Ok(mirror_plan.or_else(|| plan_copies(Copies::Standby, self.standby_copies.is_some())).unwrap_or(plain))
     }
 
     fn plan_alternative(
         &self,
-        has_standby_copies: bool,
+        copies: Copies,
         available_memory: ByteSize,
         measurement: Option<ProcessMemory>,
     ) -> Result<MemoryPlan> {
         let (checkpoint, config) = (self.checkpoint, self.checkpoint.get_config());
-        let standby_nodes = if has_standby_copies { NodeSet::from_node(self.rank) } else { NodeSet::EMPTY };
+        let select_rank = |is_selected: bool| NodeSet::from_iter(is_selected.then_some(self.rank));
+        let (has_standby_copies, nodes) = (copies != Copies::None, select_rank(copies == Copies::StandbyAndMirror));
+        let (standby_nodes, mirroring) =
+            (select_rank(has_standby_copies), self.pairing.map(|pairing| Mirroring { pairing, nodes }));
         let partition =
-            Partition::with_max_absent_count(config, self.work_shares, standby_nodes, self.max_missing_count)?;
+            Partition::with_mirrors(config, self.work_shares, standby_nodes, self.max_missing_count, mirroring)?;
         let share = partition.get_share(self.rank);
         let weight_byte_count = RankWeights::predict_byte_count(checkpoint, share);
         let standby_byte_count = StandbyWeights::predict_byte_count(checkpoint, share);
@@ -232,6 +248,7 @@ impl MemoryDemand<'_> {
                 }
             }),
             has_standby_copies,
+            mirroring,
             weight_byte_count,
             standby_byte_count,
             latent_byte_count,

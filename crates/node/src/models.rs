@@ -40,7 +40,12 @@ pub struct ModelEntries {
 }
 
 pub fn create_share(config: &ClusterConfig, rank: usize) -> Share {
-    Share { rank, work_shares: config.list_work_shares(), max_missing_count: config.get_max_missing_count() }
+    Share {
+        rank,
+        work_shares: config.list_work_shares(),
+        max_missing_count: config.get_max_missing_count(),
+        pairing: crate::plan::select_pairing(config),
+    }
 }
 
 impl NodeModels {

@@ -1,21 +1,24 @@
 //! Resolves a node's settings against its model and its machine, before any weight is read.
 
+mod subgroups;
 mod threads;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use caldera_checkpoint::{Checkpoint, ModelConfig};
 use caldera_cluster::ClusterConfig;
-use caldera_cluster::Settings;
 use caldera_cluster::resources::get_available_memory;
+use caldera_cluster::{Settings, SubgroupCount};
 use caldera_engine::{DraftModelOptions, ImageEncoder, MAX_STEP_ROW_COUNT, Numerics, RankOptions, SchedulerOptions};
 use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT};
 use caldera_model::{Partition, RankWeights, get_kv_shape};
 use caldera_system::{CpuTopology, WaitPolicy};
 use caldera_text::TextModel;
 
+use self::subgroups::plan_pairing;
+pub(crate) use self::subgroups::select_pairing;
 use self::threads::plan_threads;
 use crate::draft_plan::plan_draft_model;
 use crate::memory_check::{MemoryCheck, ProcessMemory};
@@ -155,7 +158,11 @@ ByteSize(self.request_byte_count as u64)
         let available_memory = settings.memory_limit.unwrap_or(default_memory_limit);
         let buffer_byte_count = Self::predict_buffer_byte_count(checkpoint.get_config());
         let defaults = SchedulerOptions::default();
+        let choice_policy = settings.step_choices.as_deref().map_or(Ok(defaults.choice_policy), str::parse);
+        let choice_policy = choice_policy.map_err(|error| anyhow!("step_choices: {error}"))?;
+        let needs_mirror_copies = settings.subgroups == Some(SubgroupCount::Two);
         let mut scheduler = SchedulerOptions {
+            choice_policy: if needs_mirror_copies { choice_policy.force_subgroups() } else { choice_policy },
             peak_session_count: settings.peak_sessions.unwrap_or(defaults.peak_session_count),
             min_tokens_per_s: settings.min_tokens_per_s.unwrap_or(defaults.min_tokens_per_s),
             queue_limit: settings.queue_limit.unwrap_or(defaults.queue_limit),
@@ -194,8 +201,14 @@ ByteSize(self.request_byte_count as u64)
             peak_token_count: Self::count_peak_tokens(checkpoint.get_config(), scheduler.peak_session_count),
             standby_copies: settings.standby_copies.or((settings.max_missing_nodes > Some(0)).then_some(true)),
             max_missing_count: config.get_max_missing_count(),
+            pairing: plan_pairing(config, checkpoint.get_config())?,
+            needs_mirror_copies,
         };
         let memory = plan_memory(&demand, &settings)?;
+        ensure!(
+            !needs_mirror_copies || memory.mirroring.is_some_and(|mirroring| mirroring.nodes.contains(rank)),
+            "subgroups = 2 needs standby copies, and memory for the weights of a mirror beside them; set it to \"auto\" or 1"
+        );
         scheduler.max_step_row_count = memory.max_step_row_count;
 
         if is_local && pool.wait_policy == WaitPolicy::Park {
@@ -211,6 +224,7 @@ ByteSize(self.request_byte_count as u64)
             numerics,
             has_standby_copies: memory.has_standby_copies,
             max_missing_count: config.get_max_missing_count(),
+            mirroring: memory.mirroring,
             kv_memory_byte_count: memory.kv_byte_count,
             cache_directory: settings.cache_directory.clone().filter(|_| !checkpoint.is_generated()),
             scheduler,

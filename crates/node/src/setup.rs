@@ -42,6 +42,7 @@ fn select_load_settings(config: &ClusterConfig, rank: usize) -> Settings {
         min_tokens_per_s: None,
         queue_limit: None,
         max_missing_nodes: Some(config.get_max_missing_count().max(1)),
+        step_choices: None,
         step_retry: None,
         request_retention_s: None,
         outage_grace_s: None,
@@ -107,8 +108,9 @@ impl Setup {
         check_online_change(&self.config, &config, self.get_rank())?;
         let rank = config.get_rank(&self.config.nodes[self.get_rank()].name)?;
         let mut plan = self.plan.plan_again(&config, rank)?;
-        let describe_share =
-            |options: &RankOptions| (options.rank, options.work_shares.clone(), options.has_standby_copies);
+        let describe_share = |options: &RankOptions| {
+            (options.rank, options.work_shares.clone(), options.has_standby_copies, options.mirroring)
+        };
         let count_draft_contexts =
             |plan: &NodePlan| plan.rank_options.draft_model.as_ref().map(|draft| draft.context_count);
         let needs_new_rank = select_load_settings(&config, rank) != select_load_settings(&self.config, self.get_rank())

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use caldera_checkpoint::{Checkpoint, EncoderModel};
-use caldera_model::{Partition, list_share_areas};
+use caldera_model::{MirrorPairing, Mirroring, Partition, list_share_areas};
 use caldera_system::NodeSet;
 
 use crate::grid::{SliceGrid, SliceSet, create_set};
@@ -17,13 +17,15 @@ pub struct Share {
     /// One for each rank.
     pub work_shares: Vec<usize>,
     pub max_missing_count: usize,
+    /// `Some` if the group forms subgroups where the model allows them.
+    pub pairing: Option<MirrorPairing>,
 }
 
 #[derive(Clone, Default)]
 pub struct ShareSlices {
     /// For the data directory. Those of all nodes but any `max_missing_count`, or any one, contain the whole model.
     pub durable: SliceSet,
-    /// For the cache directory: the other slices that every rank loads.
+    /// For the cache directory: the other slices that every rank loads, and those of the mirror.
     pub cached: SliceSet,
 }
 
@@ -35,23 +37,23 @@ impl Share {
         if is_draft {
             return Ok(ShareSlices { durable: replicated, cached: SliceSet::new() });
         }
-        let find_slices = |checkpoint: &Checkpoint, work_shares: &[usize], rank, standby_nodes| {
-            let max_missing_count = if work_shares.len() == rank_count { self.max_missing_count } else { 0 };
-            let partition = Partition::with_max_absent_count(
-                checkpoint.get_config(),
-                work_shares,
-                standby_nodes,
-                max_missing_count,
-            )?;
-            anyhow::Ok(grid.find_slices(&list_share_areas(checkpoint, partition.get_share(rank))))
+        let find_slices = |checkpoint: &Checkpoint, partition: &Partition, rank| {
+            grid.find_slices(&list_share_areas(checkpoint, partition.get_share(rank)))
         };
-        let loaded = find_slices(checkpoint, &self.work_shares, self.rank, NodeSet::from_count(rank_count))?;
+        let (config, all_nodes) = (checkpoint.get_config(), NodeSet::from_count(rank_count));
+        let pairing =
+            self.pairing.filter(|_| Partition::check_subgroups(config, rank_count, self.max_missing_count).is_ok());
+        let create_partition = |standby_nodes, nodes| {
+            let mirroring = pairing.map(|pairing| Mirroring { pairing, nodes });
+            Partition::with_mirrors(config, &self.work_shares, standby_nodes, self.max_missing_count, mirroring)
+        };
+        let loaded = find_slices(checkpoint, &create_partition(all_nodes, NodeSet::EMPTY)?, self.rank);
         // Shares are contiguous, so all ranks load what the first and the last have in common.
         for rank in [0, rank_count - 1] {
-            replicated &= find_slices(checkpoint, &self.work_shares, rank, NodeSet::EMPTY)?;
+            replicated &= find_slices(checkpoint, &create_partition(NodeSet::EMPTY, NodeSet::EMPTY)?, rank);
         }
         if let Some(prediction_model) = checkpoint.get_prediction_model() {
-            replicated |= find_slices(&prediction_model, &[1], 0, NodeSet::EMPTY)?;
+            replicated |= find_slices(&prediction_model, &Partition::new(prediction_model.get_config(), 1)?, 0);
         }
         let encoder_tensors = checkpoint.get_image_encoder().map(EncoderModel::list_tensors).unwrap_or_default();
         let encoder_areas = encoder_tensors.iter().map(|tensor| tensor.locate_area(0..tensor.column_count));
@@ -59,7 +61,11 @@ impl Share {
         let is_cached = |slice: &u32| {
             ((slice / HOLDER_RUN_LENGTH) as usize + self.rank) % rank_count > self.max_missing_count.max(1)
         };
-        let cached: SliceSet = replicated.iter().filter(is_cached).collect();
-        Ok(ShareSlices { durable: (loaded | replicated) - &cached, cached })
+        let mut cached: SliceSet = replicated.iter().filter(is_cached).collect();
+        let durable = (loaded | replicated) - &cached;
+        if pairing.is_some() {
+            cached |= find_slices(checkpoint, &create_partition(all_nodes, all_nodes)?, self.rank) - &durable;
+        }
+        Ok(ShareSlices { durable, cached })
     }
 }

@@ -218,6 +218,8 @@ impl<'a> Planner<'a> {
             + self.target.drafting.map_or(0, |drafting| drafting.weight_byte_count as usize);
         let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);
         let demand = MemoryDemand {
+            pairing: None,
+            needs_mirror_copies: false,
             checkpoint: self.steps.checkpoint,
             work_shares: &vec![1; self.steps.partition.get_rank_count()],
             rank,

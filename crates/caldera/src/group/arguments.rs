@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_checkpoint::{Checkpoint, GeneratedShape, generate_model};
 use caldera_cluster::{
-    ByteSize, LocalCluster, LocalClusterOptions, Settings, create_private_directory, write_local_cluster,
+    ByteSize, LocalCluster, LocalClusterOptions, Settings, SubgroupCount, create_private_directory, write_local_cluster,
 };
 use caldera_collective::{LinkEmulation, Topology, TopologyKind};
+use caldera_engine::ChoicePolicy;
 use caldera_kernels::WeightType;
 use caldera_model::{MAX_RANK_COUNT, Partition};
 use caldera_node::open_draft_model;
@@ -133,6 +134,12 @@ pub struct GroupArguments {
     /// How many nodes may be down while the others serve [default: 0]
     #[arg(long, value_name = "0|1|2")]
     max_missing_nodes: Option<usize>,
+    /// Whether each half of the ranks may compute half of a step's requests, with a third copy of the weights [default: 1]
+    #[arg(long, value_name = "auto|1|2")]
+    subgroups: Option<SubgroupCount>,
+    /// Fix how steps run, such as predicted,one-range. The output is the same [default: auto, which measures]
+    #[arg(long, value_name = "NAME,...", value_parser = |text: &str| text.parse::<ChoicePolicy>().map(|_| text.to_owned()))]
+    step_choices: Option<String>,
     /// Wait for a paused rank instead of planning the step again without it
     #[arg(long)]
     no_step_retry: bool,
@@ -221,6 +228,8 @@ impl GroupArguments {
             speculation: self.no_speculation.then_some(false),
             max_missing_nodes: self.max_missing_nodes,
             standby_copies: self.compute.no_standby_copies.then_some(false),
+            subgroups: self.subgroups,
+            step_choices: self.step_choices.clone(),
             step_retry: self.no_step_retry.then_some(false),
             request_retention_s: self.request_retention_s,
             outage_grace_s: self.outage_grace_s,

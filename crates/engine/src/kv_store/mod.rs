@@ -3,6 +3,7 @@
 mod disk;
 mod exchange;
 mod memory;
+mod mirror;
 pub mod page_table;
 mod prefaulter;
 mod transfer;
@@ -16,6 +17,7 @@ use caldera_system::{ThreadPool, get_monotonic_ns};
 use self::disk::DiskTier;
 pub use self::disk::RELOAD_BYTE_COUNT_PER_STEP_ROW;
 use self::memory::KvMemory;
+pub use self::mirror::MirroredRows;
 pub use self::prefaulter::MAX_HEADROOM_BYTE_COUNT;
 pub use self::transfer::EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
 use self::transfer::PageCopier;

@@ -1,5 +1,6 @@
 //! The start of an epoch: each member sends a `RankReport`, and the leader answers with an `EpochStart`.
 
+use caldera_model::MirrorPairing;
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,8 @@ pub struct RankReport {
     pub work_shares: Vec<usize>,
     pub max_absent_count: usize,
     pub has_standby_copies: bool,
+    pub pairing: MirrorPairing,
+    pub has_mirror_copies: bool,
     pub is_standby_loaded: bool,
     pub max_step_row_count: usize,
     pub draft_context_count: usize,

@@ -77,6 +77,7 @@ pub struct PlannedSegment {
     pub image_rows: Vec<ImageRows>,
     pub first_position: usize,
     pub pages: Vec<PageId>,
+    /// With subgroups, its nodes are the subgroup that computes the segment.
     pub attention_split: AttentionSplit,
     pub tail: Option<PageTail>,
     /// One for each of the last rows.
@@ -97,6 +98,18 @@ impl StepPlan {
             output_row_count: planned.sampling.len(),
         });
         segments.collect()
+    }
+
+    /// Returns false if `segment` belongs to the subgroup that lacks `node`.
+    pub fn is_computed_by(&self, segment: &PlannedSegment, node: NodeId) -> bool {
+        self.assignment.subgroups.is_none()
+            || !segment.attention_split.select_nodes(NodeSet::from_node(node)).is_empty()
+    }
+
+    /// Returns the index in the whole batch of each row that `node` computes. `count_rows` selects the kind of rows.
+    pub fn list_own_rows(&self, node: NodeId, count_rows: fn(&PlannedSegment) -> usize) -> Vec<usize> {
+        let rows = self.segments.iter().flat_map(|segment| std::iter::repeat_n(segment, count_rows(segment)));
+        rows.enumerate().filter(|(_, segment)| self.is_computed_by(segment, node)).map(|(row, _)| row).collect()
     }
 
     /// Returns whether a stream that has begun waits for this step.

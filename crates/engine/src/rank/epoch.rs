@@ -2,14 +2,14 @@
 
 use caldera_collective::Communicator;
 use caldera_kernels::PAGE_TOKEN_COUNT;
-use caldera_model::{ModelShard, Partition};
+use caldera_model::{ModelShard, Partition, RankShare};
 use caldera_system::{NodeId, NodeSet};
 
 use crate::api::GroupLimits;
 use crate::block_manager::{GroupMemory, merge_reports, merge_tails, predict_transfer_ns};
 use crate::error::EpochError;
 use crate::protocol::{DiskInventory, EpochStart, RankReport, decode_message};
-use crate::scheduler::{GroupPlacement, GroupShape};
+use crate::scheduler::{ChoicePolicy, ChoiceSpace, GroupPlacement, GroupShape};
 use crate::state::StateLayout;
 
 /// The KV that one step copies for sequences that wait for it. It bounds the gap of the other streams.
@@ -22,12 +22,12 @@ pub struct Reports(Vec<(NodeId, RankReport)>);
 
 impl Reports {
     /// Returns an error unless the members together compute every slice once. No checksum would show that.
-    /// `messages` has the report of each rank, and `expected` and `max_absent_count` are the leader's.
+    /// `messages` has the report of each rank, and `expected` and `share` are the leader's.
     pub fn decode_messages(
         messages: &[Vec<u8>],
         members: NodeSet,
         expected: &[usize],
-        max_absent_count: usize,
+        &RankShare { max_absent_count, pairing, .. }: &RankShare,
     ) -> Result<Self, EpochError> {
         let reports = members.iter().map(|node| Ok((node, decode_message(&messages[node], node)?)));
         let reports = Self(reports.collect::<Result<_, EpochError>>()?);
@@ -37,6 +37,9 @@ impl Reports {
         }
         if let Some(rank) = reports.select_nodes(|report| report.max_absent_count != max_absent_count).first() {
             return Err(EpochError::AbsentCountMismatch { rank, expected: max_absent_count });
+        }
+        if let Some(rank) = reports.select_nodes(|report| report.pairing != pairing).first() {
+            return Err(EpochError::PairingMismatch { rank });
         }
         let absent_nodes = NodeSet::from_count(expected.len()) - members;
         let unprepared_nodes =
@@ -89,6 +92,7 @@ pub struct EpochPlanner<'a> {
     pub partition: &'a Partition,
     pub communicator: &'a Communicator,
     pub queue_limit: usize,
+    pub choice_policy: ChoicePolicy,
     /// Whether the members have an `EpochControl`.
     pub has_control: bool,
 }
@@ -165,7 +169,17 @@ impl EpochPlanner<'_> {
         // An excluded node could not report that it is ready without an `EpochControl`.
         let is_removable =
             |&node: &NodeId| self.has_control && communicator.get_topology().remove_member(node).is_some();
+        let has_all_mirrors =
+            reports.select_nodes(|report| report.has_mirror_copies).len() == partition.get_rank_count();
+        let choices = ChoiceSpace {
+            policy: self.choice_policy,
+            subgroups: Some(shard.share.pairing)
+                .filter(|pairing| has_all_mirrors && pairing.count_hops(communicator.get_topology()).is_some()),
+            has_prediction_layer: reports.list_reports().any(|report| report.has_prediction_layer),
+            has_several_threads: communicator.get_link_model().thread_count > 1,
+        };
         GroupPlacement {
+            choices,
             members,
             removable_nodes: members.iter().filter(is_removable).collect(),
             work_shares: reports.0[0].1.work_shares.clone(),

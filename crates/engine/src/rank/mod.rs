@@ -25,7 +25,9 @@ use std::time::Duration;
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{Communicator, LinkModel};
 use caldera_kernels::{Kernels, KvCache};
-use caldera_model::{LoadOptions, ModelError, Numerics, Partition, RankWeights, StandbyWeights};
+use caldera_model::{
+    LoadOptions, MirrorPairing, Mirroring, ModelError, Numerics, Partition, RankWeights, StandbyWeights,
+};
 use caldera_system::{NodeSet, PoolOptions, ThreadPool, get_monotonic_ns, inject_thread_stalls};
 
 pub use self::benchmark::{
@@ -67,6 +69,8 @@ pub struct RankOptions {
     pub has_standby_copies: bool,
     /// See `Partition::with_max_absent_count`.
     pub max_missing_count: usize,
+    /// See `Partition::with_mirrors`. Only this rank's entry in its nodes matters.
+    pub mirroring: Option<Mirroring>,
     pub kernels: Kernels,
     pub pool: PoolOptions,
     /// See `inject_thread_stalls`. It is 0 except in benchmarks.
@@ -137,11 +141,12 @@ impl Rank {
         caldera_system::CpuTopology::detect().interleave_memory(&options.pool.cores);
         let (thread_count, byte_count) = (options.pool.thread_count, options.kv_memory_byte_count);
         let standby_nodes = options.has_standby_copies.then_some(options.rank).into_iter().collect();
-        let partition = Partition::with_max_absent_count(
+        let partition = Partition::with_mirrors(
             checkpoint.get_config(),
             &options.work_shares,
             standby_nodes,
             options.max_missing_count,
+            options.mirroring,
         )?;
         if !options.has_standby_copies {
             options.cache_directory.as_deref().into_iter().for_each(StandbyWeights::remove_cache);
@@ -268,12 +273,13 @@ impl Rank {
         communicator.gather(&context.pool, &report, &mut reports)?;
         let mut message = Vec::new();
         if rank == leader {
-            let reports = Reports::decode_messages(&reports, members, &self.work_shares, shard.share.max_absent_count)?;
+            let reports = Reports::decode_messages(&reports, members, &self.work_shares, &shard.share)?;
             let planner = EpochPlanner {
                 shard,
                 partition: &self.create_partition(reports.list_standby_nodes()),
                 communicator,
                 queue_limit: self.leader_loop.get_options().queue_limit,
+                choice_policy: self.leader_loop.get_options().choice_policy,
                 has_control: self.executor.get_control().is_some(),
             };
             let (start, group_shape) = planner.plan_epoch(&reports);
@@ -303,6 +309,8 @@ impl Rank {
             work_shares: self.work_shares.clone(),
             max_absent_count: runner.get_shard().share.max_absent_count,
             has_standby_copies: runner.get_shard().share.has_standby_copies,
+            pairing: runner.get_shard().share.pairing,
+            has_mirror_copies: runner.get_shard().share.has_mirror_copies,
             is_standby_loaded: is_standby_loaded(runner.get_shard()),
             max_step_row_count: self.leader_loop.get_options().max_step_row_count,
             draft_context_count: runner.get_draft_context_count(),
@@ -314,11 +322,14 @@ impl Rank {
 
     fn create_partition(&self, standby_nodes: NodeSet) -> Partition {
         let shard = self.executor.get_runner().get_shard();
-        let partition = Partition::with_max_absent_count(
+        let pairing = shard.share.pairing;
+        let partition = Partition::with_mirrors(
             &shard.config,
             &self.work_shares,
             standby_nodes,
             shard.share.max_absent_count,
+            // The default pairing is also that of ranks that cannot form subgroups.
+            (pairing != MirrorPairing::default()).then_some(Mirroring { pairing, nodes: NodeSet::EMPTY }),
         );
         partition.expect("the rank was loaded with these work shares")
     }

@@ -134,7 +134,9 @@ impl ModelRunner {
         if self.sum_verification_start.take_if(|start| start.elapsed() >= REPEAT_WINDOW).is_some() {
             self.shard.sum_mismatch_flag = None;
         }
-        let segments = plan.list_segments();
+        let (rank, all_segments) = (context.group.rank, plan.list_segments().into_iter().zip(&plan.segments));
+        let own_segments = all_segments.filter(|(_, planned)| plan.is_computed_by(planned, rank));
+        let segments: Vec<_> = own_segments.map(|(segment, _)| segment).collect();
         let mut task_timer = StepTimer::default();
         let mut executor = Executor {
             shard: &self.shard,
@@ -169,14 +171,15 @@ impl ModelRunner {
             return Ok(ForwardResult::default());
         }
         let batch = if plan.chunk_stages.is_some() { &self.chunk } else { &self.batch };
-        let failures = batch.list_row_failures().enumerate();
+        let failures =
+            plan.list_own_rows(rank, |segment| segment.token_ids.len()).into_iter().zip(batch.list_row_failures());
         Ok(ForwardResult {
             hidden_state_checksum: batch.get_checksum(),
             failed_rows: failures.filter_map(|(row, has_failed)| has_failed.then_some(row)).collect(),
         })
     }
 
-    /// Returns this rank's share of the logits of each output row of the last batch.
+    /// Returns this rank's share of the logits of each output row that it computed in the last batch.
     pub fn list_logits(&self) -> impl Iterator<Item = &[f32]> {
         self.batch.list_logits()
     }
@@ -219,8 +222,9 @@ impl ModelRunner {
         let mut token_ids = own_tokens.iter().map(|token| Some(token.as_ref()?.token_id));
         let get_token_id = |&rank: &usize| (rank == context.group.rank).then(|| token_ids.next()?).flatten();
         let token_ids: Vec<_> = sampling_ranks.iter().map(get_token_id).collect();
-        let (states, state_size): (Vec<_>, _) =
-            (self.batch.list_hidden_states().collect(), draft_model.get_state_size());
+        let (mut states, state_size) = (vec![&[][..]; sampling_ranks.len()], draft_model.get_state_size());
+        let own_rows = plan.list_own_rows(context.group.rank, |segment| segment.sampling.len());
+        own_rows.into_iter().zip(self.batch.list_hidden_states()).for_each(|(row, state)| states[row] = state);
         let get_state = |row: usize| self.shard.normalize_hidden_state(states[row]).take(state_size);
         let jobs = list_draft_jobs(&plan.segments, context.group.rank, &token_ids, get_state);
         let had_mismatch = draft_model.has_mismatch();

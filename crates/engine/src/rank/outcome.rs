@@ -19,8 +19,8 @@ fn find_diverged_ranks(checksums: &[(NodeId, u64)]) -> NodeSet {
         .collect()
 }
 
-/// No token leaves unless every participant reports the same hidden state. `messages` has the report of each rank.
-/// `sampling_ranks` and `mask_errors` have an entry for each output row.
+/// No token leaves unless every participant reports the same hidden state as the others that compute its rows.
+/// `messages` has the report of each rank. `sampling_ranks` and `mask_errors` have an entry for each output row.
 pub fn merge_step_reports(
     group: &EpochGroup,
     plan: &StepPlan,
@@ -46,7 +46,13 @@ pub fn merge_step_reports(
         proposals_by_rank[rank] = report.draft_proposals.into_iter();
         outcome.draft_times.push(report.draft_times);
     }
-    let ranks = find_diverged_ranks(&checksums);
+    let find_ranks = |nodes: NodeSet| {
+        find_diverged_ranks(&Vec::from_iter(checksums.iter().copied().filter(|&(rank, _)| nodes.contains(rank))))
+    };
+    let ranks = match plan.assignment.subgroups.map(|pairing| pairing.list_subgroups(rank_count)) {
+        Some([first, second]) => find_ranks(first) | find_ranks(second),
+        None => find_ranks(group.members),
+    };
     if !ranks.is_empty() {
         return Err(EpochError::Diverged { ranks });
     }

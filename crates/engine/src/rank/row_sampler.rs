@@ -77,26 +77,23 @@ impl RowSampler {
         ranks
     }
 
-    /// Output row `i` is sampled by `sampling_ranks[i]`, which receives every rank's share of its logits, and the
-    /// row's token sets from the leader. `own_logits` yields this rank's share of each row.
-    pub fn sample_own_rows<'a>(
+    /// Output row `i` is sampled by `sampling_ranks[i]`, which receives the share of its logits of every rank that computed
+    /// it, and the row's token sets from the leader. `own_logits` yields this rank's share of each row that it computed.
+    pub fn write_messages<'a>(
         &mut self,
-        context: &RankContext,
-        communicator: &mut Communicator,
-        timer: &mut StepTimer,
+        group: &EpochGroup,
         plan: &StepPlan,
         sampling_ranks: &[usize],
         own_logits: impl Iterator<Item = &'a [f32]>,
-    ) -> Result<Vec<Option<SampledToken>>, EpochError> {
-        let samplings = plan.segments.iter().flat_map(|segment| &segment.sampling);
-        if samplings.clone().next().is_none() {
-            return Ok(Vec::new());
+    ) {
+        self.outgoing.iter_mut().chain(&mut self.incoming).for_each(Vec::clear);
+        if sampling_ranks.is_empty() {
+            return;
         }
-        let RankContext { pool, group, .. } = context;
-        let (own_rank, rank_count) = (group.rank, group.get_rank_count());
-        self.outgoing.iter_mut().for_each(Vec::clear);
-        let is_participant = group.is_participant(plan);
-        for (row, logits) in own_logits.enumerate() {
+        let samplings = plan.segments.iter().flat_map(|segment| &segment.sampling);
+        let (own_rank, rank_count, is_participant) = (group.rank, group.get_rank_count(), group.is_participant(plan));
+        for (row, logits) in plan.list_own_rows(own_rank, |segment| segment.sampling.len()).into_iter().zip(own_logits)
+        {
             self.outgoing[sampling_ranks[row]].extend_from_slice(bytemuck::cast_slice(logits));
         }
         let leader_rank = group.get_leader();
@@ -104,7 +101,7 @@ impl RowSampler {
             let timeout = if is_participant { MASK_TIMEOUT } else { EXCLUDED_MASK_TIMEOUT };
             let (deadline, mut sets_by_rank) = (Instant::now() + timeout, vec![Vec::new(); rank_count]);
             self.mask_errors.clear();
-            for (row, sampling) in samplings.clone().enumerate() {
+            for (row, sampling) in samplings.enumerate() {
                 let result = sampling.wait_for_token_sets(Some(deadline));
                 self.mask_errors.push(result.as_ref().err().copied());
                 sets_by_rank[sampling_ranks[row]].push(result.unwrap_or_default());
@@ -113,30 +110,80 @@ impl RowSampler {
                 message.extend(encode_message(sets));
             }
         }
+    }
+
+    /// The caller may append to it after `write_messages`. The receiver then calls `take_suffix`.
+    pub fn get_outgoing_message(&mut self, target_rank: usize) -> &mut Vec<u8> {
+        &mut self.outgoing[target_rank]
+    }
+
+    /// Follows `write_messages`.
+    pub fn exchange_messages(
+        &mut self,
+        RankContext { pool, group, .. }: &RankContext,
+        communicator: &mut Communicator,
+        timer: &mut StepTimer,
+        plan: &StepPlan,
+        sampling_ranks: &[usize],
+    ) -> Result<(), EpochError> {
+        let (has_mirrored_rows, leader_rank) = (plan.assignment.subgroups.is_some(), group.get_leader());
+        if sampling_ranks.is_empty() && !has_mirrored_rows {
+            return Ok(());
+        }
         for message in self.outgoing.iter_mut().filter(|message| !message.is_empty()) {
             append_checksum(message);
         }
         timer.record_part(|times| &mut times.sampling_ns);
         // Unlike an exchange, a gather lets the other ranks continue at once.
-        let is_gathered = sampling_ranks.iter().all(|&rank| rank == leader_rank);
+        let is_gathered = !has_mirrored_rows && sampling_ranks.iter().all(|&rank| rank == leader_rank);
         match is_gathered {
             true => communicator.gather(pool, &self.outgoing[leader_rank], &mut self.incoming)?,
             false => communicator.exchange(pool, &self.outgoing, &mut self.incoming)?,
         }
         timer.record_part(|times| &mut times.wait_ns);
-        if !is_participant || is_gathered && own_rank != leader_rank {
-            return Ok(Vec::new());
-        }
-
         for (rank, message) in self.incoming.iter_mut().enumerate().filter(|(_, message)| !message.is_empty()) {
             message.truncate(strip_checksum(message, rank)?.len());
         }
+        Ok(())
+    }
+
+    /// Passes the last `byte_count` bytes of the message from `rank` to `consume`, and removes them.
+    pub fn take_suffix(
+        &mut self,
+        rank: usize,
+        byte_count: usize,
+        consume: impl FnOnce(&[u8]),
+    ) -> Result<(), EpochError> {
+        let message = &mut self.incoming[rank];
+        let start = message.len().checked_sub(byte_count).ok_or(EpochError::InvalidMessage { rank })?;
+        consume(&message[start..]);
+        message.truncate(start);
+        Ok(())
+    }
+
+    /// Follows `exchange_messages` on a participant.
+    pub fn sample_own_rows(
+        &mut self,
+        RankContext { pool, group, .. }: &RankContext,
+        timer: &mut StepTimer,
+        plan: &StepPlan,
+        sampling_ranks: &[usize],
+    ) -> Result<Vec<Option<SampledToken>>, EpochError> {
+        let (own_rank, rank_count, leader_rank) = (group.rank, group.get_rank_count(), group.get_leader());
+        let rows = plan.segments.iter().flat_map(|segment| segment.sampling.iter().map(move |row| (segment, row)));
         let own_rows: Vec<_> =
-            samplings.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
+            rows.zip(sampling_ranks).filter(|&(_, &rank)| rank == own_rank).map(|(row, _)| row).collect();
+        if own_rows.is_empty() {
+            return Ok(Vec::new());
+        }
+        // The number of own rows before `end_row` of which `rank` has sent logits.
+        let count_rows = |rank: usize, end_row: usize| {
+            own_rows[..end_row].iter().filter(|(segment, _)| plan.is_computed_by(segment, rank)).count()
+        };
         let list_vocabulary = |rank| group.partition.get_share(rank).list_vocabulary(&plan.assignment);
         let shares: Vec<_> = (0..rank_count).map(list_vocabulary).collect();
         let get_row_byte_count = |rank: usize| shares[rank].iter().map(Range::len).sum::<usize>() * size_of::<f32>();
-        let get_logits_byte_count = |rank: usize| own_rows.len() * get_row_byte_count(rank);
+        let get_logits_byte_count = |rank: usize| count_rows(rank, own_rows.len()) * get_row_byte_count(rank);
         let encoded_sets = self.incoming[leader_rank].get(get_logits_byte_count(leader_rank)..).unwrap_or_default();
         let own_sets: Vec<TokenSets> = decode_message(encoded_sets, leader_rank)?;
         let is_incomplete = |&rank: &usize| match rank == leader_rank {
@@ -151,14 +198,16 @@ impl RowSampler {
         let workers = self.workers.iter_mut().zip(&mut tokens_by_worker);
         pool.run_with(workers, |thread_index, (SamplingWorker { sampler, logits }, tokens)| {
             for row in split_evenly(own_rows.len(), worker_count, thread_index) {
-                for (rank, (ranges, message)) in shares.iter().zip(incoming).enumerate() {
-                    let mut source = &message[row * get_row_byte_count(rank)..];
+                let (segment, sampling) = own_rows[row];
+                let sources = shares.iter().zip(incoming).enumerate();
+                for (rank, (ranges, message)) in sources.filter(|&(rank, _)| plan.is_computed_by(segment, rank)) {
+                    let mut source = &message[count_rows(rank, row) * get_row_byte_count(rank)..];
                     for range in ranges {
                         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut logits[range.clone()]);
                         bytes.copy_from_slice(source.split_off(..bytes.len()).expect("the length was checked"));
                     }
                 }
-                tokens.push(sampler.sample_token(logits, own_rows[row], &own_sets[row]));
+                tokens.push(sampler.sample_token(logits, sampling, &own_sets[row]));
                 caldera_system::record_work_unit();
             }
         });

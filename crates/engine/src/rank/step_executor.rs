@@ -17,7 +17,7 @@ use crate::context::{EpochGroup, RankContext};
 use crate::control::EpochControl;
 use crate::error::EpochError;
 use crate::integrity::{ErrorLocation, get_scrub_byte_count};
-use crate::kv_store::KvStore;
+use crate::kv_store::{KvStore, MirroredRows};
 use crate::protocol::{
     EncoderPlan, ExcludedStatus, LeaderMessage, NodeLoad, StepOutcome, StepPlan, StepReport, decode_message,
     encode_message,
@@ -194,6 +194,9 @@ impl StepExecutor {
         self.context.monitor.set_in_step(true);
         communicator.set_excluded_rank(self.context.group.get_excluded_node(plan))?;
         communicator.begin_step(plan.step_id)?;
+        if plan.assignment.subgroups.is_some() {
+            communicator.set_subgroup(self.runner.get_shard().share.get_participants(&plan.assignment))?;
+        }
         communicator.set_choices(plan.choices.links);
         self.apply_operations(plan);
         if self.context.group.is_participant(plan) {
@@ -270,7 +273,8 @@ impl StepExecutor {
             // An excluded leader still sends the token masks.
             let Self { context, sampler, timer, .. } = self;
             timer.start_step();
-            sampler.sample_own_rows(context, communicator, timer, plan, &sampling_ranks, std::iter::empty())?;
+            sampler.write_messages(&context.group, plan, &sampling_ranks, std::iter::empty());
+            sampler.exchange_messages(context, communicator, timer, plan, &sampling_ranks)?;
         }
         let RankContext { pool, group, .. } = &self.context;
         communicator.gather(pool, &report, &mut self.reports)?;
@@ -294,8 +298,22 @@ impl StepExecutor {
         let previous_times = timer.times;
         let ForwardResult { hidden_state_checksum, failed_rows } =
             runner.run_forward_pass(context, communicator, states, timer, plan)?;
-        let tokens =
-            sampler.sample_own_rows(context, communicator, timer, plan, sampling_ranks, runner.list_logits())?;
+        sampler.write_messages(&context.group, plan, sampling_ranks, runner.list_logits());
+        // The KV for the mirror travels with the logits, so it costs no hop.
+        let (shard, pool) = (runner.get_shard(), &context.pool);
+        let mirrored_rows = MirroredRows::from_plan(shard, states, plan);
+        if let Some(rows) = &mirrored_rows {
+            rows.export_rows(shard, pool, states, sampler.get_outgoing_message(rows.mirror));
+            if states.has_mismatch() || shard.weights.has_mismatch() {
+                return Err(EpochError::DamagedMemory);
+            }
+        }
+        sampler.exchange_messages(context, communicator, timer, plan, sampling_ranks)?;
+        if let Some(rows) = &mirrored_rows {
+            let import_rows = |message: &[u8]| rows.import_rows(shard, pool, states, message);
+            sampler.take_suffix(rows.mirror, rows.get_received_byte_count(), import_rows)?;
+        }
+        let tokens = sampler.sample_own_rows(context, timer, plan, sampling_ranks)?;
         let (draft_proposals, draft_times) = runner.propose_drafts(context, timer, plan, sampling_ranks, &tokens);
         let disk = kv_store.take_disk_report(&context.monitor);
         timer.times.add_collective_times(communicator.take_times());

@@ -36,7 +36,7 @@ use caldera_model::cost::ModelWork;
 use caldera_system::{NodeId, NodeSet};
 
 use self::admission::{Admission, extend_reservations};
-pub use self::assignment::{Assigner, AttentionWork, GroupPlacement, StallLimits};
+pub use self::assignment::{Assigner, AttentionWork, ChoicePolicy, ChoiceSpace, GroupPlacement, StallLimits};
 use self::batch::Batch;
 use self::batch_planner::{BatchPlanner, BatchTimes, plan_segments};
 use self::drafts::DraftPlanner;
@@ -309,7 +309,13 @@ impl<'a> Scheduler<'a> {
             }
         };
         let is_chunk = plan.chunk_stages.is_some() && !prefill_planner.is_using_tasks(workload, assigner);
-        (work, StepPlan { assignment: assigner.get_assignment(is_chunk), ..plan })
+        plan.assignment = assigner.get_assignment(is_chunk);
+        if let StepWork::Batch(batch) = &work {
+            let missing_nodes = batch.list_attention_work(workload).into_iter().map(|work| work.missing_nodes);
+            assigner.choose_variants(&mut plan, &Vec::from_iter(missing_nodes));
+            workload.statistics.subgroup_step_total += u64::from(plan.assignment.subgroups.is_some());
+        }
+        (work, plan)
     }
 
     /// Returns `None` if there is nothing to do. Otherwise `complete_step` or `abandon_step` must be the next call.
@@ -392,6 +398,9 @@ impl<'a> Scheduler<'a> {
         let draft_ns = draft_planner.record_times(&outcome.draft_times);
         workload.statistics.draft_ns_total += draft_ns as u64;
         let duration_ns = duration_ns.map(|duration_ns| (duration_ns - draft_ns).max(1.0));
+        duration_ns
+            .into_iter()
+            .for_each(|duration_ns| self.participants.get_assigner_mut().record_duration(duration_ns));
         let background_ns =
             self.prefill_planner.record_tasks(workload, self.participants.get_assigner_mut(), &outcome.loads);
         let times = BatchTimes { duration_ns, draft_ns, background_ns };

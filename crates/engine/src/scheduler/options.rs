@@ -1,6 +1,6 @@
 //! The settings of a scheduler.
 
-use super::assignment::StallLimits;
+use super::assignment::{ChoicePolicy, StallLimits};
 use crate::protocol::{MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT};
 
 /// The share of `1 / min_tokens_per_s` that a predicted step may take. The rest absorbs prediction error.
@@ -25,6 +25,7 @@ pub struct SchedulerOptions {
     /// `CHUNK_ROWS_PER_STEP_ROW` times as many. The least value among the members applies.
     pub max_step_row_count: usize,
     pub is_speculation_enabled: bool,
+    pub choice_policy: ChoicePolicy,
     /// When a member that keeps stalling is left out of the steps. `None` never leaves one out for that.
     pub stall_limits: Option<StallLimits>,
     /// Whether a step that waits for a silent member is planned again without it.
@@ -43,6 +44,7 @@ impl Default for SchedulerOptions {
             max_prefill_row_count: MAX_CHUNK_ROW_COUNT,
             max_step_row_count: MAX_STEP_ROW_COUNT,
             is_speculation_enabled: true,
+            choice_policy: ChoicePolicy::default(),
             stall_limits: Some(StallLimits::default()),
             is_step_retry_enabled: true,
             should_force_prefill_tasks: false,

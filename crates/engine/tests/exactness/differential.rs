@@ -22,6 +22,7 @@ use crate::group::{Client, Group, list_page_files};
 use crate::lookahead::add_tentative_runs;
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation, create_token_ids};
 use crate::slow_disk::SlowDisk;
+use crate::subgroups::enable_subgroups;
 
 const DEFAULT_SEEDS: Range<u64> = 0..10;
 const EPOCH_COUNT: usize = 20;
@@ -291,8 +292,16 @@ impl Traffic {
     }
 }
 
-fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize, max_missing_count: usize) -> Group {
+#[derive(Clone, Copy)]
+struct GroupKind {
+    max_missing_count: usize,
+    has_subgroups: bool,
+}
+
+fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize, kind: GroupKind) -> Group {
+    let GroupKind { max_missing_count, has_subgroups } = kind;
     let (rank_counts, topologies): (&[_], &[_]) = match max_missing_count {
+        _ if has_subgroups => (&[4, 4, 8], &[TopologyKind::Mesh, TopologyKind::Cliques]),
         1 => (&[1, 1, 2, 2, 3, 4, 7, 8], &[TopologyKind::Mesh, TopologyKind::Ring]),
         _ => (&[5, 6, 7, 8, 8], &[TopologyKind::Mesh]),
     };
@@ -304,7 +313,7 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize, max_mi
     let is_slow = rng.random_bool(0.4);
     // The smaller disk holds about as much as the memory, so it evicts too.
     let disk_byte_count = *[0, 100 << 10, 1 << 30, 1 << 30].choose(rng).unwrap();
-    Group::load_edited(model, topology, page_count, |group| {
+    Group::load_edited(model, topology.clone(), page_count, |group| {
         (group.disk_byte_count, group.max_missing_count) = (disk_byte_count, max_missing_count);
         let standby_probabilities: &[_] = if max_missing_count == 1 { &[0.0, 0.7, 1.0, 1.0] } else { &[1.0] };
         let standby_probability = *standby_probabilities.choose(rng).unwrap();
@@ -313,6 +322,9 @@ fn load_group(model: &TestModel, rng: &mut ChaCha8Rng, page_count: usize, max_mi
         group.scheduler_options.stall_limits = rng.random_bool(0.5).then_some(STRICT_STALL_LIMITS);
         group.draft_model = rng.random_bool(0.5).then(|| model.create_draft_model(rng.random_range(1..3)));
         group.scheduler_options.should_force_prefill_tasks = rng.random_bool(0.7);
+        if has_subgroups {
+            enable_subgroups(group, &topology);
+        }
         if is_slow {
             (group.scheduler_options.min_tokens_per_s, group.scheduler_options.peak_session_count) = (1e6, 3);
         }
@@ -336,11 +348,11 @@ fn damage_disk(group: &Group, rng: &mut ChaCha8Rng) {
 }
 
 /// Returns the statistics of every epoch, each with the number of pages that were read from disk.
-fn run_seed(model: &TestModel, seed: u64, max_missing_count: usize) -> Vec<(SchedulerStatistics, u64)> {
+fn run_seed(model: &TestModel, seed: u64, kind: GroupKind) -> Vec<(SchedulerStatistics, u64)> {
+    let max_missing_count = kind.max_missing_count;
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let page_count = rng.random_range(4..8);
-    let (mut group, mut traffic) =
-        (load_group(model, &mut rng, page_count, max_missing_count), Traffic::new(seed, page_count));
+    let (mut group, mut traffic) = (load_group(model, &mut rng, page_count, kind), Traffic::new(seed, page_count));
     let mut statistics = Vec::new();
     for epoch_index in 0..EPOCH_COUNT {
         let interrupted_indexes = traffic.list_indexes(|request| request.is_active);
@@ -375,8 +387,7 @@ fn run_seed(model: &TestModel, seed: u64, max_missing_count: usize) -> Vec<(Sche
         let rank_count = group.get_rank_count();
         match rng.random_range(0..10) {
             0 => {
-                let previous =
-                    std::mem::replace(&mut group, load_group(model, &mut rng, page_count, max_missing_count));
+                let previous = std::mem::replace(&mut group, load_group(model, &mut rng, page_count, kind));
                 if rng.random_bool(0.7) {
                     group.inherit_disks(model, previous);
                 }
@@ -449,7 +460,11 @@ fn random_traffic_and_faults_give_the_reference_output() {
     let mut statistics = Vec::new();
     for seed in read_seeds() {
         println!("seed {seed}");
-        statistics.extend(run_seed(&models[seed as usize % models.len()], seed, 1));
+        statistics.extend(run_seed(
+            &models[seed as usize % models.len()],
+            seed,
+            GroupKind { max_missing_count: 1, has_subgroups: false },
+        ));
     }
     let has_occurred =
         |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().any(|(epoch, _)| get_total(epoch) > 0);
@@ -466,9 +481,22 @@ fn random_traffic_and_faults_give_the_reference_output() {
 fn random_traffic_without_two_ranks_gives_the_reference_output() {
     let models: Vec<_> = MODEL_NAMES.into_iter().chain(["tiny-mtp"]).map(TestModel::generate).collect();
     let seeds = read_seeds().step_by(3).inspect(|seed| println!("seed {seed}"));
-    let statistics =
-        Vec::from_iter(seeds.zip(models.iter().cycle()).flat_map(|(seed, model)| run_seed(model, seed, 2)));
+    let statistics = Vec::from_iter(
+        seeds
+            .zip(models.iter().cycle())
+            .flat_map(|(seed, model)| run_seed(model, seed, GroupKind { max_missing_count: 2, has_subgroups: false })),
+    );
     assert!(statistics.iter().any(|(epoch, _)| epoch.copied_page_total > 0));
+}
+
+#[test]
+fn random_traffic_and_faults_with_subgroups_give_the_reference_output() {
+    let models: Vec<_> = MODEL_NAMES.into_iter().chain(["tiny-mtp"]).map(TestModel::generate).collect();
+    let kind = GroupKind { max_missing_count: 1, has_subgroups: true };
+    let seeds = read_seeds().step_by(2).inspect(|seed| println!("seed {seed}"));
+    let statistics =
+        Vec::from_iter(seeds.zip(models.iter().cycle()).flat_map(|(seed, model)| run_seed(model, seed, kind)));
+    assert!(statistics.iter().any(|(epoch, _)| epoch.subgroup_step_total > 0 && epoch.exclusion_total > 0));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use caldera_engine::{
     create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
-use caldera_model::{Partition, get_kv_shape};
+use caldera_model::{Mirroring, Partition, get_kv_shape};
 use caldera_system::{NodeSet, PoolOptions, WaitPolicy};
 use tempfile::{TempDir, tempdir};
 
@@ -143,6 +143,7 @@ pub struct Group {
     /// The rank that is no member of the next epoch. It keeps its memory and its disk.
     pub absent_ranks: NodeSet,
     pub max_missing_count: usize,
+    pub mirroring: Option<Mirroring>,
     pub scheduler_options: SchedulerOptions,
     /// 0 disables KV on disk.
     pub disk_byte_count: u64,
@@ -180,6 +181,7 @@ impl Group {
             standby_nodes: NodeSet::EMPTY,
             absent_ranks: NodeSet::EMPTY,
             max_missing_count: 1,
+            mirroring: None,
             // With this rate the step budget never binds, so the machine's speed does not limit batches or drafts.
             scheduler_options: SchedulerOptions {
                 min_tokens_per_s: 0.001,
@@ -232,15 +234,21 @@ impl Group {
 
     fn load_rank(&self, model: &TestModel, rank: usize) -> Rank {
         let (config, rank_count) = (model.checkpoint.get_config(), self.topology.get_rank_count());
-        let partition =
-            Partition::with_max_absent_count(config, &vec![1; rank_count], self.standby_nodes, self.max_missing_count)
-                .unwrap();
+        let partition = Partition::with_mirrors(
+            config,
+            &vec![1; rank_count],
+            self.standby_nodes,
+            self.max_missing_count,
+            self.mirroring,
+        )
+        .unwrap();
         let kv_shape = get_kv_shape(config, KvType::default(), partition.get_share(rank).kv_heads.len());
         let options = RankOptions {
             rank,
             work_shares: self.work_shares.clone(),
             has_standby_copies: self.standby_nodes.contains(rank),
             max_missing_count: self.max_missing_count,
+            mirroring: self.mirroring,
             kernels: Kernels::detect(),
             pool: PoolOptions::with_parked_threads(self.thread_count),
             thread_stall_share: 0.0,

@@ -109,7 +109,12 @@ fn select_nodes(stride: usize, first_node: usize) -> NodeSet {
 }
 
 fn assign_to_standby_nodes(absent_node: Option<usize>, expert_costs: Option<[u16; MAX_RANK_COUNT]>) -> Assignment {
-    Assignment { absent_nodes: NodeSet::from_iter(absent_node), standby_nodes: select_nodes(1, 0), expert_costs }
+    Assignment {
+        absent_nodes: NodeSet::from_iter(absent_node),
+        standby_nodes: select_nodes(1, 0),
+        expert_costs,
+        subgroups: None,
+    }
 }
 
 struct Sequence {
@@ -446,6 +451,7 @@ fn logits_do_not_depend_on_two_absent_ranks() {
     assert_golden_logits(cases.map(|(rank_count, absent_ranks, expert_costs)| Scenario {
         rank_count,
         assignment: Assignment {
+            subgroups: None,
             absent_nodes: NodeSet::from_iter(absent_ranks),
             ..assign_to_standby_nodes(None, expert_costs)
         },

@@ -19,3 +19,4 @@ mod recovery;
 mod reduction_count;
 mod slow_disk;
 mod streaming;
+mod subgroups;

@@ -28,6 +28,7 @@ mod schedule;
 mod softmax;
 #[allow(unsafe_code)]
 mod span;
+mod token_copy;
 mod token_major;
 mod winograd;
 #[allow(unsafe_code)]
@@ -42,6 +43,7 @@ pub use execute::AttentionInput;
 pub use format::{KvType, KvTypeError};
 pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};
 pub use rope::{Rope, RopeLayout};
+pub use token_copy::{TokenCopy, TokenRun};
 pub use token_major::{
     AttendedTokens, HeadLayout, HeadSource, INDEX_POOL_SIZES, IndexQueries, MAX_TOKEN_MAJOR_SIZE, Norm, PoolGates,
     RopeTable, TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSelections, TokenSequence,

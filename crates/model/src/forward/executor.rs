@@ -29,7 +29,7 @@ pub struct Executor<'a> {
     pub assignment: Assignment,
     /// Called before each collective.
     pub on_progress: &'a dyn Fn(),
-    /// Its batch has the participants of `assignment`, and shares no KV page that another batch writes.
+    /// Its batch has the participants of `assignment` without subgroups, and shares no KV page that another batch writes.
     pub background: Option<BackgroundWork<'a>>,
 }
 
@@ -121,8 +121,7 @@ impl<'a> Executor<'a> {
     /// has to span both.
     pub fn begin_balanced_batch(&mut self, batch: &mut BatchState, segments: &[Segment], layout: BatchLayout) {
         let are_short = segments.iter().all(|segment| segment.token_ids.len() < MIN_SPLIT_SEGMENT_ROW_COUNT);
-        let (config, participants) =
-            (&self.shard.config, self.assignment.get_participants(self.shard.share.rank_count));
+        let (config, participants) = (&self.shard.config, self.shard.share.get_participants(&self.assignment));
         let division = self.communicator.as_ref().filter(|_| layout.has_joint_experts && are_short).and_then(|links| {
             SegmentDivision::choose_fastest(
                 config,

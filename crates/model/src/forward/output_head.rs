@@ -44,7 +44,7 @@ impl OutputHead {
         let (rows, logit_count): (&Vec<_>, _) =
             (&(0..self.row_count as u32).collect(), self.row_count * self.row_width);
         self.logits.resize(self.logits.len().max(logit_count), 0.0);
-        let portions = share.list_standby_portions(context.assignment.absent_nodes);
+        let portions = share.list_standby_portions(&context.assignment);
         let standby =
             portions.map(|portion| weights.get_standby().outputs[portion.copy_index][portion.primary].as_ref());
         let mut next_column = 0;

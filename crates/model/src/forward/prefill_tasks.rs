@@ -15,7 +15,7 @@ use super::segment::SegmentList;
 use super::{BatchState, Stage, StepTimer};
 use crate::layers::{LayerContext, StageInput, StageOutput};
 use crate::mixers::has_exchange;
-use crate::{LayerStates, ModelShard};
+use crate::{Assignment, LayerStates, ModelShard};
 
 /// Each task of attention reads the projections and the KV again, which fewer rows would not repay.
 const ATTENTION_ROW_COUNTS: Range<usize> = 8..256;
@@ -71,7 +71,8 @@ impl BackgroundWork<'_> {
     pub(super) fn run_task(&mut self, context: &LayerContext, states: &mut LayerStates) {
         context.record_part(|times| &mut times.wait_ns);
         self.timer.start_step();
-        let task_context = LayerContext { timer: RefCell::new(self.timer), ..*context };
+        let assignment = Assignment { subgroups: None, ..context.assignment };
+        let task_context = LayerContext { assignment, timer: RefCell::new(self.timer), ..*context };
         self.batch.run_prefill_task(&task_context, states, self.task_ns as f64);
         context.record_part(|times| &mut times.background_ns);
     }

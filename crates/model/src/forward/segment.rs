@@ -14,7 +14,7 @@ pub enum AttentionSplit {
     #[default]
     Heads,
     /// In each `ReplicaSet`, these ranks split the query heads evenly. They are all of the set, or else full replicas:
-    /// all but up to `max_absent_count`, or exactly one. The other ranks only store the new KV.
+    /// all but up to `max_absent_count`, those of a subgroup, or exactly one. The other ranks only store the new KV.
     Nodes(NodeSet),
 }
 

@@ -7,10 +7,11 @@ use caldera_system::{PrefetchQueue, WaitPolicy, prefetch_value, split_evenly};
 
 use super::mlp::{create_channel_buffer, describe_down_job, describe_gated_job, list_channel_counts};
 use super::{LayerContext, Route, StageOutput};
-use crate::{MAX_ABSENT_COUNT, Mlp, ModelShard};
+use crate::placement::ExpertParts;
+use crate::{Mlp, ModelShard};
 
 /// The entries of `ExpertParts`.
-const PART_COUNT: usize = 1 + MAX_ABSENT_COUNT;
+const PART_COUNT: usize = size_of::<ExpertParts>();
 
 /// The weights of experts that one thread prefetches while rows are gathered. See journal/expert-prefetch.md.
 const MAX_CACHED_BYTE_COUNT: usize = 1 << 20;

@@ -26,7 +26,7 @@ fn list_dense_parts<'a>(
     &LayerContext { shard, assignment, .. }: &LayerContext<'a>,
     layer_index: usize,
 ) -> Vec<&'a Mlp> {
-    let standby_parts = shard.share.list_standby_portions(assignment.absent_nodes).filter_map(|portion| {
+    let standby_parts = shard.share.list_standby_portions(&assignment).filter_map(|portion| {
         shard.weights.get_standby().layers[layer_index].dense[portion.copy_index][portion.primary].as_ref()
     });
     shard.weights.layers[layer_index].dense.iter().chain(standby_parts).collect()

@@ -29,9 +29,9 @@ pub struct LayerContext<'a> {
 }
 
 impl LayerContext<'_> {
-    /// Returns the ranks that compute in this step.
+    /// Returns the ranks that compute the same rows as this one.
     pub fn get_participants(&self) -> NodeSet {
-        self.assignment.get_participants(self.shard.share.rank_count)
+        self.shard.share.get_participants(&self.assignment)
     }
 
     /// See `Kernels::project`.

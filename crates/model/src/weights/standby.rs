@@ -14,7 +14,7 @@ use super::cache::{CacheWriter, STANDBY_FILE_NAME, ShardCache};
 use super::{Mlp, region};
 use crate::error::ModelError;
 use crate::partition::RankShare;
-use crate::placement::StandbyPortion;
+use crate::placement::{MIRROR_COPY_INDEX, StandbyPortion};
 
 /// One thread verifies a chunk of the cache while another waits for the disk.
 const MIN_CACHE_THREAD_COUNT: usize = 2;
@@ -36,14 +36,16 @@ pub struct StandbyWeights<M = Matrix> {
     cache_writer: Mutex<Option<CacheWriter>>,
 }
 
-/// `create_entry` takes a copy index, and an index below `entry_count`.
+/// `create_entry` takes a copy index, and an index below `entry_count`. A copy that the rank lacks has no entries.
 fn map_copies<T>(
     share: &RankShare,
     entry_count: usize,
     mut create_entry: impl FnMut(usize, usize) -> T,
 ) -> Vec<Vec<T>> {
-    let create_copy = |copy_index| (0..entry_count).map(|index| create_entry(copy_index, index)).collect();
-    (0..share.max_absent_count).map(create_copy).collect()
+    let create_copy = |copy_index| {
+        (0..entry_count).filter(|_| share.has_copy(copy_index)).map(|index| create_entry(copy_index, index)).collect()
+    };
+    (0..=MIRROR_COPY_INDEX).map(create_copy).collect()
 }
 
 fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &RankShare) -> StandbyWeights<S::Matrix> {
@@ -54,7 +56,7 @@ fn split_standby<S: WeightSink>(sink: &mut S, checkpoint: &Checkpoint, share: &R
             add_mlp_channels(sink, mlp, share.get_standby_channels(portion, mlp.gate.row_count))
         });
         let experts = map_copies(share, layer.experts.len(), |copy_index, expert_index| {
-            let (mlp, primary) = (&layer.experts[expert_index], share.get_standby_primary(expert_index, copy_index));
+            let (mlp, primary) = (&layer.experts[expert_index], share.get_standby_primary(expert_index, copy_index)?);
             add_mlp_channels(sink, mlp, share.get_primary_channels(primary, mlp.gate.row_count))
         });
         layers.push(StandbyLayer { dense, experts });

@@ -187,6 +187,8 @@ fn refusal_names_settings_that_fit() {
 
 fn create_demand(checkpoint: &Checkpoint) -> MemoryDemand<'_> {
     MemoryDemand {
+        pairing: None,
+        needs_mirror_copies: false,
         checkpoint,
         work_shares: &[1; 8],
         rank: 0,
@@ -208,6 +210,8 @@ fn standby_copies_need_memory_beside_the_kv_of_the_peak() {
     let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name("full-width").unwrap()).unwrap();
     let plan_memory = |available_gb, kv_memory, sharing_node_count, standby_copies| {
         let demand = MemoryDemand {
+            pairing: None,
+            needs_mirror_copies: false,
             checkpoint: &checkpoint,
             work_shares: &[1; 8],
             rank: 3,

@@ -137,6 +137,8 @@ fn measure_shape(
         "compute_ns" => ("max_compute_ns".to_owned(), list_by_rank(name).into_iter().fold(0.0, f64::max)),
         _ => (name.clone(), get_mean(name)),
     };
-    let counters = current_counters[0].keys().map(describe_counter).collect();
+    let subgroup_percent = 100.0 * series.subgroup_step_count as f64 / series.step_count as f64;
+    let counters = current_counters[0].keys().map(describe_counter);
+    let counters = counters.chain([("subgroup_percent".to_owned(), subgroup_percent)]).collect();
     Ok(Measurement { duration_ns, complete_layer_count: None, counters, output: series.sampled_token_ids })
 }

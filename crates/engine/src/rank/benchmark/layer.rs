@@ -91,6 +91,7 @@ fn select_measured_layers(layer_count: usize) -> Range<usize> {
 fn create_assigner(shard: &ModelShard, partition: &Partition) -> Assigner {
     let members = NodeSet::from_count(partition.get_rank_count());
     Assigner::new(&GroupPlacement {
+        choices: Default::default(),
         members,
         removable_nodes: NodeSet::EMPTY,
         work_shares: vec![1; members.len()],

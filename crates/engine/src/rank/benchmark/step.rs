@@ -1,7 +1,7 @@
 //! Runs steps of a given shape on the leader, without a scheduler. The other ranks run `Rank::run_epoch` as usual.
 
 use caldera_collective::Communicator;
-use caldera_system::get_monotonic_ns;
+use caldera_system::{NodeSet, get_monotonic_ns};
 
 use super::BenchmarkError;
 use super::shape::{COMPUTED_PAGE_COUNT, SegmentShape, StepShape, is_prefill, plan_step};
@@ -15,6 +15,7 @@ use crate::scheduler::{Assigner, GroupShape};
 #[derive(Default)]
 pub struct StepSeries {
     pub step_count: usize,
+    pub subgroup_step_count: usize,
     pub duration_ns: u64,
     pub sampled_token_ids: Vec<u32>,
 }
@@ -81,10 +82,16 @@ impl<'a> StepBenchmark<'a> {
 
     fn run_step(&mut self, shapes: &[SegmentShape], seed: u64, series: &mut StepSeries) -> Result<(), BenchmarkError> {
         let start_ns = get_monotonic_ns();
-        let plan = plan_step(&mut self.assigner, self.group.limits.vocabulary_size, shapes, seed);
+        let mut plan = plan_step(&mut self.assigner, self.group.limits.vocabulary_size, shapes, seed);
+        if !is_prefill(shapes) {
+            self.assigner.choose_variants(&mut plan, &vec![NodeSet::EMPTY; shapes.len()]);
+        }
+        series.subgroup_step_count += usize::from(plan.assignment.subgroups.is_some());
         let outcome = self.execute_plan(plan)?;
         self.assigner.record_loads(&outcome.loads, is_prefill(shapes));
-        series.duration_ns += get_monotonic_ns() - start_ns;
+        let duration_ns = get_monotonic_ns() - start_ns;
+        self.assigner.record_duration(duration_ns as f64);
+        series.duration_ns += duration_ns;
         series.step_count += 1;
         for segment in outcome.segments {
             let tokens = segment.tokens.into_iter().map(|token| Some(token?.token_id)).collect::<Option<Vec<_>>>();

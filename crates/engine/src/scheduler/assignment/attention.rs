@@ -40,8 +40,8 @@ pub struct AttentionWork<'a> {
 
 /// Sequences that share most of their pages, which one replica then reads once for all of them.
 #[derive(Default)]
-struct PrefixGroup {
-    members: Vec<usize>,
+pub(super) struct PrefixGroup {
+    pub(super) members: Vec<usize>,
     missing_nodes: NodeSet,
     read_cost: f64,
     arithmetic_cost: f64,
@@ -53,12 +53,17 @@ impl PrefixGroup {
     }
 }
 
-fn group_by_prefix(work: &[AttentionWork]) -> Vec<PrefixGroup> {
+/// Returns the cost of the rows of `work` without reading its KV, in context tokens.
+pub(super) fn get_arithmetic_cost(work: &AttentionWork) -> f64 {
+    work.row_count as f64 * (ROW_COST + ARITHMETIC_COST * work.context_length as f64)
+}
+
+pub(super) fn group_by_prefix(work: &[AttentionWork]) -> Vec<PrefixGroup> {
     let mut order: Vec<usize> = (0..work.len()).collect();
     order.sort_unstable_by_key(|&index| work[index].pages);
     let (mut groups, mut previous_pages) = (Vec::<PrefixGroup>::new(), &[][..]);
     for index in order {
-        let AttentionWork { pages, context_length, row_count, missing_nodes } = work[index];
+        let AttentionWork { pages, context_length, missing_nodes, .. } = work[index];
         let common_page_count = pages.iter().zip(previous_pages).take_while(|(left, right)| left == right).count();
         let is_shared = 2 * common_page_count > pages.len()
             && groups.last().is_some_and(|group| group.missing_nodes == missing_nodes);
@@ -69,7 +74,7 @@ fn group_by_prefix(work: &[AttentionWork]) -> Vec<PrefixGroup> {
         let shared_token_count = if is_shared { common_page_count * PAGE_TOKEN_COUNT } else { 0 };
         group.members.push(index);
         group.read_cost += context_length.saturating_sub(shared_token_count) as f64;
-        group.arithmetic_cost += row_count as f64 * (ROW_COST + ARITHMETIC_COST * context_length as f64);
+        group.arithmetic_cost += get_arithmetic_cost(&work[index]);
         previous_pages = pages;
     }
     groups
@@ -136,6 +141,11 @@ impl ReplicaBalancer {
         let (splits, costs) = best.expect("the range of split counts is not empty");
         self.costs = (nodes == self.replicas.nodes).then_some(costs);
         splits
+    }
+
+    /// Records that the last assignment was not used.
+    pub fn discard_assignment(&mut self) {
+        self.costs = None;
     }
 
     /// `get_duration_ns` returns the time that a node spent in the attention stages of the last step.

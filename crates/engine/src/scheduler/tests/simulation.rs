@@ -180,6 +180,7 @@ fn form_epoch(
             state,
         },
         placement: GroupPlacement {
+            choices: Default::default(),
             members,
             removable_nodes: members,
             work_shares: vec![1; RANK_COUNT],

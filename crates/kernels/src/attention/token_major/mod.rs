@@ -37,6 +37,7 @@
 #[allow(unsafe_code)]
 mod attend;
 mod batch;
+mod copy;
 mod format;
 mod heads;
 mod pool;
