@@ -140,11 +140,14 @@ def wait_for_key_status(group: Group, key: str, expected_code: int) -> None:
     )
 
 
-def write_nginx_config(directory: Path, port: int, upstream_urls: Sequence[str]) -> Path:
+def write_nginx_config(directory: Path, port: int, upstream_urls: Sequence[str], authority_path: Path | None) -> Path:
     """nginx cannot create temporary files, so a request fails if nginx buffers it on disk."""
     upstream, location = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
     [server] = re.findall(r"server .*?;", upstream)
-    servers = [server.replace("127.0.0.1:8080", url.removeprefix("http://")) for url in upstream_urls]
+    servers = [server.replace("192.168.1.11:8443", url.split("//")[1]) for url in upstream_urls]
+    location = location.replace("llm.example", "localhost").replace("/path/to/api-ca.crt", str(authority_path))
+    if authority_path is None:
+        location = re.sub(r"proxy_ssl_.*;", "", location.replace("https://", "http://"))
     temporary_path = directory / "not-a-directory"
     temporary_path.touch()
     modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
@@ -160,10 +163,10 @@ def write_nginx_config(directory: Path, port: int, upstream_urls: Sequence[str])
 
 
 @contextlib.contextmanager
-def start_nginx(directory: Path, *upstream_urls: str) -> Iterator[str]:
-    """Yields the URL of a proxy with the settings of docs/api.md."""
+def start_nginx(directory: Path, *upstream_urls: str, authority_path: Path | None = None) -> Iterator[str]:
+    """Yields the URL of a proxy with the settings of docs/api.md. `authority_path` is that of an installed group."""
     port = reserve_port()
-    config_path, url = write_nginx_config(directory, port, upstream_urls), f"http://127.0.0.1:{port}"
+    config_path, url = write_nginx_config(directory, port, upstream_urls, authority_path), f"http://127.0.0.1:{port}"
     with run_process(["nginx", "-e", "stderr", "-p", str(directory), "-c", str(config_path)]) as process:
         wait_until(lambda: process.poll() is not None or fetch_status_code(f"{url}/health") == 200, "nginx serves")
         assert process.poll() is None, "nginx exited"

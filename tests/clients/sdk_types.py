@@ -110,3 +110,23 @@ def walk_object(
             yield from walk_type(annotation, argument, member_path, wrap_member)
         else:
             yield Member(member_path, verdict, wrap_member(create_sample(annotation, argument)))
+
+
+def list_enumerated_options(annotation: Any) -> Iterator[tuple[str, dict[str, Any]]]:
+    """Yields (`PATH=VALUE`, top-level parameters) for each literal of a parameter, or of a member of a parameter."""
+
+    def list_literals(annotation: Any) -> list[Any]:
+        return [
+            value for item in list_alternatives(annotation) if get_origin(item) is Literal for value in get_args(item)
+        ]
+
+    for body_type in list_alternatives(annotation):
+        for name, parameter in get_fields(body_type).items():
+            if name == "model":
+                continue
+            yield from ((f"{name}={value}", {name: value}) for value in list_literals(parameter))
+            for fields in map(get_fields, list_alternatives(parameter)):
+                base = dict(zip(["type"], list_literals(fields.get("type")), strict=False))
+                for member, member_type in fields.items():
+                    for value in list_literals(member_type):
+                        yield f"{name}.{member}={value}", {name: base | {member: value}}

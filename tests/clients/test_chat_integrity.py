@@ -29,9 +29,12 @@ LITERAL_REPLIES = [
     *("sin(x)*cos(x)*(x+1)", "src/*/test/*.js", "COUNT(*), MAX(*)", "a[i]*b[j]*(c)", "λ*g*Δh", "长*宽*高", "*phone*"),
     *("(a)**2 + (b)**(c)", "**/*.js and src/**", "f(**a) g(**b)", "***", "* * *", "______", "5` to 3`", "``a`b``"),
     *("~~~ Chapter 1 ~~~", r"C:\_temp\*.txt", r"\|x\| \# \`", "# of claims: 20", "- # 5 screws", "- - 5", "- ", "## "),
+    *("长**2+宽**2", "*长*宽", "a**b**c"),
 ]
 RENDERED_REPLIES = {
     "**Claim 1:** a `b*c*` (**x**).": "Claim 1: a b*c* (x).",
+    "**Bold**'s **pump**-driven—**gear**": "Bold's pump-driven—gear",
+    "**重要**です。これは**「注意」**を、**중요**합니다": "重要です。これは「注意」を、중요합니다",
     "# Claims\n## >99%": "Claims >99%",
     "```first line\n```js\na\n```\n# B\n```": "first line ```js a ``` # B",
     "```first line\n```js\na\n```": "first line ```js a ```",

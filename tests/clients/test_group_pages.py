@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import re
 import signal
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from local_group import Group, run_keys_command, start_group, wait_for_key_status, wait_until
@@ -61,6 +63,12 @@ def test_cluster_view_names_a_lost_majority_of_the_store(
             expect(alert.get_by_role("link", name=name)).to_have_count(0)
         expect(find_tile(page, "Cluster").locator(".bad")).to_be_visible()
         page.screenshot(path=tmp_path / "no-majority.png")
+        # A new tab has no list of nodes, and no key.
+        page.evaluate("sessionStorage.clear()")
+        page.reload()
+        if has_key:
+            sign_in(page, key)
+        expect(page.get_by_role("alert").filter(has_text="no majority")).to_contain_text(re.compile("node-0.*node-1"))
 
 
 def test_cluster_view_shows_reduced_groups_and_fits_a_phone(page: Page, tmp_path: Path) -> None:
@@ -133,3 +141,63 @@ def test_deletion_notice_distinguishes_an_absent_node_from_its_waiting_peer(page
         delete_conversation(page)
         expect(page.locator("#notice")).to_contain_text("node-3 is absent")
         expect(page.locator("#notice")).to_contain_text("node-2 is waiting for its group")
+
+
+def record_alerts(page: Page) -> None:
+    """Appends the class and the text of each alert to `window.alerts`."""
+    page.evaluate("""() => {
+        const outage = document.getElementById("outage");
+        window.alerts = [];
+        const record = () => outage.hidden || alerts.push(`${outage.className}: ${outage.textContent}`);
+        new MutationObserver(record).observe(outage, { childList: true });
+    }""")
+
+
+def test_cluster_view_follows_the_restart_of_a_store_leader(page: Page, tmp_path: Path) -> None:
+    with start_group(2, tmp_path / "data", "generated:tiny", ["--groups=3"]) as cluster:
+        cluster.rank_count = 6
+        wait_until(cluster.is_serving, "all groups serve")
+        rank = int(cluster.fetch_status()["store"]["leader"].removeprefix("node-"))
+        page.goto(cluster.get_url((rank + 2) % 6))
+        expect(find_tile(page, "Cluster")).to_have_text("serving")
+        record_alerts(page)
+        kill_ranks(cluster, [rank])
+        expect(page.locator("#last-outage")).to_contain_text(f"of group-{rank // 2} ended")
+        expect(find_tile(page, "Cluster")).to_have_text("serving")
+        assert [alert for alert in page.evaluate("alerts") if "no majority" in alert] == []
+        page.goto(cluster.get_url(rank))
+        expect(page.locator("#last-outage")).to_contain_text(f"node-{rank}")
+
+
+def test_cluster_view_distinguishes_the_store_from_the_groups(page: Page, tmp_path: Path) -> None:
+    with start_groups(3, 2, tmp_path / "data") as cluster:
+        status = cluster.fetch_status()
+        name = status["store"]["nodes"][-1]
+        reduced = status | {"store": status["store"] | {"absent_nodes": [name], "unreached_nodes": [name]}}
+        leaderless: list[Any] = [status | {"store": status["store"] | {"leader": None}}] * 2
+        page.goto(cluster.get_url())
+        expect(find_tile(page, "Cluster")).to_have_text("serving")
+        record_alerts(page)
+        page.route("**/v1/cluster", lambda route: route.fulfill(json=leaderless.pop() if leaderless else reduced))
+        expect(find_tile(page, "Cluster")).to_have_text("reduced")
+        assert set(page.evaluate("alerts")) == {f"card wide warning: The store serves without {name}."}
+        page.unroute("**/v1/cluster")
+        kill_ranks(cluster, [4, 5])
+        expect(page.locator("#cable-summary")).to_contain_text("2 of 3 up")
+
+
+def test_sign_in_names_an_expired_key_and_may_take_long(page: Page, tmp_path: Path) -> None:
+    with start_groups(1, 2, tmp_path / "data") as cluster:
+        page.goto(cluster.get_url())
+        expect(find_tile(page, "Group")).to_have_text("serving")
+        record_alerts(page)
+        expired_key = run_keys_command(cluster, "create", "bob", "--expires=1s")
+        key = create_key(cluster)
+        wait_for_key_status(cluster, expired_key, 401)
+        sign_in(page, expired_key)
+        expect(page.get_by_role("dialog")).to_contain_text("This key has expired")
+        # Exceeds the timeout of the poll that has opened the dialog.
+        page.wait_for_timeout(3100)
+        with page.expect_response(lambda response: response.url.endswith("/v1/cluster") and response.ok):
+            sign_in(page, key)
+        assert page.evaluate("alerts") == []

@@ -10,6 +10,7 @@ from typing import Any
 
 import openai
 import pytest
+from installed_group import NODE_ADDRESSES, start_installed_group
 from local_group import (
     Group,
     run_keys_command,
@@ -61,6 +62,17 @@ def test_another_host_name_is_refused(client: openai.OpenAI) -> None:
     with pytest.raises(openai.PermissionDeniedError) as raised:
         client.models.list(extra_headers={"Host": "other.example"})
     assert raised.value.code == "foreign_host"
+
+
+def test_settings_reach_each_node_of_an_installed_group(tmp_path: Path) -> None:
+    with (
+        start_installed_group(tmp_path, "generated:tiny") as group,
+        start_nginx(tmp_path, *map(group.get_url, NODE_ADDRESSES.values()), authority_path=group.authority_path) as url,
+    ):
+        client = openai.OpenAI(base_url=f"{url}/v1", api_key=group.key, max_retries=0)
+        statuses: list[Any] = [client.get("/cluster", cast_to=object) for _ in NODE_ADDRESSES]
+        assert {status["reporting_node"] for status in statuses} == set(NODE_ADDRESSES)
+        assert client.completions.create(model="caldera", prompt="A method", max_tokens=2).choices[0].finish_reason
 
 
 @contextlib.contextmanager

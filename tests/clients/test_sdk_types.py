@@ -15,7 +15,7 @@ from anthropic.types import ParsedTextBlock
 from local_group import BINARY, Group, start_group
 from openai.types.chat import ParsedChatCompletionMessage
 from openai.types.responses import ParsedResponseOutputItem
-from sdk_types import Member, walk_type
+from sdk_types import Member, list_enumerated_options, walk_type
 
 MESSAGES: Any = [{"role": "user", "content": "Hello"}]
 RESPONSES_MODULES = ["openai.types.responses", "openai.types.beta"]
@@ -47,6 +47,12 @@ TEMPLATE = (
     "assistant: {{ '<think>' if enable_thinking }}"
 )
 SCHEMA: Any = {"type": "object", "properties": {"a": {"const": 1}}, "required": ["a"], "additionalProperties": False}
+
+# The starts of the enumerated values that would change a reply, or that need another parameter.
+OPTIONS_WITH_AN_EFFECT = (
+    *("audio.", "compaction.", "thread.", "resumption.type=enabled", "reasoning.mode=pro", "tool_choice"),
+    *("response_format.type=json_schema", "web_search_options.", "verbosity=low", "verbosity=high"),
+)
 
 
 def list_members(path: str) -> Iterator[Member]:
@@ -191,3 +197,17 @@ def test_every_built_in_tool_is_omitted_and_named_in_the_header(random_group: Gr
         body = json.dumps(parameters)
         with urllib.request.urlopen(random_group.get_url() + path, body.encode(), timeout=60) as response:
             assert f'"type": "{response.headers["x-caldera-omitted-tools"]}"' in body
+
+
+@pytest.mark.parametrize("path", ["/v1/chat/completions", "/v1/responses", "/v1/messages"])
+def test_every_enumerated_value_of_an_option_is_accepted(random_group: Group, path: str) -> None:
+    body, _, module_names, type_name = ENDPOINTS[path]
+    limit = {"max_output_tokens" if path == "/v1/responses" else "max_tokens": 1}
+    refusals = set()
+    for module_name in module_names:
+        for name, value in list_enumerated_options(getattr(importlib.import_module(module_name), type_name)):
+            try:
+                urllib.request.urlopen(random_group.get_url() + path, json.dumps(body | limit | value).encode()).close()
+            except urllib.error.HTTPError:
+                refusals.add(name)
+    assert refusals and [name for name in refusals if not name.startswith(OPTIONS_WITH_AN_EFFECT)] == []

@@ -123,3 +123,20 @@ def test_invalid_reply_is_an_error_before_and_after_a_crash(group: Group, tmp_pa
     output_config: Any = {"format": {"type": "json_schema", "schema": UNSATISFIABLE_SCHEMA}}
     with pytest.raises(anthropic.BadRequestError, match="not valid under its schema"):
         client.messages.create(**REQUEST, output_config=output_config)
+
+
+class Payment(pydantic.BaseModel):
+    paid_on: datetime.date
+    currency: Literal["EUR", "USD"]
+
+
+def test_model_sees_the_schema_and_its_document_stays_cached(group: Group) -> None:
+    document = "The annuity keeps the patent in force. " * 40 + "It was paid in euros on June 12, 2026."
+    request: Any = {"model": "caldera", "messages": [{"role": "user", "content": document}], "temperature": 0}
+    completions = group.create_client().chat.completions
+    first_usage = completions.create(**request, max_tokens=1).usage
+    completion = completions.parse(**request, response_format=Payment, max_tokens=100)
+    assert completion.choices[0].message.parsed == Payment(paid_on=datetime.date(2026, 6, 12), currency="EUR")
+    assert first_usage and completion.usage and completion.usage.prompt_tokens_details
+    # The rest is the end of the message, and the start of the reply.
+    assert (completion.usage.prompt_tokens_details.cached_tokens or 0) >= first_usage.prompt_tokens - 64

@@ -9,6 +9,7 @@ use crate::block_checksums::{BLOCK_BYTE_COUNT, BlockChecksums, compute_checksum}
 use crate::error::{CheckpointError, Result, ensure};
 use crate::file::{ByteSource, Digest};
 use crate::hash::{get_file_digest, get_file_sha256};
+use crate::placeholders::{PREFIX_BYTE_COUNT, refuse_placeholder};
 
 /// The attributes that change whenever the content of a file of one writable file system does.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +46,9 @@ impl DiskFile {
     pub fn open(path: &Path) -> Result<Self> {
         let file = File::open(path).map_err(CheckpointError::from_io(path))?;
         let identity = FileIdentity::read(&file, path)?;
+        let mut prefix = vec![0; PREFIX_BYTE_COUNT.min(identity.byte_count as usize)];
+        file.read_exact_at(&mut prefix, 0).map_err(CheckpointError::from_io(path))?;
+        refuse_placeholder(path, &prefix)?;
         Ok(Self { path: path.to_owned(), identity, checksums: BlockChecksums::new(identity.byte_count), file })
     }
 

@@ -23,6 +23,7 @@ mod manifest;
 mod mixer_tensors;
 mod parallel;
 mod part;
+mod placeholders;
 mod quantize;
 mod roles;
 mod rope;

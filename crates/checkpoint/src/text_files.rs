@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::error::{CheckpointError, Result};
+use crate::placeholders::refuse_placeholder;
 
 const TEXT_FILE_NAMES: [&str; 10] = [
     "added_tokens.json",
@@ -64,6 +65,7 @@ impl TextFiles {
     /// Returns the UTF-8 text without its byte order mark, or `None` if the directory had no file `name`.
     pub fn get_text(&self, name: &str) -> Result<Option<&str>> {
         debug_assert!(TEXT_FILE_NAMES.contains(&name) || PROCESSOR_FILE_NAMES.contains(&name), "{name} is never read");
+        self.contents.get(name).map_or(Ok(()), |bytes| refuse_placeholder(&self.get_path(name), bytes))?;
         let text = self.contents.get(name).map(|bytes| str::from_utf8(bytes)).transpose();
         let text = text.map_err(|error| CheckpointError::Refused(error.to_string()).add_path(&self.get_path(name)))?;
         Ok(text.map(|text| text.trim_start_matches('\u{FEFF}')))

@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rcgen::{
-    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, NameConstraints, SanType, SerialNumber,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, NameConstraints, SanType, SerialNumber,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -205,15 +205,21 @@ impl Authority {
     /// Returns those of `names` that some earlier certificate of this authority does not permit. A client with that
     /// certificate refuses every server certificate that has one of them.
     pub fn list_added_names(&self, names: &[String]) -> Result<Vec<String>> {
-        let CertificateFields { permitted_names, dns_names, .. } = parse_certificate(&self.certificate_pem)?;
+        let CertificateFields { permitted_domains, permitted_addresses, dns_names, .. } =
+            parse_certificate(&self.certificate_pem)?;
         let is_added = |name: &&String| {
             let name = get_constraint_name(name);
-            permitted_names.as_ref().is_some_and(|names| !names.contains(&name)) || dns_names.contains(&name)
+            let is_permitted = match name.parse() {
+                Ok(address) => permitted_addresses.is_empty() || permitted_addresses.contains(&address),
+                Err(_) => permitted_domains.is_empty() || permitted_domains.contains(&name),
+            };
+            !is_permitted || dns_names.contains(&name)
         };
         Ok(names.iter().filter(is_added).cloned().collect())
     }
 
-    /// Makes the certificate of this authority in `directory` valid only for TLS servers with `host_names`. Returns
+    /// Makes the certificate of this authority in `directory` valid only for TLS servers, and for no DNS name outside
+    /// `host_names`. Returns
     /// whether it changed. The key and the subject stay, so clients that trust an earlier certificate keep working for
     /// the names that it permits. An authority that another program created is left as it is.
     pub fn constrain_names(&mut self, directory: &Path, host_names: &[String], added_names: &[String]) -> Result<bool> {
@@ -236,7 +242,8 @@ impl Authority {
     pub fn replace_key(&mut self, directory: &Path, host_names: &[String], added_names: &[String]) -> Result<()> {
         // The subject stays, since a self-issued certificate does not count against the path length (RFC 5280, 6.1.4).
         // The constraints of an earlier certificate would not permit the added names.
-        let cross_parameters = self.create_constrained_parameters(host_names, &[])?;
+        let mut cross_parameters = self.create_constrained_parameters(host_names, &[])?;
+        cross_parameters.subject_alt_names.clear();
         self.save_new_key(directory, self.create_constrained_parameters(host_names, added_names)?, cross_parameters)
     }
 
@@ -259,10 +266,12 @@ impl Authority {
         host_names: &[String],
         added_names: &[String],
     ) -> Result<CertificateParams> {
-        let mut parameters = create_authority_parameters(parse_certificate(&self.certificate_pem)?.issuer_name);
+        let CertificateFields { issuer_name, permitted_addresses, .. } = parse_certificate(&self.certificate_pem)?;
+        let mut parameters = create_authority_parameters(issuer_name);
         // The certificate records these itself, so that a copy from any node restores them.
         let create_name = |name: &String| get_constraint_name(name).try_into().map(SanType::DnsName);
         parameters.subject_alt_names = added_names.iter().map(create_name).collect::<Result<_, _>>()?;
+        parameters.subject_alt_names.extend(permitted_addresses.into_iter().map(SanType::IpAddress));
         parameters.name_constraints = Some(create_name_constraints(host_names));
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         parameters.serial_number = Some(create_serial_number());
@@ -311,8 +320,12 @@ impl Authority {
             names.push(get_tls_name(node_name));
             usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         }
+        // Without a DNS name, GnuTLS applies the authority's constraints to a common name.
+        let has_dns_name = names.iter().any(|name| name.parse::<IpAddr>().is_err());
+        let name_type = if has_dns_name { DnType::CommonName } else { DnType::OrganizationalUnitName };
         let mut parameters = CertificateParams::new(names)?;
-        parameters.distinguished_name.push(DnType::CommonName, node_name);
+        parameters.distinguished_name = DistinguishedName::new();
+        parameters.distinguished_name.push(name_type, node_name);
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
@@ -344,22 +357,20 @@ fn create_authority_parameters(common_name: String) -> CertificateParams {
     parameters
 }
 
-/// `host_names` must have a DNS name and an IP address, because a kind of name without a constraint is unrestricted.
+/// IP addresses stay unrestricted. BoringSSL refuses every certificate with an address under a constraint of that kind, and no
+/// constraint could permit the address of a machine that is added later. See journal/bugs/address-constraints.md.
 fn create_name_constraints(host_names: &[String]) -> NameConstraints {
-    let names: BTreeSet<_> = host_names.iter().map(|name| get_constraint_name(name)).collect();
-    let create_subtree = |name: &String| match name.parse::<IpAddr>() {
-        Ok(ip) => GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, if ip.is_ipv4() { 32 } else { 128 })),
-        Err(_) => GeneralSubtree::DnsName(name.clone()),
-    };
+    let dns_names = host_names.iter().filter(|name| name.parse::<IpAddr>().is_err());
+    let names: BTreeSet<_> = dns_names.map(|name| get_constraint_name(name)).collect();
     // A DNS constraint also permits all subdomains, even those of a top-level domain such as `app`.
-    let unused_domains = names.iter().filter(|name| name.parse::<IpAddr>().is_err()).map(|name| format!(".{name}"));
+    let unused_domains = names.iter().map(|name| format!(".{name}"));
     // A verifier refuses a wildcard that could match an excluded domain.
     let overlaps = |name: &str, domain: &str| {
         name.ends_with(domain) || name.strip_prefix('*').is_some_and(|parent| domain.ends_with(parent))
     };
     let is_unused = |domain: &String| !host_names.iter().any(|name| overlaps(&name.to_ascii_lowercase(), domain));
     NameConstraints {
-        permitted_subtrees: names.iter().map(create_subtree).collect(),
+        permitted_subtrees: names.iter().cloned().map(GeneralSubtree::DnsName).collect(),
         excluded_subtrees: unused_domains.filter(is_unused).map(GeneralSubtree::DnsName).collect(),
     }
 }
@@ -371,8 +382,11 @@ struct CertificateFields {
     /// Of the subject. Those of an authority are its added names.
     dns_names: Vec<String>,
     encoded_constraints: Option<Vec<u8>>,
-    /// In the form of `get_constraint_name`. `None` permits all names.
-    permitted_names: Option<Vec<String>>,
+    /// In the form of `get_constraint_name`. It is empty if all DNS names are permitted.
+    permitted_domains: Vec<String>,
+    /// Up to version 0.8.0, an authority permitted only these. Its later certificates record them as their subject's, because
+    /// clients keep the earlier file. It is empty if no certificate has restricted addresses.
+    permitted_addresses: Vec<IpAddr>,
 }
 
 fn parse_certificate(certificate_pem: &str) -> Result<CertificateFields> {
@@ -381,25 +395,24 @@ fn parse_certificate(certificate_pem: &str) -> Result<CertificateFields> {
     let issuer_name = certificate.issuer().iter_common_name().find_map(|name| name.as_str().ok());
     let constraints = certificate.get_extension_unique(&OID_X509_EXT_NAME_CONSTRAINTS)?;
     let subtrees = certificate.name_constraints()?.and_then(|extension| extension.value.permitted_subtrees.as_ref());
-    let format_name = |name: &GeneralName| match *name {
-        GeneralName::DNSName(name) => Some(name.to_owned()),
-        // An address, followed by a mask of the same length.
-        GeneralName::IPAddress(bytes) if bytes.len() == 8 => Some(IpAddr::from(*bytes.first_chunk::<4>()?).to_string()),
-        GeneralName::IPAddress(bytes) => Some(IpAddr::from(*bytes.first_chunk::<16>()?).to_string()),
+    let permitted_names = || subtrees.into_iter().flatten().map(|subtree| &subtree.base);
+    let alternative_names = certificate.subject_alternative_name()?;
+    let alternative_names = || alternative_names.iter().flat_map(|names| &names.value.general_names);
+    let get_dns_name =
+        |name: &GeneralName| if let GeneralName::DNSName(name) = *name { Some(name.to_owned()) } else { None };
+    // In a constraint, a mask of the same length follows the address.
+    let get_address = |name: &GeneralName| match *name {
+        GeneralName::IPAddress(bytes) if bytes.len() <= 8 => Some(IpAddr::from(*bytes.first_chunk::<4>()?)),
+        GeneralName::IPAddress(bytes) => Some(IpAddr::from(*bytes.first_chunk::<16>()?)),
         _ => None,
     };
-    let alternative_names =
-        certificate.subject_alternative_name()?.into_iter().flat_map(|names| &names.value.general_names);
     Ok(CertificateFields {
-        dns_names: alternative_names
-            .filter(|name| matches!(name, GeneralName::DNSName(_)))
-            .filter_map(format_name)
-            .collect(),
+        dns_names: alternative_names().filter_map(get_dns_name).collect(),
         issuer_name: issuer_name.unwrap_or_default().to_owned(),
         public_key: certificate.public_key().subject_public_key.data.to_vec(),
         encoded_constraints: constraints.map(|extension| extension.value.to_vec()),
-        permitted_names: subtrees
-            .map(|subtrees| subtrees.iter().filter_map(|subtree| format_name(&subtree.base)).collect()),
+        permitted_domains: permitted_names().filter_map(get_dns_name).collect(),
+        permitted_addresses: permitted_names().chain(alternative_names()).filter_map(get_address).collect(),
     })
 }
 

@@ -151,6 +151,8 @@ pub struct GroupStatus {
     pub epoch: Option<u64>,
     pub leader_rank: Option<usize>,
     pub straggler_rank: Option<usize>,
+    #[serde(default)]
+    pub last_epoch_end: Option<EpochEnd>,
     /// Its own `problem`, or else its `warning`.
     pub problem: Option<String>,
     pub scheduler: Option<SchedulerStatistics>,

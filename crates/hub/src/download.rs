@@ -47,7 +47,8 @@ impl RepositoryCache {
         let commit = self.read_commit()?;
         let header_snapshot = (content != Content::Weights).then(|| self.get_header_snapshot(&commit));
         let mut snapshots = [self.get_snapshot(&commit)].into_iter().chain(header_snapshot);
-        let snapshot = snapshots.find(|snapshot| reference.has_required_files(snapshot, content))?;
+        let (reference, snapshot) =
+            snapshots.find_map(|snapshot| Some((reference.find_in_snapshot(&snapshot, content)?, snapshot)))?;
         let has_companion_files = reference.has_companion_files(&snapshot, &self.get_absence_directory(&commit));
         Some((reference.get_model_path(&snapshot), has_companion_files))
     }
@@ -55,7 +56,7 @@ impl RepositoryCache {
     pub fn has_unreferenced_copy(&self, reference: &ModelReference) -> bool {
         let mut snapshots = self.directory.join("snapshots").read_dir().into_iter().flatten().flatten();
         self.read_commit().is_none()
-            && snapshots.any(|entry| reference.has_required_files(&entry.path(), Content::Weights))
+            && snapshots.any(|entry| reference.find_in_snapshot(&entry.path(), Content::Weights).is_some())
     }
 
     pub fn delete_partial_files(&self) -> Result<()> {
@@ -132,6 +133,7 @@ pub(crate) fn download_model(
         }
         (files, _) => files?,
     };
+    let reference = &reference.resolve_type(files.iter().map(|file| file.path.as_str()))?;
     let small_files = reference.select_small_files(&files)?;
     let is_complete = |path: &PathBuf| small_files.iter().all(|file| path.join(&file.path).exists());
     // A complete copy only gets the records of absent files, so it may be read-only.

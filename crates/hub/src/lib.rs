@@ -1,4 +1,4 @@
-//! Resolves `hf:OWNER/NAME[:FILE]` to a local path, and downloads what is missing.
+//! Resolves `hf:OWNER/NAME[:FILE|:TYPE]` to a local path, and downloads what is missing.
 //!
 //! The cache has the layout of `huggingface_hub`, so both programs share downloads. This crate makes the product's only
 //! outbound connections, and makes none for a local path or a complete cached copy.
@@ -49,7 +49,7 @@ impl HubOptions {
     /// Reads the variables that `huggingface_hub` documents.
     pub fn from_environment() -> Result<Self> {
         let user_cache = get_path("XDG_CACHE_HOME").or_else(|| Some(get_path("HOME")?.join(".cache")));
-        let home = user_cache.map(|path| path.join("huggingface")).or(get_path("HF_HOME")).or(get_path("HF_HUB_CACHE"));
+        let home = user_cache.map(|path| path.join("huggingface")).or(get_path("HF_HOME")).or(get_cache_path());
         home.map(|home| Self::with_default_directory(&home))
             .ok_or_else(|| HubError::Refused("set HF_HOME or HOME to choose a download directory".to_owned()))
     }
@@ -57,18 +57,30 @@ impl HubOptions {
     /// Like `from_environment`, with `default_home` as the default of `HF_HOME`.
     pub fn with_default_directory(default_home: &Path) -> Self {
         let home = get_path("HF_HOME").unwrap_or_else(|| default_home.to_owned());
-        let read_token_file = || Some(fs::read_to_string(home.join("token")).ok()?.trim().to_owned());
+        let token_path = get_path("HF_TOKEN_PATH").unwrap_or_else(|| home.join("token"));
+        let read_token_file = || Some(fs::read_to_string(token_path).ok()?.trim().to_owned());
+        let token = get_variable("HF_TOKEN").or(get_variable("HUGGING_FACE_HUB_TOKEN")).or_else(read_token_file);
         Self {
             endpoint: get_variable("HF_ENDPOINT").unwrap_or_else(|| "https://huggingface.co".to_owned()),
-            token: get_variable("HF_TOKEN").or_else(read_token_file),
-            cache_directory: get_path("HF_HUB_CACHE").unwrap_or_else(|| home.join("hub")),
-            is_offline: get_variable("HF_HUB_OFFLINE")
-                .is_some_and(|value| ["1", "on", "yes", "true"].contains(&&*value.to_lowercase())),
+            token: token.filter(|token| !token.is_empty() && !is_true(get_variable("HF_HUB_DISABLE_IMPLICIT_TOKEN"))),
+            cache_directory: get_cache_path().unwrap_or_else(|| home.join("hub")),
+            is_offline: is_true(get_variable("HF_HUB_OFFLINE").or(get_variable("TRANSFORMERS_OFFLINE"))),
             timeout: Duration::from_secs(
-                get_variable("HF_HUB_DOWNLOAD_TIMEOUT").and_then(|value| value.parse().ok()).unwrap_or(60),
+                get_variable("HF_HUB_DOWNLOAD_TIMEOUT")
+                    .and_then(|value| value.parse().ok())
+                    .filter(|&timeout_s| timeout_s > 0)
+                    .unwrap_or(60),
             ),
         }
     }
+}
+
+fn get_cache_path() -> Option<PathBuf> {
+    get_path("HF_HUB_CACHE").or(get_path("HUGGINGFACE_HUB_CACHE"))
+}
+
+fn is_true(value: Option<String>) -> bool {
+    value.is_some_and(|value| ["1", "on", "yes", "true"].contains(&&*value.to_lowercase()))
 }
 
 fn get_variable(name: &str) -> Option<String> {
@@ -118,7 +130,8 @@ pub fn delete_partial_files(reference: &str, options: &HubOptions) -> Result<()>
     RepositoryCache::new(&options.cache_directory, &ModelReference::parse(reference)?.repository).delete_partial_files()
 }
 
-/// Returns the directory of the safetensors model `OWNER/NAME`, or the GGUF file `OWNER/NAME:FILE`.
+/// Returns the directory of the safetensors model `OWNER/NAME`, or the GGUF file `OWNER/NAME:FILE` or
+/// `OWNER/NAME:TYPE`.
 pub fn fetch_model(reference: &str, content: Content, options: &HubOptions) -> Result<PathBuf> {
     let reference = ModelReference::parse(reference)?;
     let cache = RepositoryCache::new(&options.cache_directory, &reference.repository);

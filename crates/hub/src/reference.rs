@@ -24,8 +24,10 @@ const OTHER_OPTIONAL_NAMES: [&str; 7] = [
     "additional_chat_templates/tool_use.jinja",
 ];
 
+#[derive(Clone)]
 pub(crate) struct ModelReference {
     pub repository: String,
+    /// A path, or until `resolve_type` a type such as `Q4_K_M`.
     gguf_path: Option<String>,
 }
 
@@ -46,6 +48,35 @@ fn list_gguf_parts(path: &str) -> Vec<String> {
         Some((1..=part_count).map(|number| format!("{stem}-{number:05}-of-{count_text}.gguf")).collect())
     };
     list_parts().unwrap_or_else(|| vec![path.to_owned()])
+}
+
+fn is_type_name(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
+}
+
+fn is_first_gguf_part(path: &&str) -> bool {
+    path.ends_with(".gguf") && list_gguf_parts(path)[0] == *path
+}
+
+/// Returns whether `type_name` is a whole word of `path`, in any letter case. `Q4_K` is no word of `a-Q4_K_M.gguf`.
+fn has_type_name(path: &str, type_name: &str) -> bool {
+    let path = path.to_ascii_lowercase();
+    path.match_indices(&type_name.to_ascii_lowercase()).any(|(start, name)| {
+        (start == 0 || path[..start].ends_with(['-', '.', '_', '/']))
+            && path[start + name.len()..].starts_with(['-', '.', '/'])
+    })
+}
+
+/// Returns the paths of the files in `directory` and below it, relative to it.
+fn list_local_files(directory: &Path) -> Vec<String> {
+    let list_entry = |entry: std::fs::DirEntry| {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        match entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            true => list_local_files(&entry.path()).iter().map(|path| format!("{name}/{path}")).collect(),
+            false => vec![name],
+        }
+    };
+    directory.read_dir().into_iter().flatten().flatten().flat_map(list_entry).collect()
 }
 
 fn read_json(path: &Path) -> Option<Value> {
@@ -88,11 +119,37 @@ impl ModelReference {
         let (repository, gguf_path) = text.split_once(':').map_or((text, None), |(name, path)| (name, Some(path)));
         let is_valid = repository.split('/').count() == 2
             && is_plain_path(repository)
-            && gguf_path.is_none_or(|path| is_plain_path(path) && path.ends_with(".gguf"));
+            && gguf_path.is_none_or(|path| is_plain_path(path) && path.ends_with(".gguf") || is_type_name(path));
         if !is_valid {
-            return Err(HubError::Refused(format!("hf:{text} is neither hf:OWNER/NAME nor hf:OWNER/NAME:FILE.gguf")));
+            return Err(HubError::Refused(format!(
+                "hf:{text} is neither hf:OWNER/NAME nor hf:OWNER/NAME:FILE.gguf or :TYPE"
+            )));
         }
         Ok(Self { repository: repository.to_owned(), gguf_path: gguf_path.map(str::to_owned) })
+    }
+
+    /// Returns this reference with the one of `paths` that its type selects, if it has a type instead of a file.
+    pub fn resolve_type<'a>(&self, paths: impl IntoIterator<Item = &'a str>) -> Result<Self> {
+        let Some(type_name) = self.gguf_path.as_ref().filter(|path| is_type_name(path)) else {
+            return Ok(self.clone());
+        };
+        // A projector has the weights of an image encoder, and no language model.
+        let is_model = |path: &&str| is_plain_path(path) && is_first_gguf_part(path) && !path.contains("mmproj");
+        let model_paths = Vec::from_iter(paths.into_iter().filter(is_model));
+        let matches = Vec::from_iter(model_paths.iter().copied().filter(|path| has_type_name(path, type_name)));
+        let (quantity, choices) = match matches[..] {
+            [path] => return Ok(Self { gguf_path: Some(path.to_owned()), ..self.clone() }),
+            [] => ("no GGUF file", model_paths),
+            _ => ("several GGUF files", matches),
+        };
+        let hint = self.describe_choices(&choices);
+        Err(HubError::Refused(format!("repository {} has {quantity} of the type {type_name}{hint}", self.repository)))
+    }
+
+    /// Returns this reference with any type resolved, if `snapshot` has its required files.
+    pub fn find_in_snapshot(&self, snapshot: &Path, content: Content) -> Option<Self> {
+        let reference = self.resolve_type(list_local_files(snapshot).iter().map(String::as_str)).ok()?;
+        reference.has_required_files(snapshot, content).then_some(reference)
     }
 
     pub fn get_model_path(&self, snapshot: &Path) -> PathBuf {
@@ -158,12 +215,18 @@ impl ModelReference {
     }
 
     fn describe_missing_file(&self, name: &str, files: &[RemoteFile]) -> HubError {
-        let is_first_part = |path: &&str| path.ends_with(".gguf") && list_gguf_parts(path)[0] == *path;
-        let gguf_paths: Vec<_> = files.iter().map(|file| file.path.as_str()).filter(is_first_part).collect();
-        let mut message = format!("repository {} has no file {name}", self.repository);
-        if !gguf_paths.is_empty() {
-            message += &format!("; use hf:{}:FILE with one of: {}", self.repository, gguf_paths.join(", "));
+        let gguf_paths = Vec::from_iter(files.iter().map(|file| file.path.as_str()).filter(is_first_gguf_part));
+        HubError::Refused(format!(
+            "repository {} has no file {name}{}",
+            self.repository,
+            self.describe_choices(&gguf_paths)
+        ))
+    }
+
+    fn describe_choices(&self, gguf_paths: &[&str]) -> String {
+        match gguf_paths {
+            [] => String::new(),
+            _ => format!("; use hf:{}:FILE with one of: {}", self.repository, gguf_paths.join(", ")),
         }
-        HubError::Refused(message)
     }
 }

@@ -304,3 +304,37 @@ fn headers_describe_the_model_without_its_weights() {
         assert!(fs::read(hub.fetch_model("owner/model:m.gguf").unwrap()).unwrap() == fs::read(&file).unwrap());
     }
 }
+
+#[test]
+fn type_selects_one_gguf_file() {
+    let parts = ["UD-Q4_K_XL/a-UD-Q4_K_XL-00001-of-00002.gguf", "UD-Q4_K_XL/a-UD-Q4_K_XL-00002-of-00002.gguf"];
+    let others = [
+        "a.q4_k_m.gguf",
+        "a-IQ4_NL.gguf",
+        "a-F16.gguf",
+        "a-BF16.gguf",
+        "mmproj-F16.gguf",
+        "a-Q8_0.gguf",
+        "b-Q8_0.gguf",
+    ];
+    let hub = MockHub::start(&[&parts[..], &others].concat());
+    for (type_name, expected_error) in [
+        ("Q4_K", "has no GGUF file of the type Q4_K; use hf:owner/model:FILE with one of: UD-Q4_K_XL/"),
+        ("Q4_NL", "has no GGUF file of the type Q4_NL"),
+        (
+            "Q8_0",
+            "has several GGUF files of the type Q8_0; use hf:owner/model:FILE with one of: a-Q8_0.gguf, b-Q8_0.gguf",
+        ),
+    ] {
+        let error = hub.fetch_model(&format!("owner/model:{type_name}")).unwrap_err();
+        assert!(error.contains(expected_error), "{error}");
+    }
+    for (type_name, expected_names) in [("Q4_K_M", &others[..1]), ("f16", &others[2..3]), ("UD-Q4_K_XL", &parts)] {
+        let path = hub.fetch_model(&format!("owner/model:{type_name}")).unwrap();
+        assert!(path.ends_with(expected_names[0]), "{path:?}");
+        assert_content(path.ancestors().find(|path| path.ends_with("c0ffee")).unwrap(), expected_names);
+        hub.take_requests();
+        assert_eq!(hub.fetch_model(&format!("owner/model:{type_name}")), Ok(path));
+        assert!(hub.take_requests().is_empty());
+    }
+}

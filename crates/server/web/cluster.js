@@ -1,11 +1,12 @@
 // The cluster view: renders /v1/cluster, which holds no client text.
 
 import { createElement, formatNumber, getElement } from "./dom.js";
-import { connectToGroup, fetchFromActiveNode, isNodeReachable, otherNodes } from "./nodes.js";
+import { connectToGroup, fetchFromActiveNode, isNodeReachable, otherNodes, readErrorMessage } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const RECONNECTION_DELAY_MS = 500;
+const MAX_HANDOVER_POLL_COUNT = 6;
 const GRAPH_RADIUS = 165;
 // With more cables the labels overlap, and only the tooltips show the latency.
 const MAX_LABELLED_LINK_COUNT = 28;
@@ -165,7 +166,9 @@ function combineGroups(status) {
   const sumField = (name) => schedulers.reduce((sum, scheduler) => sum + scheduler[name], 0);
   const counts = ["queued_count", "kv_page_count", "reserved_page_count"].map((name) => [name, sumField(name)]);
   status.scheduler = { ...Object.fromEntries(counts), sessions: schedulers.flatMap((scheduler) => scheduler.sessions) };
-  Object.assign(status, { epoch: null, last_epoch_end: null, ...assessCluster(status) });
+  const epochEnds = groups.filter((group) => group.last_epoch_end).map((group) => ({ ...group.last_epoch_end, groupName: group.name }));
+  const [lastEpochEnd] = epochEnds.sort((left, right) => left.age_s - right.age_s);
+  Object.assign(status, { epoch: null, last_epoch_end: lastEpochEnd, ...assessCluster(status) });
 }
 
 function assessCluster({ groups, store, nodes }) {
@@ -174,10 +177,13 @@ function assessCluster({ groups, store, nodes }) {
   if (!store.leader) return describeProblem("forming", `This node reaches no majority of the store${store.problem ? `: ${store.problem}` : ""}.`);
   if (!groups.some((group) => group.is_computing)) return describeProblem("forming", ["No group can compute.", ...groupNotes].join(" "));
   if (store.full_node) return describeProblem("disk_full", `The disk of ${store.full_node} is nearly full.`);
-  const isAbsent = (node) => store.unreached_nodes.includes(node.name) || node.state !== "serving" || node.is_connected_to_store === false;
+  const isOutsideStore = (name) => store.absent_nodes.includes(name);
+  const isAbsent = ({ name, state, is_connected_to_store: isConnected }) =>
+    state !== "serving" || isConnected === false || (store.unreached_nodes.includes(name) && !isOutsideStore(name));
   const absentNames = nodes.filter(isAbsent).map((node) => node.name);
-  const warning = [absentNames.length && `The cluster serves without ${absentNames.join(", ")}.`, ...groupNotes].filter(Boolean).join(" ");
-  return { state: store.is_draining ? "draining" : absentNames.length ? "reduced" : "serving", problem: null, warning };
+  const absences = [["cluster", absentNames], ["store", store.absent_nodes.filter((name) => !absentNames.includes(name))]].filter(([, names]) => names.length);
+  const warning = [...absences.map(([subject, names]) => `The ${subject} serves without ${names.join(", ")}.`), ...groupNotes].join(" ");
+  return { state: store.is_draining ? "draining" : absences.length ? "reduced" : "serving", problem: null, warning };
 }
 
 function renderStatus(status) {
@@ -187,7 +193,7 @@ function renderStatus(status) {
   markStragglers(status);
   const epochEnd = status.last_epoch_end;
   getElement("summary").textContent = [status.model, status.epoch && `epoch ${status.epoch}`, `seen from ${status.reporting_node}`].filter(Boolean).join(" · ");
-  getElement("last-outage").textContent = epochEnd ? `Epoch ${epochEnd.epoch} ended ${formatNumber(epochEnd.age_s)} s ago: ${epochEnd.reason}` : "";
+  getElement("last-outage").textContent = epochEnd ? `Epoch ${epochEnd.epoch}${epochEnd.groupName ? ` of ${epochEnd.groupName}` : ""} ended ${formatNumber(epochEnd.age_s)} s ago: ${epochEnd.reason}` : "";
   getElement("ranks").replaceChildren(...status.nodes.map(createRankRow));
   showProblem(status.problem ?? status.warning, status.problem ? "bad" : "warning");
   renderTiles(status);
@@ -197,7 +203,7 @@ function renderStatus(status) {
 
 async function showUnreachableNode(response) {
   document.querySelector("#tiles dd")?.replaceChildren(createStateLabel("unknown"));
-  const message = (await response?.json().catch(() => null))?.error?.message;
+  const message = await readErrorMessage(response);
   const reachabilities = await Promise.all(otherNodes.map(isNodeReachable));
   const [reachableNodes, silentNodes] = [true, false].map((expected) => otherNodes.filter((_, index) => reachabilities[index] === expected));
   const sentences = [
@@ -214,16 +220,30 @@ async function showUnreachableNode(response) {
 }
 
 async function fetchStatus() {
-  const response = await fetchFromActiveNode("v1/cluster", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  const response = await fetchFromActiveNode("v1/cluster", { timeoutMs: REQUEST_TIMEOUT_MS }).catch(() => null);
   return { response, status: response?.ok ? await response.json().catch(() => null) : null };
 }
 
-/** After its own pause, a node reports its peers as missing until it has reconnected, so such a status is read again. */
+/** Returns whether a majority of the store runs, and the store has no leader or no group has reconnected to its new one. */
+function isStoreChangingLeader({ store, groups, nodes }) {
+  const runningCount = store?.nodes.filter((name) => nodes.some((node) => node.name === name && node.state !== "missing")).length;
+  const awaitsGroups = !groups.some((group) => group.is_computing) && groups.some((group) => !group.problem);
+  return 2 * runningCount > store?.nodes.length && (!store.leader || awaitsGroups);
+}
+
+/**
+ * Reads the status again while it may only be transient. After its own pause, a node reports its peers as missing until it has
+ * reconnected. While the store changes its leader, a node reports none, or refuses the status.
+ */
 async function fetchConfirmedStatus() {
-  const result = await fetchStatus();
-  if (!result.status?.nodes.some((node) => node.state === "missing")) return result;
-  await new Promise((resolve) => setTimeout(resolve, RECONNECTION_DELAY_MS));
-  return fetchStatus();
+  for (let pollIndex = 0; ; pollIndex += 1) {
+    const result = await fetchStatus();
+    const { response, status } = result;
+    const mayBeHandover = status ? isStoreChangingLeader(status) : response?.status === 503 && !document.body.classList.contains("stale");
+    const mayBeReconnection = pollIndex === 0 && status?.nodes.some((node) => node.state === "missing");
+    if (!mayBeReconnection && !(mayBeHandover && pollIndex < MAX_HANDOVER_POLL_COUNT)) return result;
+    await new Promise((resolve) => setTimeout(resolve, RECONNECTION_DELAY_MS));
+  }
 }
 
 async function refreshStatus() {

@@ -13,10 +13,13 @@ const RULE = /^-{3,} *$/;
 const LIST_ITEM = /^( *)((?:[-*+]|\d{1,9}[.)]) +)(?=\S)/;
 const TABLE_DIVIDER = /^[ |:]*-[ |:-]*$/;
 const CODE_SPAN = /(?<![\w`\\])`(?<code>[^`\s](?:[^`\n]{0,1000}[^`\s])?)`(?![\w`])/u;
-// Asterisks delimit emphasis only around whole words: outside them, only punctuation may precede the next space.
-const EMPHASIS_START = /(?=\*)(?<=(?:^|\s)[(["“‘]?)(?<stars>\*{1,3})(?![\s*/\\.,;:)\]])/u;
-const EMPHASIS_END = String.raw`(?<![\s*/\\([])\k<stars>(?=[)\]"”’.,;:!?]{0,3}(?:$|[\s—。，：；、]))`;
-const INLINE = new RegExp(`${CODE_SPAN.source}|${EMPHASIS_START.source}(?<emphasized>(?:(?!\\k<stars>).){1,1000})${EMPHASIS_END}`, "gu");
+// These scripts put no space between words, or before a particle.
+const UNSPACED_CHARACTER = String.raw`[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}\u3000-\u303f\uff01-\uff1fー]`;
+// Asterisks delimit emphasis only around whole words: outside them, only punctuation or a suffix may precede the next space.
+const EMPHASIS_START = String.raw`(?=\*)(?:(?<=(?:^|[\s—])[(["“‘«]?)|(?<=${UNSPACED_CHARACTER})(?=\*\*))(?<stars>\*{1,3})(?![\s*/\\.,;:)\]])`;
+const WORD_END = String.raw`[)\]"”’».,;:!?]{0,3}(?:$|[\s—。，：；、])`;
+const EMPHASIS_END = String.raw`(?<![\s*/\\([])\k<stars>(?=${WORD_END}|(?<=\*\*)(?:['’-]\p{L}|${UNSPACED_CHARACTER}))`;
+const INLINE = new RegExp(`${CODE_SPAN.source}|${EMPHASIS_START}(?<emphasized>(?:(?!\\k<stars>).){1,1000})${EMPHASIS_END}`, "gu");
 const CELL_SEPARATOR = new RegExp(`${CODE_SPAN.source}|(?<!\\\\)\\|`, "gu");
 const CELL_LINE_BREAK = new RegExp(`${CODE_SPAN.source}|(?<=\\S) ?<br ?/?>(?=\\S)`, "gu");
 

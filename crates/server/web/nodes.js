@@ -39,19 +39,23 @@ function signOut() {
   discardPage();
 }
 
+/** `options.timeoutMs` starts with this call, so a sign-in before a repetition does not count. */
 function fetchFromNode(node, path, options, key = sessionStorage.getItem(KEY_ITEM)) {
-  const signal = AbortSignal.any([sessionSignal, options?.signal].filter(Boolean));
+  const signal = AbortSignal.any([sessionSignal, options?.signal, options?.timeoutMs && AbortSignal.timeout(options.timeoutMs)].filter(Boolean));
   const authorization = key ? { Authorization: `Bearer ${key}` } : {};
   return fetch(`${node.url}/${path}`, { ...options, signal, headers: { ...options?.headers, ...authorization } });
 }
 
-/** Takes the message of an `invalid_api_key` error. */
-export const describeRefusedKey = (message) => `Your key has ${/expired/.test(message) ? "expired" : "been revoked"}.`;
+export const readErrorMessage = async (response) => (await response?.json().catch(() => null))?.error?.message;
+
+/** These take the message of an `invalid_api_key` error. */
+const isExpiry = (message) => /expired/.test(message);
+export const describeRefusedKey = (message) => `Your key has ${isExpiry(message) ? "expired" : "been revoked"}.`;
 
 /** `response` has status 401. */
 async function waitForSignIn(response) {
-  const body = await response.json().catch(() => null);
-  await (pendingSignIn ??= requestKey(describeRefusedKey(body?.error?.message)).finally(() => (pendingSignIn = null)));
+  const message = await readErrorMessage(response);
+  await (pendingSignIn ??= requestKey(describeRefusedKey(message)).finally(() => (pendingSignIn = null)));
 }
 
 /** After status 401, asks for a key and repeats the request. */
@@ -72,9 +76,10 @@ async function checkKey(key) {
   const owner = response?.ok ? await response.json().catch(() => null) : null;
   const isOtherOwner = owner === null ? null : await hasKeyOfOtherOwner(key, owner).catch(() => null);
   if (isOtherOwner !== null) return { owner, isOtherOwner };
-  if (response?.status === 401) return refusal;
+  if (response?.status === 401) return isExpiry(await readErrorMessage(response)) ? { problem: "This key has expired. Ask your administrator for a new one." } : refusal;
+  const cause = await fetchFromNode(activeNode, "v1/cluster", { timeoutMs: PROBE_TIMEOUT_MS }, key).then(readErrorMessage, () => null);
   await selectNode();
-  return { problem: "The key cannot be checked, because the group is unavailable. Try again." };
+  return { problem: `The key cannot be checked, because the group is unavailable. Try again.${cause ? ` The node says: ${cause}.` : ""}` };
 }
 
 /** Returns whether the saved key belongs to someone other than `owner`, who has `key`. */

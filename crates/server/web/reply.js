@@ -18,7 +18,7 @@ const EXPLANATIONS = {
   disk_full: "A machine's disk is full, so the group accepts no new messages. Tell your administrator.",
   queue_full: "Too many requests are waiting.",
   monitoring_key: "Your key may only read the cluster view.",
-  request_cancelled: "The request was cancelled.",
+  request_cancelled: "The request was cancelled by an administrator, or because its key was revoked.",
   request_not_found: "The request has expired, was deleted, or belongs to another key.",
 };
 

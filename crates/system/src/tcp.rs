@@ -3,8 +3,9 @@
 use std::os::fd::AsFd;
 
 /// By default, Linux retransmits after 200, 600 and 1,400 ms, so three losses of one segment look like a dead peer.
-/// This makes it retransmit about every 50 ms, or every 200 ms before Linux 6.15, and double that only after six attempts.
-/// Under BBR it may double from the first attempt. This has no effect on other systems.
+/// This makes it retransmit about every 50 ms, or every 200 ms before Linux 6.15. With fewer than 4 segments in flight, that
+/// doubles only after six attempts, except under BBR. With more, as in prefill, it doubles from the first.
+/// This has no effect on other systems.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn shorten_retransmission_timeout(socket: &impl AsFd) {
     #[cfg(target_os = "linux")]

@@ -321,7 +321,10 @@ fn print_prediction(prediction: &Prediction) {
             "They need {count} such groups, with up to {} sessions each. One more keeps that rate while a group is down.\n",
             session_count.div_ceil(count)
         ),
-        None => println!("More groups would not help, because a group cannot hold one such session.\n"),
+        None => println!(
+            "More groups of this layout would not help, because one such session already exceeds a group's memory or misses the \
+             rate. Try other --ranks or another --topology.\n"
+        ),
     }
 
     let memory_rows = memory.iter().enumerate().map(|(rank, memory)| {

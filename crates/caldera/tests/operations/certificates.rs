@@ -59,9 +59,40 @@ fn added_api_names_break_no_existing_client() {
         let trusted_names: Vec<_> = names.into_iter().filter(|name| is_trusted(&site, authority, name)).collect();
         assert_eq!(trusted_names, names[..expected_count]);
     }
+}
+
+/// Installs an authority that permits only ws0 and its address, as those of 0.8.0 do, and returns its certificate.
+fn install_authority_with_address_constraints(site: &Site) -> Vec<u8> {
+    use rcgen::GeneralSubtree::{DnsName, IpAddress};
+    let (key, mut parameters) = (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::default());
+    parameters.distinguished_name.push(rcgen::DnType::CommonName, "Caldera api authority 00000000");
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let subnet = rcgen::CidrSubnet::from_addr_prefix(site.load_config(0).nodes[0].api.ip(), 32);
+    let permitted_subtrees = vec![DnsName("ws0".into()), IpAddress(subnet)];
+    parameters.name_constraints = Some(rcgen::NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+    let authority_pem = parameters.self_signed(&key).unwrap().pem();
+    fs::write(site.get_path(AUTHORITY_PATH), &authority_pem).unwrap();
+    fs::write(site.get_path("site/authority/api-ca.key"), key.serialize_pem()).unwrap();
+    authority_pem.into_bytes()
+}
+
+#[test]
+fn clients_with_the_address_constraints_of_version_0_8_0_keep_working() {
+    let mut site = install_tls_site();
+    let (old_authority, path) = (install_authority_with_address_constraints(&site), site.get_path("site/cluster.toml"));
+    get_text(site.run_command("init --output site"), true);
+    let new_authority = fs::read(site.get_path(AUTHORITY_PATH)).unwrap();
     let text = get_text(site.run_command("init --output site --api-name 192.0.2.9"), false);
     assert!(text.contains("192.0.2.9") && text.contains("api-ca.*"), "{text}");
-    assert_eq!(fs::read_to_string(site.get_path("site/api-names.txt")).unwrap(), "a.b.example\nc.example\n*.b.example");
+    let old_ip = site.load_config(0).nodes[0].api.ip().to_string();
+    let new_ip = format!("{old_ip}0");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old_ip, &new_ip)).unwrap();
+    for command in ["init --output site", "init --output site --rotate"] {
+        get_text(site.run_command(command), true);
+        restart_node(&mut site);
+        let list_results = |authority: &[u8]| ["ws0", &new_ip].map(|name| is_trusted(&site, authority, name));
+        assert_eq!([list_results(&old_authority), list_results(&new_authority)], [[true, false], [true; 2]]);
+    }
 }
 
 /// Unlike `--rotate`, this changes the authority's subject, and no name counts as added.
@@ -197,7 +228,7 @@ fn rotation_of_an_authority_of_version_0_5_0_gives_a_file_that_needs_no_intermed
 }
 
 #[test]
-fn changed_address_breaks_no_client_that_uses_a_dns_name() {
+fn changed_address_breaks_no_client() {
     let mut site = install_tls_site();
     create_new_api_authority(&site, "init --output site --api-name a.example");
     let (old_authority, path) = (fs::read(site.get_path(AUTHORITY_PATH)).unwrap(), site.get_path("site/cluster.toml"));
@@ -209,7 +240,7 @@ fn changed_address_breaks_no_client_that_uses_a_dns_name() {
         restart_node(&mut site);
         let list_results =
             |authority: &[u8]| ["ws0", "a.example", &new_ip].map(|name| is_trusted(&site, authority, name));
-        assert_eq!(list_results(&old_authority), [true, true, false]);
+        assert_eq!(list_results(&old_authority), [true; 3]);
         assert_eq!(list_results(&fs::read(site.get_path(AUTHORITY_PATH)).unwrap()), [true; 3]);
     }
 }
@@ -258,8 +289,7 @@ fn client_of_a_floating_ip_address_trusts_an_added_machine() {
 }
 
 #[test]
-#[should_panic(expected = "the client refuses the added machine")]
-fn known_issue_client_of_a_forwarded_ip_address_trusts_an_added_machine() {
+fn client_of_a_forwarded_ip_address_trusts_an_added_machine() {
     let (mut site, shared_ip, client) = add_machine_to_shared_address();
     let (node_address, listener) = (start_added_machine(&mut site), TcpListener::bind((shared_ip, 0)).unwrap());
     let url = format!("https://{}/health", listener.local_addr().unwrap());
@@ -270,7 +300,8 @@ fn known_issue_client_of_a_forwarded_ip_address_trusts_an_added_machine() {
             scope.spawn(|| std::io::copy(&mut &outbound, &mut &inbound));
         });
     });
-    client.get(url).send().expect("the client refuses the added machine");
+    client.get(url).send().unwrap();
+    client.get(format!("https://{node_address}/health")).send().unwrap();
 }
 
 #[test]

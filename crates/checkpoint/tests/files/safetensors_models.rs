@@ -70,6 +70,23 @@ fn shards_equal_the_single_file() {
 }
 
 #[test]
+fn placeholder_of_a_file_is_named() {
+    let pointer = "version https://git-lfs.github.com/spec/v1\noid sha256:0\nsize 1\n";
+    for (content, expected) in [(pointer, "a Git LFS pointer"), ("<!DOCTYPE html>\n<html>", "a web page")] {
+        for name in ["config.json", "model.safetensors", "model.gguf"] {
+            let directory = create_directory();
+            let path = directory.path().join(name);
+            fs::write(&path, content).unwrap();
+            assert_refused(open_path(if name == "model.gguf" { &path } else { directory.path() }), expected);
+        }
+        let directory = create_directory();
+        fs::write(directory.path().join("tokenizer.json"), content).unwrap();
+        let files = caldera_checkpoint::TextFiles::read_directory(directory.path()).unwrap();
+        assert!(files.get_text("tokenizer.json").is_err_and(|error| error.to_string().contains(expected)));
+    }
+}
+
+#[test]
 fn manifest_opens_a_sharded_directory_with_the_same_hash_and_tokenizer_files() {
     let source = create_directory();
     fs::rename(source.path().join("model.safetensors"), source.path().join("a.safetensors")).unwrap();

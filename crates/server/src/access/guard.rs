@@ -7,6 +7,7 @@ use axum::http::header::{CACHE_CONTROL, CONNECTION, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use caldera_cluster::ClusterStatus;
 use caldera_requests::{MAX_HOLD_DURATION, RequestError};
 
 use super::{AccessPolicy, Caller, extract_key};
@@ -23,7 +24,7 @@ use crate::parse::Endpoint;
 const STATUS_ROUTES: [&str; 10] = [
     HEALTH_PATH,
     "/metrics",
-    "/v1/cluster",
+    CLUSTER_ROUTE,
     "/v1/models",
     "/v1/models/{*name}",
     "/peers.json",
@@ -32,6 +33,7 @@ const STATUS_ROUTES: [&str; 10] = [
     "/openapi.json",
     UNKNOWN_ROUTE,
 ];
+const CLUSTER_ROUTE: &str = "/v1/cluster";
 const UNKNOWN_ROUTE: &str = "other";
 const UNCONFIRMED_KEYS_MESSAGE: &str = "this node is in no serving group, and too few peers confirm its API keys; retry \
     later or on another node. `caldera status` names the cause";
@@ -88,6 +90,19 @@ async fn authorize_route(access: &AccessPolicy, route: &str, headers: &HeaderMap
     }
 }
 
+/// The store is unreachable, so the key list may be stale. A caller whom that list admits still learns which nodes are absent.
+async fn name_absent_nodes(state: &ServerState, headers: &HeaderMap, error: ApiError) -> ApiError {
+    let client = state.group.get_store_client().filter(|_| state.access.authenticate(headers).is_ok());
+    let Some(client) = client else { return error };
+    let ClusterStatus { nodes, missing_ranks, .. } = client.gather_status().await;
+    let names = Vec::from_iter(missing_ranks.iter().filter_map(|&rank| Some(nodes.get(rank)?.name.as_str())));
+    if names.is_empty() {
+        return error;
+    }
+    let message = format!("this node reaches no majority of the store's nodes; absent: {}", names.join(", "));
+    ApiError { message, ..error }
+}
+
 /// `authorize_route`, after which it applies the `NodeMode`.
 async fn admit_call(state: &ServerState, route: &str, headers: &HeaderMap) -> Result<Option<Caller>, ApiError> {
     let needs_group = route == HEALTH_PATH || !STATUS_ROUTES.contains(&route) && !is_public_page(route);
@@ -97,7 +112,12 @@ async fn admit_call(state: &ServerState, route: &str, headers: &HeaderMap) -> Re
         }
     };
     let _ = tokio::time::timeout(MAX_HOLD_DURATION, hold_call).await;
-    let caller = authorize_route(&state.access, route, headers).await?;
+    let caller = match authorize_route(&state.access, route, headers).await {
+        Err(error) if route == CLUSTER_ROUTE && error.message == UNREACHABLE_STORE_MESSAGE => {
+            return Err(name_absent_nodes(state, headers, error).await);
+        }
+        result => result?,
+    };
     match state.group.get_node_mode() {
         NodeMode::Departing if needs_group => {
             Err(ApiError { message: DEPARTURE_MESSAGE.into(), ..RequestError::Unavailable.into() })

@@ -70,14 +70,13 @@ impl TlsFiles {
             TlsAcceptor::from(Arc::new(config))
         };
         let acceptors = candidates.iter().map(|key| (Arc::clone(key), create_acceptor(key))).collect();
-        Ok(ApiAcceptor { main: create_acceptor(&main), acceptors })
+        Ok(ApiAcceptor { acceptors })
     }
 }
 
 /// A client that dials an IP address sends no name.
 #[derive(Clone)]
 pub struct ApiAcceptor {
-    main: TlsAcceptor,
     /// For each certificate in the order of preference, the acceptor whose default it is.
     acceptors: Arc<[(Arc<CertifiedKey>, TlsAcceptor)]>,
 }
@@ -86,7 +85,7 @@ impl ApiAcceptor {
     pub fn accept(&self, stream: TcpStream) -> Accept<TcpStream> {
         let name = stream.local_addr().ok().map(|address| ServerName::from(address.ip().to_canonical()));
         let entry = name.and_then(|name| self.acceptors.iter().find(|(key, _)| has_name(key, &name)));
-        entry.map_or(&self.main, |(_, acceptor)| acceptor).accept(stream)
+        entry.unwrap_or(&self.acceptors[0]).1.accept(stream)
     }
 }
 

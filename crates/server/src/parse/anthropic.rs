@@ -22,6 +22,7 @@ use crate::codec::decode_signature;
 use crate::error::ApiError;
 
 const ATTRIBUTION_PREFIX: &str = "x-anthropic-billing-header:";
+const IMAGE_ANNOTATION_PREFIX: &str = "[Image: ";
 
 struct Tool {
     /// In the form of chat completions.
@@ -196,9 +197,12 @@ fn has_text(source: &Fields) -> bool {
         || serde_json::from_str(content.get()).is_ok_and(|blocks: Vec<&RawValue>| blocks.iter().any(is_text_block))
 }
 
+/// The annotation that Claude Code adds after an image is no text of its user.
 fn is_text_block(json: &&RawValue) -> bool {
-    let block_type = Fields::parse_object(json, String::new()).and_then(|block| block.get_keyword("type"));
-    matches!(block_type.as_ref().map(Option::as_deref), Ok(Some("text")))
+    let Ok(block) = Fields::parse_object(json, String::new()) else { return false };
+    let is_annotation =
+        || block.get_string("text").ok().flatten().is_some_and(|text| text.starts_with(IMAGE_ANNOTATION_PREFIX));
+    matches!(block.get_keyword("type").as_ref().map(Option::as_deref), Ok(Some("text"))) && !is_annotation()
 }
 
 /// Each tool result becomes a message of its own, before the rest of the user's message.

@@ -104,9 +104,8 @@ async fn submit_and_respond(
         let History { messages: history, labels, parsed_byte_count, permit } =
             load_history(&state, owner, &parsed, work_byte_count).await?;
         memory.check_image_bytes(image_byte_count.max(estimate_image_bytes(&history)))?;
-        // The SDKs have no `metadata` for a compaction, and LiteLLM removes it. A deletion by label must find it anyway.
+        // The request saves the text of the previous response, so a deletion by that one's labels must find it.
         if let Some(parameters) = &mut parsed.responses_parameters
-            && endpoint == Endpoint::Compaction
             && parsed.labels.is_empty()
         {
             parameters.settings.insert("metadata".into(), json!(labels));

@@ -1,10 +1,17 @@
 //! Extends the status of one group to the whole cluster.
 
+use std::time::Duration;
+
 use futures_util::future::{join_all, select_ok};
+use tokio::time::timeout;
 
 use super::{StoreAdmission, StoreClient};
+use crate::config::CableConfig;
 use crate::network::operator::OperatorClient;
-use crate::status::{ClusterStatus, GroupStatus, NodeStatus, StoreStatus};
+use crate::status::{ClusterStatus, GroupStatus, LinkState, LinkStatus, NodeState, NodeStatus, StoreStatus};
+
+/// Bounds a query that only adds a detail to the status.
+const PEER_QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl StoreClient {
     /// Returns the status of this node's group, with what the store's leader has reported about all groups.
@@ -82,13 +89,25 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
         let ranks = Vec::from_iter((0..config.nodes.len()).filter(|&rank| config.nodes[rank].get_group_name() == name));
         let own = (own.nodes[0].group == name).then(|| own.clone());
         async move {
-            let status = match own {
+            let mut status = match own {
                 Some(own) => own,
                 // The reporting node may have another cluster file.
                 None if ranks.is_empty() => return None,
                 None => select_ok(ranks.iter().map(|&rank| Box::pin(client.get_status(rank)))).await.ok()?.0,
             };
-            (status.nodes.len() == ranks.len()).then(|| map_ranks(status, &ranks))
+            if status.nodes.len() != ranks.len() {
+                return None;
+            }
+            // A node that has restarted does not know why the previous epoch has ended.
+            let is_peer = |node: &&NodeStatus| node.state == NodeState::Serving && node.name != status.reporting_node;
+            if status.last_epoch_end.is_none()
+                && status.epoch > Some(1)
+                && let Some(peer) = status.nodes.iter().find(is_peer)
+                && let Ok(Ok(view)) = timeout(PEER_QUERY_TIMEOUT, client.get_status(ranks[peer.rank])).await
+            {
+                status.last_epoch_end = view.last_epoch_end;
+            }
+            Some(map_ranks(status, &ranks))
         }
     };
     let views = join_all(Vec::from_iter(own.groups.iter().map(|group| query_group(&group.name)))).await;
@@ -105,9 +124,13 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
     for (group, view) in status.groups.iter_mut().zip(views) {
         let Some(view) = view else {
             group.problem = Some("none of its nodes answers".to_owned());
+            let cables = config.cables.iter().zip(config.list_cable_ranks());
+            let cables = cables.filter(|(_, (rank, _))| config.nodes[*rank].get_group_name() == group.name);
+            status.links.extend(cables.map(create_unknown_link));
             continue;
         };
         (group.epoch, group.leader_rank, group.straggler_rank) = (view.epoch, view.leader_rank, view.straggler_rank);
+        group.last_epoch_end = view.last_epoch_end;
         let refusal = view.store.and_then(|store| store.problem);
         (group.problem, group.scheduler) = (view.problem.or(refusal).or(view.warning), view.scheduler);
         status.links.extend(view.links);
@@ -119,6 +142,22 @@ pub async fn add_other_groups(client: &OperatorClient, own: ClusterStatus) -> Cl
         }
     }
     status
+}
+
+fn create_unknown_link(
+    (CableConfig { a, b }, (first_rank, second_rank)): (&CableConfig, (usize, usize)),
+) -> LinkStatus {
+    LinkStatus {
+        ranks: [first_rank, second_rank],
+        nodes: [a.node.clone(), b.node.clone()],
+        addresses: [a.address, b.address],
+        state: LinkState::Unknown,
+        fault: None,
+        is_disabled: false,
+        round_trip_us: None,
+        latency_us: None,
+        bandwidth_gbps: None,
+    }
 }
 
 fn map_ranks(mut status: ClusterStatus, cluster_ranks: &[usize]) -> ClusterStatus {

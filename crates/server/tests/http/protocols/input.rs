@@ -122,7 +122,7 @@ async fn text_that_a_client_adds_to_a_refused_message_supersedes_its_attachment(
         (json!([text, image, text]), "alice", 200),
         (json!([image, text]), &claude_code_user, 200),
         (json!([image, text]), "alice", 400),
-        (json!([text, image]), &claude_code_user, 400),
+        (json!([text, image, {"type": "text", "text": "[Image: source: /tmp/1.png]"}]), &claude_code_user, 400),
     ] {
         let body = json!({"messages": [{"role": "user", "content": content}], "metadata": {"user_id": user_id}});
         fetch_json(server.post_exactly(MESSAGES, body), expected_status).await;

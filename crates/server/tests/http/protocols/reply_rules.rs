@@ -1,4 +1,4 @@
-//! The schema in the prompt, and the ends that a request declares.
+//! The schema in the prompt, the ends that a request declares, and the labels of a follow-up.
 
 use caldera_text::PLAIN_FIRST_PIECE_ID;
 use serde_json::{Value, json};
@@ -79,4 +79,16 @@ async fn limit_of_one_call_ends_generation_after_the_unchanged_call() {
     let reply = fetch_json(server.post_exactly(MESSAGES, body), 200).await;
     assert_eq!(reply["content"][0]["input"], json!({"z": "1", "a": true}));
     assert_eq!(json!([reply["stop_reason"], reply["usage"]["output_tokens"]]), json!(["tool_use", 1]));
+}
+
+#[tokio::test]
+async fn deletion_by_label_erases_the_follow_ups_of_a_response() {
+    let server = start_server(&["A"]).await;
+    let mut body = json!({"input": "Text", "metadata": {"matter": "P-1"}});
+    for _ in 0..3 {
+        let response = fetch_json(server.post_exactly(RESPONSES, body), 200).await;
+        body = json!({"input": "Next", "previous_response_id": response["id"]});
+    }
+    fetch_json(server.build_request(reqwest::Method::DELETE, "/v1/requests?metadata[matter]=P-1"), 200).await;
+    assert_eq!(fetch_json(server.get("/v1/requests"), 200).await["data"], json!([]));
 }
