@@ -11,8 +11,8 @@ from typing import Any
 
 import pytest
 from local_group import Group, run_keys_command, start_group, wait_for_key_status, wait_until
-from playwright.sync_api import Locator, Page, expect
-from test_pages import delete_conversation, send_prompt, sign_in
+from playwright.sync_api import Locator, Page, Route, expect
+from test_pages import click_button, delete_conversation, send_prompt, sign_in
 
 
 @contextlib.contextmanager
@@ -201,3 +201,33 @@ def test_sign_in_names_an_expired_key_and_may_take_long(page: Page, tmp_path: Pa
         with page.expect_response(lambda response: response.url.endswith("/v1/cluster") and response.ok):
             sign_in(page, key)
         assert page.evaluate("alerts") == []
+
+
+def test_chat_continues_after_an_expiry_and_repeats_a_cancelled_turn(page: Page, tmp_path: Path) -> None:
+    def lengthen_reply(route: Route) -> None:
+        body: Any = route.request.post_data_json
+        route.continue_(post_data=body | {"ignore_eos": True, "max_tokens": token_counts.pop()})
+
+    token_counts = [4, 1500]
+    with start_groups(1, 2, tmp_path / "data", "--link-latency-us=5000") as cluster:
+        key = create_key(cluster)
+        page.goto(f"{cluster.get_url()}/chat")
+        page.route("**/v1/chat/completions", lengthen_reply)
+        page.get_by_label("API key").wait_for()
+        sign_in(page, run_keys_command(cluster, "create", "alice", "--expires=10s"))
+        expect(page.get_by_role("dialog")).to_have_count(0)
+        page.get_by_label("Message").fill("Say hello.")
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("dialog")).to_contain_text("Your key has expired")
+        sign_in(page, key)
+        expect(page.get_by_role("status")).to_contain_text("Writing")
+        run_keys_command(cluster, "revoke", "alice")
+        sign_in(page, create_key(cluster))
+        expect(page.get_by_role("status")).to_contain_text("its key was revoked")
+        click_button(page, "Send again")
+        expect(page.get_by_role("status")).to_contain_text("4 tokens")
+        page.get_by_label("Message").fill("An unsent draft.")
+        delete_conversation(page)
+        expect(page.get_by_label("Message")).to_be_empty()
+        assert "draft." not in page.evaluate("JSON.stringify(sessionStorage)")
+        assert cluster.create_client(api_key=create_key(cluster)).get("/requests", cast_to=dict[str, Any])["data"] == []

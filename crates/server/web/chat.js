@@ -30,6 +30,7 @@ const UNCONFIRMED = "Stopped before a confirmation. The group may have saved thi
 const transcript = getElement("transcript");
 const promptInput = getElement("prompt");
 const createRandomId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+const createEmptyReply = () => ({ requestId: null, mayBeSaved: false, content: "", reasoning: "", tokenCount: 0, owner: getOwner(), idempotencyKey: createRandomId() });
 /** `id` labels every request, so that a deletion also finds one whose own ID never arrived. */
 const createConversation = () => ({ id: createRandomId(), turns: [] });
 
@@ -46,7 +47,7 @@ function showNotice(text) {
   Object.assign(getElement("notice"), { textContent: text, hidden: !text });
 }
 
-/** Includes the turns whose text did not survive a reload. */
+/** Includes the turns whose text did not survive a reload, and those that were sent again. */
 const listAllTurns = () => [...(conversation.lostTurns ?? []), ...conversation.turns];
 
 /** Saves the most complete form that fits the browser's quota. The last still allows the deletion of the saved requests. */
@@ -86,8 +87,8 @@ function renderTurn(turn, [statusText, severity = "muted"] = describeTurn(turn))
   Object.assign(findPart(".status"), { textContent: statusText, className: `status ${severity}` });
   findPart(".copy").hidden = turn.state === "running" || !turn.content;
   Object.assign(findPart(".continue"), {
-    hidden: turn.state !== "stopped" || turn !== conversation.turns.at(-1),
-    textContent: turn.requestId ? "Continue" : "Send again",
+    hidden: !["stopped", "failed"].includes(turn.state) || turn !== conversation.turns.at(-1),
+    textContent: turn.state === "stopped" && turn.requestId ? "Continue" : "Send again",
   });
   if (wasAtEnd) transcript.scrollTop = transcript.scrollHeight;
 }
@@ -100,10 +101,16 @@ async function copyReply(turn, button) {
   setTimeout(() => (button.textContent = "Copy"), 2000);
 }
 
+/** Makes a failed turn a new request. The earlier one stays listed, so that a deletion accounts for it. */
+function resetTurn(turn) {
+  (conversation.lostTurns ??= []).push({ requestId: turn.requestId, owner: turn.owner });
+  return Object.assign(turn, createEmptyReply());
+}
+
 function createTurnElement(turn) {
   const element = getElement("turn").content.firstElementChild.cloneNode(true);
   element.querySelector(".user").append(...(turn.images ?? []).map(createThumbnail), turn.prompt);
-  element.querySelector(".continue").onclick = () => runTurn(turn);
+  element.querySelector(".continue").onclick = () => runTurn(turn.state === "failed" ? resetTurn(turn) : turn);
   element.querySelector(".copy").onclick = (event) => copyReply(turn, event.target);
   turnElements.set(turn, element);
   return element;
@@ -194,7 +201,7 @@ function sendPrompt() {
   if (activeController || (!prompt.trim() && !images.length)) return;
   setPromptText("");
   setDraftImages([]);
-  conversation.turns.push({ state: "running", prompt, images, content: "", reasoning: "", tokenCount: 0, owner: getOwner(), idempotencyKey: createRandomId() });
+  conversation.turns.push({ state: "running", prompt, images, ...createEmptyReply() });
   runTurn(conversation.turns.at(-1));
 }
 
@@ -241,6 +248,8 @@ async function deleteConversation() {
     const command = `caldera requests delete --label conversation=${conversation.id}`;
     return showNotice(`Messages that were sent before you signed in with this key were not deleted. Ask your administrator to run: ${command}`);
   }
+  setPromptText("");
+  setDraftImages([]);
   resetConversation();
   const notices = await describeUnreachedNodes(confirmation.absent_nodes);
   if (unmatchedTurns.some(({ requestId }) => requestId)) notices.push("Some messages had already expired or been deleted.");
