@@ -9,13 +9,17 @@ use crate::config::ClusterConfig;
 use crate::durable_file::{remove_optional_file, replace_file};
 use crate::formation::{MachineId, hash_bytes};
 
+const LOCATION_EXTENSION: &str = "location";
+
 /// A file beside the certificates of a node that has been in a group.
 pub struct MachineMarker {
     path: PathBuf,
-    /// Identifies the machine and the data directory, since the file may be copied with the bundle.
+    /// Identifies the machine and its first data directory, since the file may be copied with the bundle.
     text: String,
     /// Of `/etc/machine-id`.
     machine_hash: u64,
+    /// Of the marker's directory, so it changes in a copy.
+    inode_hash: u64,
 }
 
 impl MachineMarker {
@@ -33,24 +37,37 @@ impl MachineMarker {
         let machine_id = std::fs::read_to_string("/etc/machine-id").unwrap_or_default();
         let data_directory = config.get_data_directory(rank);
         let data_directory = data_directory.canonicalize().unwrap_or(data_directory);
-        Self {
-            path: config
-                .get_installed_certificate_directory(rank)
-                .join(format!("{}.{extension}", config.nodes[rank].name)),
-            text: blake3::hash(format!("{machine_id}\n{}", data_directory.display()).as_bytes()).to_string(),
-            machine_hash: hash_bytes(machine_id.as_bytes()),
+        let path =
+            config.get_installed_certificate_directory(rank).join(format!("{}.{extension}", config.nodes[rank].name));
+        let text = blake3::hash(format!("{machine_id}\n{}", data_directory.display()).as_bytes()).to_string();
+        Self::load_location(path, text, hash_bytes(machine_id.as_bytes()))
+    }
+
+    /// An installed bundle keeps the `text` of its first start, so a move of the data directory does not change the machine.
+    fn load_location(path: PathBuf, text: String, machine_hash: u64) -> Self {
+        let inode_hash = std::fs::metadata(path.with_file_name(".")).map_or(0, |metadata| {
+            let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            hash_bytes(format!("{} {}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()).as_bytes())
+        });
+        let location = std::fs::read_to_string(path.with_extension(LOCATION_EXTENSION)).unwrap_or_default();
+        let text = location.strip_prefix(&format!("{machine_hash} {inode_hash} ")).map_or(text, str::to_owned);
+        Self { path, text, machine_hash, inode_hash }
+    }
+
+    fn save_location(&self) {
+        let path = self.path.with_extension(LOCATION_EXTENSION);
+        let location = format!("{} {} {}", self.machine_hash, self.inode_hash, self.text);
+        if std::fs::read_to_string(&path).ok().as_ref() != Some(&location) {
+            replace_file(&path, &location, 0o644).unwrap_or_else(|error| tracing::info!("{error:#}"));
         }
     }
 
     /// Returns `Announcement::machine_id`. The first call saves a random `MachineId::bundle_id` beside the marker, and so
     /// does the first call in a copy of that directory on another machine.
     pub(crate) fn load_or_create_id(&self) -> MachineId {
-        let path = self.path.with_extension("bundle-id");
+        self.save_location();
+        let (path, inode_hash) = (self.path.with_extension("bundle-id"), self.inode_hash);
         let saved_text = std::fs::read_to_string(&path).unwrap_or_default();
-        let inode_hash = std::fs::metadata(path.with_file_name(".")).map_or(0, |metadata| {
-            let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-            hash_bytes(format!("{} {}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()).as_bytes())
-        });
         let saved_id = match saved_text.split(' ').map(str::parse).collect::<Result<Vec<u64>, _>>().as_deref() {
             Ok(&[id, machine, inode]) if machine == self.machine_hash || inode == inode_hash => Some(id),
             _ => None,
@@ -101,8 +118,29 @@ mod tests {
     use super::*;
 
     fn load_bundle_id(directory: &Path, machine_hash: u64) -> u64 {
-        let marker = MachineMarker { path: directory.join("ws0.machine"), text: String::new(), machine_hash };
+        let marker = MachineMarker::load_location(directory.join("ws0.machine"), String::new(), machine_hash);
         marker.load_or_create_id().bundle_id.unwrap()
+    }
+
+    #[test]
+    fn move_of_the_data_directory_keeps_the_machine_and_a_copy_of_the_bundle_does_not() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [original, copy] = directories.each_ref().map(|directory| directory.path());
+        let load_marker = |directory: &Path, text: &str, machine_hash| {
+            let marker = MachineMarker::load_location(directory.join("ws0.machine"), text.to_owned(), machine_hash);
+            (marker.load_or_create_id(), marker)
+        };
+        let (id, marker) = load_marker(original, "first", 1);
+        marker.save_epoch_counter(7);
+        let (moved_id, marker) = load_marker(original, "second", 1);
+        assert_eq!((moved_id, marker.load_epoch_counter()), (id, 7));
+        for entry in original.read_dir().unwrap().map(Result::unwrap) {
+            std::fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+        }
+        for (directory, machine_hash) in [(copy, 1), (original, 2)] {
+            let (other_id, marker) = load_marker(directory, "third", machine_hash);
+            assert!(other_id != id && !marker.is_saved());
+        }
     }
 
     #[test]

@@ -116,3 +116,34 @@ fn roll_back_without_model_files() -> u16 {
     site.wait_until_serving();
     check_rollback(&mut site, &id)
 }
+
+#[test]
+fn each_restore_after_a_move_of_the_data_directories_forms_a_group() {
+    const KEPT_NAMES: [&str; 3] = ["applied-certificates", "configuration", "slices"];
+    let mut site = Site::start(3, "mesh", "");
+    let id = complete_request(&site, 1, "earlier", 5);
+    let restart_nodes = |site: &mut Site, change_files: &dyn Fn(&Site, usize, &Path)| {
+        stop_nodes(site);
+        (0..3).for_each(|index| change_files(site, index, &site.load_config(index).get_data_directory(index)));
+        start_nodes(site, 0..3);
+        site.wait_until_serving();
+    };
+    // The first move is in a later epoch than the second.
+    for (round_index, restart_count) in [4, 0].into_iter().enumerate() {
+        let get_path = |site: &Site, name: &str, index| site.get_path(&format!("{name}-{round_index}-ws{index}"));
+        restart_nodes(&mut site, &|site, index, directory| {
+            copy_directory(directory, &get_path(site, "backup", index), &KEPT_NAMES);
+        });
+        (0..restart_count).for_each(|_| restart_nodes(&mut site, &|_, _, _| {}));
+        restart_nodes(&mut site, &|site, index, directory| {
+            let path = get_path(site, "moved", index);
+            fs::rename(directory, &path).unwrap();
+            site.edit_config(index, |config| config.nodes[index].settings.data_directory = Some(path));
+        });
+        restart_nodes(&mut site, &|site, index, directory| {
+            remove_entries(directory, |name| !KEPT_NAMES.contains(&name));
+            copy_directory(&get_path(site, "backup", index), directory, &[]);
+        });
+        assert_eq!(get_request_status_code(&site, 0, &id), 200);
+    }
+}

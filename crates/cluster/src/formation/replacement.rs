@@ -11,7 +11,7 @@ use super::{Announcement, Epoch, Formation};
 /// Either field alone can be equal on two machines, or change on one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MachineId {
-    /// Of `/etc/machine-id` and the data directory's path. Machines from one disk image can share it.
+    /// Of `/etc/machine-id` and the data directory's first path. Machines from one disk image can share it.
     pub location_hash: u64,
     /// Random for each installation of the bundle, and for each copy of its files to another machine. `None` if the bundle is read-only.
     pub bundle_id: Option<u64>,
@@ -94,7 +94,7 @@ impl Formation {
     }
 
     /// Returns `Announcement::new_peers`. A current store with one unchanged field of its ID is taken to be the original,
-    /// after a move of the data directory, a change of `/etc/machine-id` or an installation of a new bundle.
+    /// after a change of `/etc/machine-id` or an installation of a new bundle.
     pub(super) fn find_new_peers(&self) -> NodeSet {
         self.find_changed_peers(|peer, id, known| {
             let differs_in_both = id.location_hash != known.id.location_hash && id.bundle_id != known.id.bundle_id;
