@@ -10,10 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::RequestId;
 use crate::dispatch::prefix_index::{PrefixIndex, hash_prompt_blocks};
 use crate::options::ServiceSettings;
-use crate::record::{Body, Fingerprint};
-
-/// Precedes every message of a session.
-pub(crate) const SESSION_VERSION: u32 = 1;
+use crate::record::Body;
 
 /// Unique within one epoch of the store. A group that shares that epoch has the ID 0.
 pub(crate) type GroupSessionId = u64;
@@ -79,7 +76,6 @@ pub(crate) enum GroupCommand {
 pub(crate) enum GroupReport {
     Opened {
         group: Box<GroupDescription>,
-        fingerprint: Fingerprint,
         limits: GroupLimits,
         cached_ids: Vec<RequestId>,
         /// The assignments with which its previous session ended.
@@ -226,7 +222,6 @@ impl GroupWorker {
                 self.end_session();
                 return Some(GroupReport::Opened {
                     group: Box::new(self.description.clone()),
-                    fingerprint: self.settings.fingerprint,
                     limits: *self.scheduler.get_limits(),
                     cached_ids: self.list_cached_ids(),
                     previous_ids: self.previous_ids.clone(),

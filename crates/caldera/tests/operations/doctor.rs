@@ -34,6 +34,14 @@ fn local_check_fails_for_each_file_that_stops_the_node() {
 }
 
 #[test]
+fn check_warns_only_about_a_single_store() {
+    for (machine_count, is_warning_expected) in [(1, true), (2, false)] {
+        let text = get_text(Site::install(machine_count, "mesh", "").run_on_machine(0, "doctor --local"), true);
+        assert_eq!(text.contains("warn  store: only ws0 saves requests"), is_warning_expected, "{text}");
+    }
+}
+
+#[test]
 fn group_check_fails_while_two_nodes_are_not_connected() {
     for max_missing_count in 0..2 {
         let (mut site, closed_port) = (start_site(3, "mesh", max_missing_count), PortReservation::new(0).unwrap());

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use caldera_system::NodeSet;
 
 use crate::config::ClusterConfig;
+use crate::formation::{Obstacle, PlannedGroup};
 use crate::settings::Settings;
 
 /// Returns the ranks in `new` of those of `nodes`, which are ranks in `old`, that are neither removed nor replaced.
@@ -42,21 +43,25 @@ pub fn check_availability(
     waived_nodes: NodeSet,
 ) -> Result<()> {
     let rules = new.create_group_rules();
-    let (absent_nodes, quorum) = (rules.get_all_nodes() - ready_nodes, rules.store_quorum);
-    let is_waived =
-        absent_nodes == waived_nodes && ready_nodes == current_nodes && quorum.check_member_count(ready_nodes).is_ok();
-    let cause = if absent_nodes.is_empty() {
-        return Ok(());
-    } else if absent_nodes.len() > quorum.max_missing_count && !is_waived {
-        format!("max_missing_nodes is {}", quorum.max_missing_count)
-    } else if (current_nodes & quorum.nodes).len() < quorum.get_witness_count() {
-        format!("only {} has the saved requests", new.join_names(current_nodes))
-    } else if rules.find_reachable_nodes(ready_nodes) != ready_nodes {
-        "no path of cables joins the others".to_owned()
-    } else if let Some(node) = ready_nodes.iter().find(|&node| new.get_settings(node).standby_copies == Some(false)) {
-        format!("{} has no standby copies", new.nodes[node].name)
-    } else {
-        return Ok(());
+    let absent_nodes = rules.get_all_nodes() - ready_nodes;
+    let group = PlannedGroup {
+        members: ready_nodes,
+        current_nodes,
+        covering_nodes: ready_nodes
+            .iter()
+            .filter(|&node| new.get_settings(node).standby_copies != Some(false))
+            .collect(),
+        has_waiver: absent_nodes == waived_nodes && ready_nodes == current_nodes,
+    };
+    let cause = match rules.check_planned_group(&group) {
+        Ok(()) => return Ok(()),
+        Err(Obstacle::NoCablePath) => "no path of cables joins the others".to_owned(),
+        Err(Obstacle::NotCovering(node)) => format!("{} has no standby copies", new.nodes[node].name),
+        Err(Obstacle::StaleStores | Obstacle::NotCaughtUp) => {
+            format!("only {} has the saved requests", new.join_names(current_nodes))
+        }
+        Err(Obstacle::NoMajority) => "the others are no majority".to_owned(),
+        Err(_) => format!("max_missing_nodes is {}", rules.store_quorum.max_missing_count),
     };
     let names = new.join_names(absent_nodes);
     anyhow::bail!("the group would stop without {names}, because {cause}; start {names} first")

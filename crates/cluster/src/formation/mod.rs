@@ -5,6 +5,7 @@
 //! cause, takes a new nonce, and a member that sees a new nonce leaves too. Times are readings of the local monotonic
 //! clock, and are never compared between nodes.
 
+mod absence;
 mod cables;
 mod channel;
 mod departure;
@@ -22,6 +23,7 @@ mod supersession;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub use absence::{PlannedGroup, Successors};
 pub use cables::{Cable, CableFault};
 pub use caldera_requests::StoreState;
 use caldera_system::{NodeId, NodeSet};
@@ -196,28 +198,6 @@ impl Formation {
     /// Returns `None` unless the channel works in both directions.
     pub fn get_round_trip_ns(&self, id: ChannelId) -> Option<u64> {
         self.get_channel(id)?.round_trip_ns
-    }
-
-    /// Returns why the others cannot form an epoch without `absent_node`. It may lack those that are absent already.
-    pub fn check_group_without(&self, absent_node: NodeId) -> Result<(), Obstacle> {
-        let is_unavailable = |&node: &NodeId| self.get_announcement(node).is_none_or(|node| !node.is_available);
-        let unavailable_nodes: NodeSet = self.rules.get_all_nodes().iter().filter(is_unavailable).collect();
-        let absent_nodes = (self.get_excluded_nodes() | unavailable_nodes).with(absent_node);
-        match self.check_group_without_nodes(NodeSet::from_node(absent_node)) {
-            Err(_) if (2..=self.rules.store_quorum.max_missing_count).contains(&absent_nodes.len()) => {
-                self.check_group_without_nodes(absent_nodes)
-            }
-            result => result,
-        }
-    }
-
-    /// Returns why the other members of the current epoch cannot form one by themselves.
-    pub fn check_members_without(&self, member: NodeId) -> Result<(), Obstacle> {
-        self.check_group_without_nodes(self.get_excluded_nodes().with(member))
-    }
-
-    pub fn check_group_without_nodes(&self, absent_nodes: NodeSet) -> Result<(), Obstacle> {
-        self.rules.check_members(self.rules.get_all_nodes() - absent_nodes, &self.list_announcements())
     }
 
     /// Returns whether the connected nodes fail `StoreQuorum::check_node_change`, while this node is in no epoch.
@@ -403,7 +383,9 @@ impl Formation {
         let reason = self.create_end_reason(cause, now_ns);
         if let Some(peer_rank) = reason.cause.get_data_loss_peer() {
             if !self.record_data_loss(peer_rank, now_ns)
-                && [self.node, peer_rank].iter().any(|&node| self.check_group_without(node).is_ok())
+                && [self.node, peer_rank]
+                    .iter()
+                    .any(|&node| self.check_absence(node, Successors::AvailableNodes).is_ok())
             {
                 self.cable_failures_ns.insert(peer_rank, now_ns);
             }

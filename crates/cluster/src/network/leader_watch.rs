@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::membership::{Membership, State};
-use crate::formation::{ChannelId, EndCause, Obstacle};
+use crate::formation::{ChannelId, EndCause, Obstacle, Successors};
 
 /// The leader gets a ping after each such interval in which requests run and no frame arrives.
 const POLL_INTERVAL: Duration = Duration::from_millis(8);
@@ -144,7 +144,7 @@ impl Membership {
                 _ = &mut answer => continue,
                 () = self.wait_for_silence(witnesses, State::get_silence_timeout) => {}
             }
-            let check_group = || self.lock_state().formation.check_members_without(leader);
+            let check_group = || self.lock_state().formation.check_absence(leader, Successors::Members);
             let wait_for_handover = async {
                 if !get_handover_delay(&self.lock_state()).is_zero() {
                     self.wait_for_silence(witnesses, get_handover_delay).await;

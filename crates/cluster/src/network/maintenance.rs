@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 use super::membership::{Membership, State};
-use crate::formation::{ChannelId, Departure, Obstacle, Stage};
+use crate::formation::{ChannelId, Departure, Obstacle, Stage, Successors};
 
 /// A withdrawn node returns if the others have been unable to form a group for this long.
 const RETURN_DELAY_NS: u64 = 1_000_000_000;
@@ -43,7 +43,7 @@ impl Maintenance {
     }
 }
 
-/// The answer to `Purpose::DrainNode`.
+/// The answer to `Command::DrainNode`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeDrainState {
     NotDraining,
@@ -184,7 +184,7 @@ impl Membership {
                 let is_handover_possible = !matches!(self.check_handover(&state), Err(HandoverObstacle::Permanent(_)));
                 let awaits_handover = is_member
                     && !is_group_stopping
-                    && (expects_all_nodes || formation.check_group_without(self.rank).is_ok())
+                    && (expects_all_nodes || formation.check_absence(self.rank, Successors::AvailableNodes).is_ok())
                     && is_handover_possible
                     && !self.find_drain_command(&state).is_draining;
                 let open_response_count = state.maintenance.open_responses.len();
@@ -220,7 +220,7 @@ impl Membership {
             let is_dispensable = match own.is_withdrawn {
                 true => {
                     state.formation.find_epoch_without_self().is_some()
-                        || state.formation.check_group_without(self.rank).is_ok()
+                        || state.formation.check_absence(self.rank, Successors::AvailableNodes).is_ok()
                 }
                 false => self.check_handover(state).is_ok(),
             };
@@ -284,7 +284,7 @@ impl Membership {
             return Err(Temporary(format!("no group serves: {}", self.describe_problem(state))));
         }
         let members = formation.get_members();
-        if let Err(obstacle) = formation.check_group_without(self.rank) {
+        if let Err(obstacle) = formation.check_absence(self.rank, Successors::AvailableNodes) {
             let lacks_copies = |node: NodeId| {
                 let statistics = state.reports[node].as_ref().and_then(|report| report.statistics.as_ref());
                 statistics.is_some_and(|statistics| statistics.standby.byte_count == 0)
@@ -309,7 +309,10 @@ impl Membership {
                 formation.get_announcement(peer).filter(|peer| has_heard && peer.stage == Stage::Serving);
             let announcement =
                 announcement.ok_or_else(|| Temporary("not all members have confirmed the handover".into()))?;
-            if announcement.departure.is_some() && peer < self.rank && formation.check_group_without(peer).is_ok() {
+            if announcement.departure.is_some()
+                && peer < self.rank
+                && formation.check_absence(peer, Successors::AvailableNodes).is_ok()
+            {
                 return Err(Temporary(format!("{} hands over first", get_name(peer))));
             }
         }

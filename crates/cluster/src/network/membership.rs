@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::acceptor::{bind_listener, run_acceptor};
 use super::api_keys::{API_KEY_FILE_NAME, PeerApiKeys};
 use super::channel::{ChannelHandle, run_dialer};
+use super::compatibility::hash_identity;
 use super::heartbeat_delta::HeartbeatBaseline;
 use super::leader_watch::LeaderHistory;
 use super::link_quality::LinkQuality;
@@ -32,7 +33,7 @@ use super::wire::{ChannelMessage, FRAGMENT_BYTE_COUNT, Hello, LinkReport, NodeRe
 use crate::config::ClusterConfig;
 use crate::formation::{
     Action, Activity, Cable, ChannelId, ChannelKind, EndCause, Epoch, Formation, HEARTBEAT_INTERVAL_NS, Obstacle,
-    StoreState, Waiver, hash_bytes,
+    StoreState, Waiver,
 };
 use crate::machine_marker::MachineMarker;
 use crate::panic_guard::exit_on_panic;
@@ -321,7 +322,7 @@ impl Membership {
 
     /// Sets the (name, value) pairs that must be equal on all nodes.
     pub fn report_identity(&self, identity: Vec<(String, String)>) {
-        let hash = hash_bytes(&encode_frame(&identity));
+        let hash = hash_identity(&identity);
         let mut state = self.lock_state();
         self.get_own_report(&mut state).identity = identity;
         self.apply_event(&mut state, |formation, now_ns| formation.handle_identity(hash, now_ns));

@@ -11,13 +11,13 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-pub use super::acceptor::describe_file_mismatch;
 use super::api_keys::ConfirmedDigest;
+pub use super::compatibility::{describe_file_mismatch, describe_identity_mismatch};
 use super::drain::{DrainCommand, DrainReply};
+use super::handlers::{Command, RequestPurpose};
 use super::maintenance::NodeDrainState;
 use super::membership::Membership;
 use super::saved_requests::send_query;
-pub use super::status_view::describe_identity_mismatch;
 use super::tls::{Credentials, DialRoute, HANDSHAKE_TIMEOUT, unwrap_client_tls};
 use super::wire::{NodeReport, Purpose, read_message};
 use crate::config::ClusterConfig;
@@ -107,11 +107,11 @@ impl OperatorClient {
     }
 
     pub async fn get_status(&self, rank: usize) -> Result<ClusterStatus> {
-        self.send_request(rank, Purpose::GetStatus, STATUS_TIMEOUT).await
+        self.send_request(rank, Purpose::Command(Command::GetStatus), STATUS_TIMEOUT).await
     }
 
     pub(super) async fn is_group_stopping(&self, rank: usize) -> Result<bool> {
-        self.send_request(rank, Purpose::QueryStop, STATUS_TIMEOUT).await
+        self.send_request(rank, Purpose::Command(Command::QueryStop), STATUS_TIMEOUT).await
     }
 
     /// Returns the status from this machine's node, or else from the first other node that answers.
@@ -126,33 +126,34 @@ impl OperatorClient {
     }
 
     pub async fn set_draining(&self, rank: usize, command: DrainCommand) -> Result<DrainReply> {
-        self.send_request(rank, Purpose::SetDraining(command), STATUS_TIMEOUT).await
+        self.send_request(rank, Purpose::Command(Command::SetDraining(command)), STATUS_TIMEOUT).await
     }
 
     pub async fn set_node_draining(&self, rank: usize, is_draining: bool) -> Result<NodeDrainState> {
-        self.send_request(rank, Purpose::DrainNode { is_draining }, STATUS_TIMEOUT).await
+        self.send_request(rank, Purpose::Command(Command::DrainNode { is_draining }), STATUS_TIMEOUT).await
     }
 
     /// Returns the digest of the API keys that all members of the group of `rank` have saved.
     pub async fn get_confirmed_api_key_digest(&self, rank: usize) -> Result<Option<ConfirmedDigest>> {
-        self.send_request(rank, Purpose::GetConfirmedApiKeys, STATUS_TIMEOUT).await
+        self.send_request(rank, Purpose::Command(Command::GetConfirmedApiKeys), STATUS_TIMEOUT).await
     }
 
     pub async fn grant_waiver(&self, rank: usize, waiver: Waiver) -> Result<()> {
-        let answer: Result<(), String> = self.send_request(rank, Purpose::GrantWaiver(waiver), STATUS_TIMEOUT).await?;
+        let answer: Result<(), String> =
+            self.send_request(rank, Purpose::Command(Command::GrantWaiver(waiver)), STATUS_TIMEOUT).await?;
         answer.map_err(anyhow::Error::msg)
     }
 
     /// Saturates each cable that the node dials for about 50 ms, one after the other.
     pub async fn diagnose_node(&self, rank: usize) -> Result<Diagnosis> {
         let cable_count = self.config.list_neighbors(rank).len() as u32;
-        self.send_request(rank, Purpose::Diagnose, STATUS_TIMEOUT + PROBE_TIMEOUT * cable_count).await
+        self.send_request(rank, Purpose::Command(Command::Diagnose), STATUS_TIMEOUT + PROBE_TIMEOUT * cable_count).await
     }
 
     /// Returns the affected requests, without their labels. It needs a serving group.
     pub async fn apply_request_action(&self, action: RequestAction, filter: &RequestFilter) -> Result<ActionResult> {
         let rank = self.find_serving_rank().await?;
-        let mut stream = self.connect_to_node(rank, Purpose::SavedRequests).await?;
+        let mut stream = self.connect_to_node(rank, Purpose::Requests(RequestPurpose::SavedRequests)).await?;
         let listings = send_query(&mut stream, &(action, filter)).await?;
         Ok(ActionResult { listings, absent_node_names: read_message(&mut stream).await? })
     }
@@ -160,7 +161,7 @@ impl OperatorClient {
     /// It needs a serving group.
     pub async fn list_usage(&self, filter: &UsageFilter) -> Result<Vec<Usage>> {
         let rank = self.find_serving_rank().await?;
-        send_query(&mut self.connect_to_node(rank, Purpose::Usage).await?, filter).await
+        send_query(&mut self.connect_to_node(rank, Purpose::Requests(RequestPurpose::Usage)).await?, filter).await
     }
 
     /// Prefers this machine's node. If no node serves, it returns one that answers, whose refusal names the cause.

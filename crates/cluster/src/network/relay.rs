@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
+use super::handlers::RequestPurpose;
 use super::membership::Membership;
 use super::wire::{FRAGMENT_BYTE_COUNT, Hello, Purpose, read_message, write_message};
 use crate::formation::{ChannelId, HEARTBEAT_INTERVAL_NS, LEASE_DURATION_NS, Stage};
@@ -83,7 +84,10 @@ impl Membership {
     }
 
     async fn relay_through_member(&self, requests: &RequestService, member: NodeId) -> Result<Infallible> {
-        let (route, hello) = (self.get_route(ChannelId::for_control(member)), self.create_hello(Purpose::Relay));
+        let (route, hello) = (
+            self.get_route(ChannelId::for_control(member)),
+            self.create_hello(Purpose::Requests(RequestPurpose::Relay)),
+        );
         let stream = self.credentials.connect(route, &hello).await?.0;
         run_session(stream, |link| requests.relay_calls(link)).await
     }
@@ -97,7 +101,9 @@ pub(super) async fn answer_relay(
 ) -> Result<()> {
     let requests = requests.context("the request store is not open")?;
     let serve_link = async |link| match hello.purpose {
-        Purpose::StoreRelay => requests.serve_storeless_node(link, hello.name, hello.request_retention_s).await,
+        Purpose::Requests(RequestPurpose::StoreRelay) => {
+            requests.serve_storeless_node(link, hello.name, hello.request_retention_s).await
+        }
         _ => requests.serve_relay(link).await,
     };
     run_session(stream, serve_link).await.map(drop)

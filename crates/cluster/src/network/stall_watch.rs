@@ -7,7 +7,7 @@ use caldera_system::{NodeId, NodeSet};
 
 use super::membership::LocalProgress;
 use super::wire::{LinkReport, NodeReport};
-use crate::formation::{Activity, EndCause, Formation, SILENCE_TIMEOUT_NS, Stage, StallDetector};
+use crate::formation::{Activity, EndCause, Formation, SILENCE_TIMEOUT_NS, Stage, StallDetector, Successors};
 
 /// While a group forms nothing is served, and a KV copy or a store merge is one long unit of work.
 const JOINING_STALL_TIMEOUT_S: u32 = 20;
@@ -69,7 +69,7 @@ impl StallWatch {
         };
         let record_disk = |detector: &mut StallDetector, activity: Activity| {
             let is_busy = view.epoch_id.is_some() && activity.is_busy;
-            let is_required = is_busy && view.formation.check_members_without(view.node).is_err();
+            let is_required = is_busy && view.formation.check_absence(view.node, Successors::Members).is_err();
             let disk_timeout_s = if is_required { REQUIRED_DISK_STALL_TIMEOUT_S } else { 0 };
             detector.record_activity(Activity { is_busy, ..activity }, min_timeout_s.max(disk_timeout_s))
         };
@@ -109,7 +109,7 @@ impl TickView<'_> {
     fn can_others_serve(&self) -> bool {
         let formation = self.formation;
         let is_stalled = |peer| formation.get_announcement(peer).is_some_and(|peer| peer.is_stalled);
-        formation.check_members_without(self.node).is_ok()
+        formation.check_absence(self.node, Successors::Members).is_ok()
             && !formation.get_members().without(self.node).iter().any(is_stalled)
     }
 

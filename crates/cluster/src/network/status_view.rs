@@ -2,14 +2,15 @@
 
 use caldera_system::get_monotonic_ns;
 
+use super::compatibility::describe_identity_mismatch;
 use super::link_quality::LinkQuality;
 use super::membership::{Membership, State};
 use super::problem::{
     describe_disabled_links, describe_end, describe_memory_errors, describe_slice_problem, describe_slow_links,
 };
-use super::wire::{LinkReport, NodeReport, encode_frame};
+use super::wire::{LinkReport, encode_frame};
 use crate::config::CableConfig;
-use crate::formation::{ChannelId, Obstacle, Stage};
+use crate::formation::{ChannelId, Obstacle, Stage, Successors};
 use crate::status::{
     ClusterStatus, EpochEnd, GroupState, LinkState, LinkStatus, MIN_HEALTHY_GBPS, NodeState, NodeStatus,
 };
@@ -47,8 +48,12 @@ impl Membership {
         let leader_statistics = leader_rank.and_then(|rank| state.reports[rank].as_ref()?.statistics.as_ref());
         let links = self.list_link_statuses(&state);
         let scheduler = leader_statistics.and_then(|statistics| statistics.scheduler.clone());
-        let can_be_lost =
-            |&rank: &usize| matches!(state.formation.check_group_without(rank), Ok(()) | Err(Obstacle::NotPermitted));
+        let can_be_lost = |&rank: &usize| {
+            matches!(
+                state.formation.check_absence(rank, Successors::AvailableNodes),
+                Ok(()) | Err(Obstacle::NotPermitted)
+            )
+        };
         ClusterStatus {
             state: group_state,
             problem: match group_state {
@@ -126,7 +131,7 @@ impl Membership {
         let is_recent = |(_, time_ns): &&(String, u64)| get_monotonic_ns() - time_ns < REFUSAL_LIFETIME_NS;
         let refusal = state.refusals[rank].as_ref().filter(is_recent).map(|(reason, _)| reason.clone());
         let mismatch = report.zip(state.reports[self.rank].as_ref()).and_then(|(report, own_report)| {
-            describe_identity_mismatch((&node.name, report), (&self.credentials.name, own_report))
+            describe_identity_mismatch((&node.name, &report.identity), (&self.credentials.name, &own_report.identity))
         });
         let is_excluded = if rank == self.rank {
             state.formation.find_epoch_without_self().is_some()
@@ -202,17 +207,4 @@ impl Membership {
         };
         self.config.cables.iter().zip(self.config.list_cable_ranks()).map(get_link_status).collect()
     }
-}
-
-/// Takes two (node name, report), and names each part of their identities that differs.
-pub fn describe_identity_mismatch(
-    (name, report): (&str, &NodeReport),
-    (other_name, other): (&str, &NodeReport),
-) -> Option<String> {
-    let pairs = report.identity.iter().zip(&other.identity).filter(|(entry, other_entry)| entry != other_entry);
-    let describe_pair = |((key, value), (_, other_value)): (&(String, String), &(String, String))| {
-        format!("the {key} differs: {name} has {value}, and {other_name} has {other_value}")
-    };
-    let differences: Vec<_> = pairs.map(describe_pair).collect();
-    (!differences.is_empty()).then(|| differences.join("; "))
 }

@@ -9,6 +9,7 @@ use caldera_system::{NodeId, get_monotonic_ns};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
+use super::handlers::RequestPurpose;
 use super::membership::Membership;
 use super::tls::ClientStream;
 use super::wire::Purpose;
@@ -78,7 +79,10 @@ impl Membership {
         if self.config.whole_cluster.is_some() && !self.config.is_store() {
             return Ok(());
         }
-        let (route, hello) = (self.get_route(ChannelId::for_control(source)), self.create_hello(Purpose::CopyStore));
+        let (route, hello) = (
+            self.get_route(ChannelId::for_control(source)),
+            self.create_hello(Purpose::Requests(RequestPurpose::CopyStore)),
+        );
         let mut connection = CopyConnection(self.credentials.connect(route, &hello).await?.0);
         for _ in 0..MAX_PASS_COUNT {
             let start = Instant::now();

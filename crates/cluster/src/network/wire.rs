@@ -10,8 +10,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::drain::DrainCommand;
 use super::drain_holders::DrainHolders;
+use super::handlers::{Command, RequestPurpose};
 use super::upgrade::UpgradeState;
-use crate::formation::{ChannelKind, Heartbeat, Waiver};
+use crate::formation::{ChannelKind, Heartbeat};
 
 /// Covers everything that nodes exchange: these messages, request messages, step plans and collective frames.
 /// It is sent before any postcard message, because postcard cannot skip unknown fields.
@@ -48,42 +49,14 @@ pub enum Purpose {
     Data,
     /// A measurement of a cable. It continues without TLS records.
     Probe,
-    /// Answered with a `ClusterStatus`.
-    GetStatus,
-    /// Answered with a `DrainReply`.
-    SetDraining(DrainCommand),
-    /// Answered with a `NodeDrainState`.
-    DrainNode {
-        is_draining: bool,
-    },
-    /// Answered with whether the node and all its connected peers are stopping.
-    QueryStop,
-    /// Answered with a `Diagnosis`.
-    Diagnose,
-    /// Continues as `saved_requests` defines.
-    SavedRequests,
-    /// Likewise.
-    Usage,
-    /// Answered with a `Result<(), String>`.
-    GrantWaiver(Waiver),
-    /// Answered with the digest of the API keys that all members have saved, if they have saved the same.
-    GetConfirmedApiKeys,
-    /// Continues as `store_copy` defines.
-    CopyStore,
+    Command(Command),
+    Requests(RequestPurpose),
     /// Continues as `reconfiguration` defines.
     Configuration,
     /// Continues as `caldera_slices` defines.
     Slices,
-    /// Continues as `relay` defines.
-    Relay,
-    /// `Relay` for a node without a store. Only a serving member accepts it.
-    StoreRelay,
     /// Continues as `store_client::keys` defines. Only a node that may have current keys accepts it.
     QueryApiKeys,
-    /// From a group's leader. It continues like `Relay`.
-    GroupSession,
-    /// Continues as `store_client::erasures` defines.
-    ListErased,
 }
 
 /// The acceptor's incarnation, or the reason for its refusal.

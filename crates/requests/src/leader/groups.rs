@@ -33,9 +33,7 @@ impl Leader {
         report: GroupReport,
     ) -> Result<(), ProtocolError> {
         match (report, self.has_group_session(session_id)) {
-            (GroupReport::Opened { group, fingerprint, limits, cached_ids, mut previous_ids, prefixes }, false)
-                if fingerprint == self.settings.fingerprint =>
-            {
+            (GroupReport::Opened { group, limits, cached_ids, mut previous_ids, prefixes }, false) => {
                 if let Some(previous_id) = self.dispatcher.find_session(&group.name) {
                     self.close_group_session(previous_id);
                 }

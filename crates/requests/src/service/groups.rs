@@ -18,9 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::{RelayEnd, RelayLink, RequestService, Shared};
 use crate::api::RequestId;
 use crate::epoch::LeaderScheduler;
-use crate::group_session::{
-    ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker, SESSION_VERSION,
-};
+use crate::group_session::{ClusterMembers, GroupCommand, GroupDescription, GroupReport, GroupSessionId, GroupWorker};
 use crate::leader::Leader;
 use crate::message::Message;
 use crate::record::encode_value;
@@ -38,7 +36,7 @@ const PLANNED_END_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The receiver of the link reports that it is closed.
 pub(super) fn send_session_message(sender: &UnboundedSender<Vec<u8>>, message: &impl Serialize) {
-    let _ = sender.send(encode_value(&(SESSION_VERSION, message)));
+    let _ = sender.send(encode_value(message));
 }
 
 async fn receive_session_message<T: DeserializeOwned>(link: &mut RelayLink) -> Result<T, RelayEnd> {
@@ -59,10 +57,7 @@ async fn receive_reports(link: &mut RelayLink) -> Result<Vec<GroupReport>, Relay
 }
 
 fn decode_session_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, RelayEnd> {
-    match postcard::take_from_bytes(bytes).map_err(|_| RelayEnd::Protocol)? {
-        (SESSION_VERSION, body) => postcard::from_bytes_exact(body).map_err(|_| RelayEnd::Protocol),
-        (version, _) => Err(RelayEnd::SessionVersion(version)),
-    }
+    postcard::from_bytes_exact(bytes).map_err(|_| RelayEnd::Protocol)
 }
 
 /// What one epoch of a group offers to the store.
@@ -140,18 +135,15 @@ impl RequestService {
                     }
                 }
             };
-            let handle_report = |report| match report {
-                GroupReport::Opened { fingerprint, .. } if fingerprint != self.fingerprint => {
-                    Err(RelayEnd::FingerprintMismatch)
-                }
-                report => shared.update_node(|node| {
+            let handle_report = |report| {
+                shared.update_node(|node| {
                     // The counter is cleared before the next epoch starts.
                     let leader = node.get_leader_mut().filter(|_| *counters.borrow() == Some(epoch_counter));
                     leader
                         .ok_or(RelayEnd::EpochChanged)?
                         .handle_group_report(session_id, report)
                         .map_err(|_| RelayEnd::Protocol)
-                }),
+                })
             };
             let has_ended = reports.as_ref().is_ok_and(|reports| matches!(reports[..], [.., GroupReport::PlannedEnd]));
             if let Err(end) = reports.and_then(|reports| reports.into_iter().try_for_each(handle_report)) {

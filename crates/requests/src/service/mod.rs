@@ -212,7 +212,6 @@ impl Drop for EpochGuard<'_> {
 pub struct RequestService {
     shared: Arc<Shared>,
     grammars: Arc<GrammarCompiler>,
-    fingerprint: Fingerprint,
     _store_thread: Arc<StoreThread>,
 }
 
@@ -264,7 +263,7 @@ impl RequestService {
 
     pub(crate) fn open_with_settings(data_directory: &Path, settings: ServiceSettings) -> Result<Self, StoreError> {
         let RequestOptions { min_free_byte_count, retention, .. } = settings.options;
-        let (grammars, fingerprint) = (Arc::clone(&settings.grammars), settings.fingerprint);
+        let grammars = Arc::clone(&settings.grammars);
         let clients = Clients::new(settings.options.grace_period, settings.window_token_count);
         let store_counters = Arc::new(StoreCounters::default());
         let files = StoreFiles { min_free_byte_count, retention, ..StoreFiles::new(data_directory) };
@@ -351,7 +350,7 @@ impl RequestService {
             let _guard = PanicGuard::new();
             worker.run_jobs(&job_receiver, |result| thread_shared.handle_store_result(result));
         })?;
-        Ok(Self { shared, grammars, fingerprint, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
+        Ok(Self { shared, grammars, _store_thread: Arc::new(StoreThread { jobs, thread: Some(thread) }) })
     }
 
     /// Returns a function that takes the free bytes of the disk, and tells whether the store refuses new requests.

@@ -12,9 +12,9 @@ use tokio_util::sync::CancellationToken;
 use super::RequestService;
 use super::router::Route;
 use crate::message::Message;
-use crate::record::{Fingerprint, encode_value};
+use crate::record::encode_value;
 
-/// One end of a reliable, ordered connection. No message is empty.
+/// One end of a reliable, ordered connection between two nodes with equal fingerprints. No message is empty.
 pub struct RelayLink {
     pub sender: UnboundedSender<Vec<u8>>,
     pub receiver: UnboundedReceiver<Vec<u8>>,
@@ -30,7 +30,6 @@ impl RelayLink {
 /// The member's first message. It is followed by `Message`s in both directions.
 #[derive(Serialize, Deserialize)]
 struct SessionStart {
-    fingerprint: Fingerprint,
     may_lack_writes: bool,
     epoch_counter: u64,
 }
@@ -42,23 +41,16 @@ pub enum RelayEnd {
     Closed,
     #[error("this node has joined or left an epoch")]
     EpochChanged,
-    #[error("the member has another model, tokenizer, KV type or numerics version")]
-    FingerprintMismatch,
     #[error("the peer sent a malformed or unexpected relay message")]
     Protocol,
-    #[error("the peer has version {0} of the messages between the store and a group")]
-    SessionVersion(u32),
 }
 
 impl RequestService {
     /// Runs the member's end of a session.
     pub async fn serve_relay(&self, RelayLink { sender, mut receiver }: RelayLink) -> RelayEnd {
         let Some(mut session) = self.shared.router.open_session() else { return RelayEnd::EpochChanged };
-        let start = SessionStart {
-            fingerprint: self.fingerprint,
-            may_lack_writes: session.may_lack_writes,
-            epoch_counter: self.get_last_epoch_counter(),
-        };
+        let start =
+            SessionStart { may_lack_writes: session.may_lack_writes, epoch_counter: self.get_last_epoch_counter() };
         // `receiver` reports a closed link.
         let _ = sender.send(encode_value(&start));
         loop {
@@ -78,17 +70,10 @@ impl RequestService {
 
     /// Runs the other end. Meanwhile, this node's streams continue and its calls reach the leader.
     pub async fn relay_calls(&self, RelayLink { sender, mut receiver }: RelayLink) -> RelayEnd {
-        let (may_lack_writes, epoch_counter) =
-            match receiver.recv().await.map(|bytes| postcard::from_bytes_exact(&bytes)) {
-                Some(Ok(SessionStart { fingerprint, may_lack_writes, epoch_counter }))
-                    if fingerprint == self.fingerprint =>
-                {
-                    (may_lack_writes, epoch_counter)
-                }
-                Some(Ok(_)) => return RelayEnd::FingerprintMismatch,
-                Some(Err(_)) => return RelayEnd::Protocol,
-                None => return RelayEnd::Closed,
-            };
+        let Some(bytes) = receiver.recv().await else { return RelayEnd::Closed };
+        let Ok(SessionStart { may_lack_writes, epoch_counter }) = postcard::from_bytes_exact(&bytes) else {
+            return RelayEnd::Protocol;
+        };
         let router = &self.shared.router;
         // The member checks its lease for each call.
         let route = Route {

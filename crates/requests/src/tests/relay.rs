@@ -5,9 +5,8 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::engine::{OWNER, compute_reference, create_request, create_settings};
+use super::engine::{OWNER, compute_reference, create_request};
 use super::service::{RunningEpoch, create_directories, open_services, read_tokens};
-use crate::record::Fingerprint;
 use crate::*;
 
 /// Dropping the result cuts the link.
@@ -116,19 +115,6 @@ async fn relayed_deletion_is_confirmed_although_a_planned_change_loses_its_reply
     let (result, snapshot) = (deletion.await.unwrap(), services[0].get_request(OWNER, id).await);
     epoch.end_epoch().await;
     assert_eq!((result.err(), snapshot.err()), (None, Some(RequestError::NotFound)));
-}
-
-#[tokio::test]
-async fn node_with_another_fingerprint_does_not_relay() {
-    let directories = create_directories(2);
-    let members = open_services(&directories[..1]);
-    let settings =
-        create_settings(RequestOptions::default(), Fingerprint { tokenizer: [1; 32], ..Fingerprint::default() });
-    let outside = RequestService::open_with_settings(directories[1].path(), settings).unwrap();
-    let (epoch, (outside_link, member_link)) = (RunningEpoch::start(&members).await, RelayLink::create_pair());
-    let ends = tokio::join!(outside.relay_calls(outside_link), members[0].serve_relay(member_link));
-    epoch.end_epoch().await;
-    assert_eq!(ends, (RelayEnd::FingerprintMismatch, RelayEnd::Closed));
 }
 
 /// The relaying node has never been in an epoch, so only the leader's reply can name the absent node.

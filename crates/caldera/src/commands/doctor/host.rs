@@ -1,4 +1,4 @@
-//! The settings of this machine that can expose client text or stop a node: encryption, swap and suspend.
+//! The settings of this machine that can expose client text, stop a node or change a token: encryption, swap, suspend and ECC.
 
 use std::path::Path;
 use std::process::Command;
@@ -51,6 +51,14 @@ fn find_suspend_problem(run_command: RunCommand) -> Result<Option<String>> {
     Ok((state.trim() != "masked").then(|| "the machine may suspend, which stops its node".to_owned()))
 }
 
+/// udev reads the firmware's SMBIOS tables, which only root can.
+fn find_memory_problem(run_command: RunCommand) -> Result<Option<String>> {
+    let properties = run_command(&["udevadm", "info", "--query=property", "--path=/devices/virtual/dmi/id"])?;
+    ensure!(properties.contains("MEMORY_ARRAY_"), "udev does not describe the memory");
+    let has_ecc = properties.lines().any(|line| line.starts_with("MEMORY_ARRAY_EC_TYPE=") && line.ends_with(" ECC"));
+    Ok((!has_ecc).then(|| "the firmware reports no ECC memory, so a flipped bit can give a wrong token".to_owned()))
+}
+
 pub(super) fn check_host(name: &str, data_directory: &Path, run_command: RunCommand, findings: &mut Findings) {
     let checks = [
         (
@@ -60,6 +68,7 @@ pub(super) fn check_host(name: &str, data_directory: &Path, run_command: RunComm
         ),
         (find_swap_problem(run_command), "no swap area is unencrypted", "encrypt the swap area, or remove it"),
         (find_suspend_problem(run_command), "suspend is disabled", "run `sudo systemctl mask sleep.target`"),
+        (find_memory_problem(run_command), "the memory has ECC", "install ECC memory, and enable ECC in the firmware"),
     ];
     for (problem, expected_state, fix) in checks {
         match problem {
@@ -76,8 +85,10 @@ pub(super) fn check_host(name: &str, data_directory: &Path, run_command: RunComm
 mod tests {
     use super::*;
 
+    const ECC_PROPERTIES: &str = "MEMORY_ARRAY_EC_TYPE=Multi-bit ECC\nMEMORY_ARRAY_NUM_DEVICES=8\n";
+
     /// The root file system is on LVM in a LUKS volume, and `/dev/sdb1` is a plain partition.
-    fn count_warnings(data_device: &str, swap_areas: &str, sleep_state: &str) -> usize {
+    fn count_warnings(data_device: &str, swap_areas: &str, sleep_state: &str, memory_properties: &str) -> usize {
         let run_command = |arguments: &[&str]| {
             Ok(match (arguments[0], arguments[arguments.len() - 1]) {
                 ("findmnt", "/swapfile") => "/dev/mapper/root\n",
@@ -86,6 +97,7 @@ mod tests {
                 ("lsblk", "/dev/sdb1") => "part\ndisk\n",
                 ("swapon", _) => swap_areas,
                 ("systemctl", _) => sleep_state,
+                ("udevadm", _) => memory_properties,
                 _ => anyhow::bail!("not a block device"),
             }
             .to_owned())
@@ -97,10 +109,13 @@ mod tests {
 
     #[test]
     fn each_unsafe_or_unknown_setting_gives_one_warning() {
-        assert_eq!(count_warnings("/dev/mapper/root\n", "/swapfile\n/dev/zram0\n", "masked\n"), 0);
-        assert_eq!(count_warnings("/dev/sdb1\n", "", "masked\n"), 1);
-        assert_eq!(count_warnings("tank/data\n", "", "masked\n"), 1);
-        assert_eq!(count_warnings("/dev/mapper/root\n", "/swapfile\n/dev/sdb1\n", "masked\n"), 1);
-        assert_eq!(count_warnings("/dev/mapper/root\n", "", "loaded\n"), 1);
+        assert_eq!(count_warnings("/dev/mapper/root\n", "/swapfile\n/dev/zram0\n", "masked\n", ECC_PROPERTIES), 0);
+        assert_eq!(count_warnings("/dev/sdb1\n", "", "masked\n", ECC_PROPERTIES), 1);
+        assert_eq!(count_warnings("tank/data\n", "", "masked\n", ECC_PROPERTIES), 1);
+        assert_eq!(count_warnings("/dev/mapper/root\n", "/swapfile\n/dev/sdb1\n", "masked\n", ECC_PROPERTIES), 1);
+        assert_eq!(count_warnings("/dev/mapper/root\n", "", "loaded\n", ECC_PROPERTIES), 1);
+        for properties in ["MEMORY_ARRAY_NUM_DEVICES=8\n", "MEMORY_ARRAY_EC_TYPE=Parity\n", "SUBSYSTEM=dmi\n"] {
+            assert_eq!(count_warnings("/dev/mapper/root\n", "", "masked\n", properties), 1, "{properties}");
+        }
     }
 }

@@ -78,6 +78,7 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
     }
     let (config, rank) = (client.get_config(), client.get_rank());
     host::check_host(&config.nodes[rank].name, &config.get_data_directory(rank), &host::run_command, &mut findings);
+    check_store_count(config, &mut findings);
     if !arguments.local {
         for name in config.list_group_names() {
             if config.has_several_groups() {
@@ -102,6 +103,14 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
     println!("\nFailures: {}. Warnings: {}.", findings.failure_count, findings.warning_count);
     ensure!(findings.failure_count == 0, "a check failed");
     Ok(())
+}
+
+fn check_store_count(config: &ClusterConfig, findings: &mut Findings) {
+    if let [node] = config.select_store().nodes.as_slice() {
+        let text = format_args!("only {} saves requests and API keys, so damage to its disk can lose them", node.name);
+        let fix = if config.has_several_groups() { "give three nodes a store address" } else { "add a machine" };
+        findings.add_warning("store", text, fix);
+    }
 }
 
 fn check_store(status: &ClusterStatus, findings: &mut Findings) {
@@ -349,7 +358,7 @@ fn check_node(
     ) {
         findings.add_failure(name, mismatch, "copy the current cluster file to both machines, and restart their nodes");
     }
-    match describe_identity_mismatch((name, report), (typical_name, &typical_node.1.report)) {
+    match describe_identity_mismatch((name, &report.identity), (typical_name, &typical_node.1.report.identity)) {
         Some(mismatch) => findings.add_failure(
             name,
             mismatch,

@@ -5,6 +5,7 @@ use caldera_requests::{RequestId, RequestService};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::StoreClient;
+use crate::network::handlers::RequestPurpose;
 use crate::network::wire::{Purpose, read_message, write_message};
 
 /// Keeps a message far below the limit of a frame.
@@ -24,7 +25,7 @@ impl StoreClient {
     pub async fn list_erased_ids(&self, ids: &[RequestId]) -> Result<Vec<RequestId>> {
         let mut erased_ids = Vec::new();
         for chunk in ids.chunks(MAX_ID_COUNT) {
-            let mut stream = self.connect_to_any_store(Purpose::ListErased).await?;
+            let mut stream = self.connect_to_any_store(Purpose::Requests(RequestPurpose::ListErased)).await?;
             write_message(&mut stream, &chunk).await?;
             erased_ids.extend(read_message::<Vec<RequestId>>(&mut stream).await?);
         }

@@ -26,6 +26,7 @@ pub(super) use self::erasures::answer_erasure_query;
 use self::keys::KeyRounds;
 pub(super) use self::keys::answer_key_queries;
 pub use self::status::add_other_groups;
+use super::handlers::RequestPurpose;
 use super::membership::Membership;
 use super::relay::run_session;
 use super::tls::{ClientStream, ConnectError, DialRoute};
@@ -167,7 +168,11 @@ impl StoreClient {
     /// Returns when a member other than `relay_index` has left its epoch. A paused leader cannot close its own sessions.
     async fn wait_for_epoch_end(&self, relay_index: usize) {
         loop {
-            let connection = self.wait_for_store_connection(Purpose::StoreRelay, Some(relay_index), WITNESS_INTERVAL);
+            let connection = self.wait_for_store_connection(
+                Purpose::Requests(RequestPurpose::StoreRelay),
+                Some(relay_index),
+                WITNESS_INTERVAL,
+            );
             let has_started = AtomicBool::new(false);
             let discard_messages = async |mut link: RelayLink| {
                 while link.receiver.recv().await.is_some() {
@@ -192,7 +197,7 @@ impl StoreClient {
             let (index, stream) = tokio::select! {
                 biased;
                 _ = self.wait_for_key_expiry() => continue,
-                connection = self.wait_for_store_connection(Purpose::StoreRelay, None, RECONNECT_INTERVAL) => connection,
+                connection = self.wait_for_store_connection(Purpose::Requests(RequestPurpose::StoreRelay), None, RECONNECT_INTERVAL) => connection,
             };
             tracing::info!("this node relays its calls through {}", self.store_config.nodes[index].name);
             // If a later cluster file gives this node a store, that store must not pass for a first one.
@@ -241,7 +246,8 @@ impl StoreClient {
         };
         let maintain_link = |index: usize| async move {
             loop {
-                if let Ok(stream) = self.connect_to_store(index, Purpose::GroupSession).await {
+                if let Ok(stream) = self.connect_to_store(index, Purpose::Requests(RequestPurpose::GroupSession)).await
+                {
                     let Err(error) = run_session(stream, pass_link).await;
                     tracing::debug!(
                         store = self.store_config.nodes[index].name,
