@@ -61,6 +61,50 @@ fn stream_of_a_stopping_group_continues_and_its_store_node_hands_over() {
 }
 
 #[test]
+fn drained_store_node_restarts_without_ending_a_stream_and_its_group_then_computes_again() {
+    let mut cluster = start_cluster(2, 2, &[0, 1, 2]);
+    // That puts the stream on the group of ws2.
+    get_text(cluster.site.run_on_machine(0, "drain --group group-0"), true);
+    let mut stream = cluster.site.open_stream(0, 20, 3000);
+    stream.read_tokens(2).unwrap();
+    let text = get_text(cluster.site.run_on_machine(0, "drain --node ws2 --timeout-s 1"), false);
+    assert!(text.contains("no other group can compute") || text.contains("the store needs it"), "{text}");
+    get_text(cluster.site.run_on_machine(0, "drain --group group-0 --cancel"), true);
+    get_text(cluster.site.run_on_machine(0, "drain --node ws2"), true);
+    assert!(read_log(&cluster, 2).contains("hands its work over") && !cluster.site.is_healthy(2));
+    assert!(cluster.site.get_status(0).groups[1].is_draining);
+    let text = get_text(cluster.site.run_on_machine(0, "drain --node ws1 --timeout-s 1"), false);
+    assert!(text.contains("the store needs it: ws2 has not rejoined"), "{text}");
+    get_text(cluster.site.run_on_machine(0, "drain --node ws1 --cancel"), true);
+
+    cluster.stop_nodes(&[2]);
+    cluster.site.finish_stream(stream);
+    cluster.start_nodes(&[2]);
+    cluster.wait_for_whole_store(0);
+    wait_until(TIMEOUT, "both groups take requests", || {
+        cluster.site.get_status(0).groups.iter().all(|group| group.is_computing && !group.is_draining)
+    });
+    cluster.site.verify_outputs();
+}
+
+#[test]
+fn node_of_a_group_with_standby_copies_drains_alone_unless_it_holds_the_only_store() {
+    let mut cluster = GroupSite::install(2, 3, &[0]);
+    (0..6).for_each(|index| cluster.site.edit_config(index, |config| config.settings.max_missing_nodes = Some(1)));
+    cluster.start_nodes(&Vec::from_iter(0..6));
+    cluster.site.wait_until_serving();
+    assert!(get_text(cluster.site.run_on_machine(0, "drain --node ws0"), false).contains("it holds the only store"));
+    wait_until(TIMEOUT, "ws4 can be lost", || cluster.site.get_status(4).covered_ranks.contains(&4));
+    get_text(cluster.site.run_on_machine(0, "drain --node ws4"), true);
+    assert!(!cluster.site.is_healthy(4));
+    wait_until(TIMEOUT, "its group computes without it", || {
+        cluster.site.get_status(0).groups.iter().all(|group| group.is_computing && !group.is_draining)
+    });
+    get_text(cluster.site.run_on_machine(0, "drain --node ws4 --cancel"), true);
+    wait_until(TIMEOUT, "ws4 has rejoined", || cluster.site.is_healthy(4));
+}
+
+#[test]
 fn deletion_names_a_member_without_a_store_that_has_just_frozen() {
     let cluster = start_cluster(2, 2, &[0]);
     let url = cluster.site.get_url(0, &cluster.save_request(0));

@@ -74,7 +74,22 @@ impl Membership {
     pub fn is_departing(&self) -> bool {
         let state = self.lock_state();
         let own = state.formation.get_own_announcement();
-        own.is_withdrawn || own.departure == Some(Departure::Stop)
+        own.is_withdrawn
+            || own.departure.is_some_and(|departure| departure == Departure::Stop || self.drains_with_group())
+    }
+
+    /// Returns whether this is one of several groups and needs all its nodes. The drain of one then moves its requests.
+    fn drains_with_group(&self) -> bool {
+        self.config.whole_cluster.is_some() && !self.config.is_store() && self.config.get_max_missing_count() == 0
+    }
+
+    /// Returns whether this group leaves its requests to the other groups.
+    pub(super) fn is_group_drained(&self) -> bool {
+        let state = self.lock_state();
+        let is_draining =
+            |node| state.formation.get_announcement(node).is_some_and(|node| node.departure == Some(Departure::Drain));
+        self.find_drain_command(&state).is_draining
+            || self.drains_with_group() && state.formation.get_members().iter().any(is_draining)
     }
 
     pub fn has_recent_planned_end(&self) -> bool {
@@ -94,12 +109,34 @@ impl Membership {
         self.lock_state().formation.get_own_announcement().last_end.as_ref().is_some_and(|end| end.cause.is_planned())
     }
 
-    /// The drain lasts until this process exits, or until a call without `is_draining`.
+    /// The drain lasts until this process exits, or until a call without `is_draining`. With several groups, it covers this
+    /// node's store too.
     pub(super) fn set_node_draining(&self, is_draining: bool) -> NodeDrainState {
+        use NodeDrainState::{Refused, Waiting};
+        let Some(store) = self.get_store_client().and_then(|client| client.store_membership.clone()) else {
+            return self.set_member_draining(is_draining);
+        };
+        if is_draining && store.config.nodes.len() == 1 {
+            return Refused(
+                "it holds the only store; give three nodes a store address, or drain the whole cluster".into(),
+            );
+        }
+        match self.set_member_draining(is_draining) {
+            refusal @ Refused(_) => refusal,
+            group_state => match store.set_member_draining(is_draining) {
+                Waiting(reason) | Refused(reason) => Waiting(format!("the store needs it: {reason}")),
+                _ => group_state,
+            },
+        }
+    }
+
+    fn set_member_draining(&self, is_draining: bool) -> NodeDrainState {
         let mut state = self.lock_state();
         let departure = state.formation.get_own_announcement().departure;
         match self.check_handover(&state) {
-            Err(HandoverObstacle::Permanent(reason)) if is_draining => return NodeDrainState::Refused(reason),
+            Err(HandoverObstacle::Permanent(reason)) if is_draining && !self.drains_with_group() => {
+                return NodeDrainState::Refused(reason);
+            }
             _ if departure == Some(Departure::Stop) && !is_draining => {
                 return NodeDrainState::Refused("it is stopping".into());
             }
@@ -246,14 +283,14 @@ impl Membership {
 
     fn get_node_drain_state(&self, state: &State) -> NodeDrainState {
         let own = state.formation.get_own_announcement();
+        let handed_over = NodeDrainState::HandedOver { open_response_count: state.maintenance.open_responses.len() };
         match self.check_handover(state) {
             _ if own.departure.is_none() => NodeDrainState::NotDraining,
+            _ if own.departure == Some(Departure::Drain) && self.drains_with_group() => handed_over,
             Err(HandoverObstacle::Permanent(reason) | HandoverObstacle::Temporary(reason)) if !own.is_withdrawn => {
                 NodeDrainState::Waiting(reason)
             }
-            Ok(()) if own.is_withdrawn => {
-                NodeDrainState::HandedOver { open_response_count: state.maintenance.open_responses.len() }
-            }
+            Ok(()) if own.is_withdrawn => handed_over,
             _ => NodeDrainState::Waiting("the others are forming a group".into()),
         }
     }

@@ -43,11 +43,11 @@ pub async fn run(
     DrainArguments { cluster, node, group, skip_unattended, cancel, timeout_s }: DrainArguments,
 ) -> Result<()> {
     let config = cluster.load_whole_config()?;
-    ensure!(node.is_none() || !config.has_several_groups(), "--node needs a cluster of one group; use --group");
-    let client = cluster.create_group_client(group.as_deref())?;
     if let Some(name) = node {
+        let client = cluster.create_group_client(Some(config.nodes[config.get_rank(&name)?].get_group_name()))?;
         return node::drain_node(&client, &name, !cancel, timeout_s).await;
     }
+    let client = cluster.create_group_client(group.as_deref())?;
     let known_sequence = send_command(&client, DrainCommand::default()).await.find_latest_command().sequence;
     // The time orders this command after one that only an unreachable node still holds.
     let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -94,19 +94,24 @@ async fn wait_for_idle_group(client: &OperatorClient, timeout_s: u64) -> Result<
     let start = Instant::now();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let status = client.get_any_status().await?;
-        let has_other_group = status
-            .groups
-            .iter()
-            .any(|group| group.is_computing && !group.is_draining && group.name != status.nodes[0].group);
-        if has_other_group
-            && status.scheduler.is_none_or(|scheduler| scheduler.sessions.len() + scheduler.queued_count == 0)
-        {
-            return Ok(());
-        }
-        let cause = if has_other_group { "its requests fit in no other group" } else { "no other group can compute" };
+        let Some(cause) = find_group_work(client).await? else { return Ok(()) };
         ensure!(start.elapsed().as_secs() < timeout_s, "not drained after {timeout_s} s: {cause}");
     }
+}
+
+/// Returns why the cluster still needs the draining group of `client`.
+async fn find_group_work(client: &OperatorClient) -> Result<Option<&'static str>> {
+    let (status, name) = (client.get_any_status().await?, client.get_config().nodes[0].get_group_name());
+    let mut available_names =
+        status.groups.iter().filter(|group| group.is_computing && !group.is_draining).map(|group| &group.name);
+    let is_idle = status.scheduler.is_none_or(|scheduler| scheduler.sessions.len() + scheduler.queued_count == 0);
+    Ok(if !available_names.clone().any(|other| other != name) {
+        Some("no other group can compute")
+    } else if available_names.any(|other| other == name) {
+        Some("the store does not know of the drain yet")
+    } else {
+        (!is_idle).then_some("its requests fit in no other group")
+    })
 }
 
 /// Repeats `command` with each poll, so that a node that restarts holds it again.

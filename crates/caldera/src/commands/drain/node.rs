@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::network::NodeDrainState;
 use caldera_cluster::network::operator::OperatorClient;
 
-use super::POLL_INTERVAL;
+use super::{POLL_INTERVAL, find_group_work};
 
 /// A node that is restarting answers within this time.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -14,10 +14,18 @@ const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Repeats the command with each poll, so that a node that restarts drains again.
 pub async fn drain_node(client: &OperatorClient, name: &str, is_draining: bool, timeout_s: u64) -> Result<()> {
     let rank = client.get_config().get_rank(name)?;
+    let stops_group = client.get_config().whole_cluster.is_some() && client.get_config().get_max_missing_count() == 0;
     let (start, mut printed_reason, mut has_answered) = (Instant::now(), None, false);
     loop {
         let answer = client.set_node_draining(rank, is_draining).await;
         has_answered |= answer.is_ok();
+        let answer = match answer {
+            // The node stays a member, so its whole group must be idle.
+            Ok(state @ NodeDrainState::HandedOver { .. }) if stops_group => find_group_work(client)
+                .await
+                .map(|cause| cause.map_or(state, |cause| NodeDrainState::Waiting(cause.to_owned()))),
+            answer => answer,
+        };
         let reason = match answer {
             Ok(NodeDrainState::NotDraining) => {
                 println!("{name} does not drain, and serves as soon as it can.");

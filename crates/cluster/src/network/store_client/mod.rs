@@ -234,7 +234,7 @@ impl StoreClient {
         let description = GroupDescription {
             name: nodes[0].get_group_name().to_owned(),
             node_names: members.iter().map(|node| nodes[node].name.clone()).collect(),
-            is_draining: self.group.is_draining(),
+            is_draining: self.group.is_group_drained(),
             group_count: self.cluster.list_group_names().len(),
         };
         let ((link_sender, links), (drain_sender, drain_states)) =
@@ -260,7 +260,7 @@ impl StoreClient {
         let follow_drain = async {
             loop {
                 sleep(POLL_INTERVAL).await;
-                let is_draining = self.group.is_draining();
+                let is_draining = self.group.is_group_drained();
                 drain_sender.send_if_modified(|state| std::mem::replace(state, is_draining) != is_draining);
             }
         };
