@@ -20,7 +20,7 @@ manual says. Nothing but `model_sha256` can tell that this new file is a bad cop
 (`known_issue_damaged_copy_over_the_file_of_the_only_source_changes_no_model`).
 
 **Tests.** `returning_node_with_other_bytes_is_refused_and_replaces_no_slices` in `operations/slices/changes.rs`, and
-`slices/src/tests/revisions.rs`. `slices_and_manifests_of_release_0_7_0_give_the_same_reply_without_the_model_files`
+`slices/src/tests/revisions.rs`. `slices_and_manifests_of_earlier_releases_give_the_same_reply_without_the_model_files`
 reads what `fixtures/record_slices.py` recorded.
 
 **Wrong guesses.** A predecessor alone is not enough: a source whose digest cache is lost would offer a decayed file as a

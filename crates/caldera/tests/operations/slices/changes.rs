@@ -87,10 +87,10 @@ fn read_log(site: &Site, index: usize) -> String {
 }
 
 #[test]
-fn slices_and_manifests_of_release_0_7_0_give_the_same_reply_without_the_model_files() {
-    for format in ["safetensors", "gguf"] {
+fn slices_and_manifests_of_earlier_releases_give_the_same_reply_without_the_model_files() {
+    for (release, format) in [("0.7.0", "safetensors"), ("0.7.0", "gguf"), ("0.8.0", "safetensors")] {
         let mut site = install_site(3, "");
-        copy_path(&get_fixture_path(&format!("0.7.0/slices/{format}")), &site.get_path("data"));
+        copy_path(&get_fixture_path(&format!("{release}/slices/{format}")), &site.get_path("data"));
         let paths = Vec::from_iter((0..3).flat_map(|index| list_slice_files(&site, index)));
         (0..3).for_each(|index| site.start_node(index));
         wait_for_slices(&site);
@@ -100,6 +100,17 @@ fn slices_and_manifests_of_release_0_7_0_give_the_same_reply_without_the_model_f
         assert!(paths.iter().all(|path| path.exists()));
         assert!(site.get_path("data/ws0/slices/model/manifest-1").exists(), "a rollback needs it");
     }
+}
+
+#[test]
+fn source_of_release_0_8_0_whose_files_changed_in_the_upgrade_uses_its_slices() {
+    let mut site = install_site(3, "");
+    copy_path(&get_fixture_path("0.8.0/slices/safetensors"), &site.get_path("data"));
+    copy_other_version(&site, 0);
+    (0..3).for_each(|index| site.start_node(index));
+    wait_for_slices(&site);
+    assert_recorded_reply(&site, "safetensors");
+    assert!(read_log(&site, 0).contains(OTHER_VERSION_REFUSAL));
 }
 
 #[test]
