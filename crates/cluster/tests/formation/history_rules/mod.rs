@@ -125,13 +125,18 @@ fn machines_of_another_group_start_no_empty_store() {
     check_clauses(model, &[(Clause::StorelessNodesMarkBundles, Violation::UnrequestedHistory)]);
 }
 
+/// With `CALDERA_ALL_ACTIONS`, it takes about 15 minutes and 4 GB.
 #[test]
-#[ignore = "takes minutes"]
-fn rules_hold_with_larger_bounds() {
+fn rules_hold_together() {
+    check_clauses(HistoryModel { has_several_groups: true, ..create_model(3, &[2], 3, 1) }, &[]);
+    if std::env::var_os("CALDERA_ALL_ACTIONS").is_none() {
+        return;
+    }
     let models = [
         create_machine_model(3, &[1, 2], 6, 0),
         create_machine_model(3, &[1, 2], 4, 1),
-        create_machine_model(3, &[0, 1, 2], 3, 2),
+        create_machine_model(3, &[0, 1, 2], 3, 1),
+        create_machine_model(3, &[2], 3, 2),
         create_machine_model(5, &[4], 3, 1),
         create_machine_model(3, &[], 4, 3),
         create_model(3, &[], 5, 0),
