@@ -203,7 +203,7 @@ impl ClusterConfig {
     }
 
     /// Returns the path of the cluster file itself.
-    pub(crate) fn find_file_path(&self) -> PathBuf {
+    pub fn find_file_path(&self) -> PathBuf {
         let has_default_name = self.custom_file_name.as_os_str().is_empty();
         if has_default_name { self.directory.join(CLUSTER_FILE_NAME) } else { self.get_path() }
     }

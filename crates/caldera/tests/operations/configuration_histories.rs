@@ -5,12 +5,14 @@ use std::process::Stdio;
 use std::time::Instant;
 
 use caldera_cluster::ClusterConfig;
+use caldera_cluster::configuration::load_applied_config;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 
 use crate::apply::*;
+use crate::saved_configuration::confirm_cluster_file;
 use crate::site::*;
 
 const DEFAULT_RETENTION_S: u64 = 86_400;
@@ -61,6 +63,11 @@ impl History {
     fn install_files(&mut self, config: &ClusterConfig) {
         let directories = self.members.clone().map(|index| format!("machines/ws{index}")).chain(["site".to_owned()]);
         directories.for_each(|directory| _ = config.save(&self.site.get_path(&directory)).unwrap());
+        for index in self.members.clone() {
+            let version =
+                load_applied_config(&self.site.get_path(&format!("machines/ws{index}"))).unwrap().applied_version;
+            confirm_cluster_file(&self.site, index, version);
+        }
         self.expected_retention_s = config.settings.request_retention_s;
         self.restart_members();
     }

@@ -33,6 +33,12 @@ fn assert_start_fails(site: &mut Site, index: usize, expected_part: &str) {
     assert!(log.lines().last().unwrap().contains(expected_part), "{log}");
 }
 
+/// Adds the line that the refusal of an older file names.
+pub fn confirm_cluster_file(site: &Site, index: usize, version: u64) {
+    let path = site.get_path(&format!("machines/ws{index}/cluster.toml"));
+    fs::write(&path, format!("# Applied configuration {version}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+}
+
 fn list_retentions(site: &Site) -> Vec<u64> {
     site.get_status(0).nodes.iter().map(|node| node.request_retention_s.unwrap()).collect()
 }
@@ -152,7 +158,7 @@ fn retired_machine_stays_fenced_without_its_data_directory_and_without_peers() {
 }
 
 #[test]
-fn restarted_nodes_run_an_edited_or_restored_file_whatever_was_applied() {
+fn restarted_nodes_run_a_later_edit_and_refuse_an_older_file_until_it_is_confirmed() {
     let mut site = start_site(2, 0);
     let original = site.load_config(0);
     edit_site_config(&site, |config| {
@@ -162,13 +168,27 @@ fn restarted_nodes_run_an_edited_or_restored_file_whatever_was_applied() {
     assert_apply(&site, true, "serves with configuration 1");
     restart_nodes(&mut site, 2);
     assert_eq!(list_retentions(&site), [600; 2]);
-    edit_site_config(&site, |config| (config.settings.queue_limit, config.settings.request_retention_s) = (None, None));
+    let path = site.get_path("site/cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("queue_limit = 64\n", "").replace("request_retention_s = 600\n", "")).unwrap();
     run_init(&site, "");
     (0..2).for_each(|index| copy_directory(&site, &format!("site/bundles/ws{index}"), &format!("machines/ws{index}")));
     restart_nodes(&mut site, 2);
     assert_eq!(list_retentions(&site), [86_400; 2]);
-    (0..2).for_each(|index| _ = original.save(&site.get_path(&format!("machines/ws{index}"))).unwrap());
-    restart_nodes(&mut site, 2);
+    for index in 0..2 {
+        site.stop_node(index, Signal::KILL);
+        original.save(&site.get_path(&format!("machines/ws{index}"))).unwrap();
+        if index == 0 {
+            assert_start_fails(
+                &mut site,
+                0,
+                "earlier peak_sessions, and would change settings.peak_sessions: 24 -> default",
+            );
+        }
+        confirm_cluster_file(&site, index, 1);
+    }
+    (0..2).for_each(|index| site.start_node(index));
+    site.wait_until_serving();
     assert!(!get_text(site.run_on_machine(1, "apply --show"), true).contains("peak_sessions"));
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::certificate_files::CertificateFiles;
 use super::differences::{keep_local_settings, keep_own_model, list_differences};
-use super::resolution::is_equivalent;
+use super::resolution::{format_version_comment, is_equivalent};
 use super::saved::SavedConfiguration;
 use crate::certificates::CertificateUse;
 use crate::config::ClusterConfig;
@@ -214,7 +214,7 @@ impl SavedConfiguration {
                 differences.join("; ")
             );
             // After a rollback, the header of `caldera apply --show` could match a later record with the same version.
-            let text = format!("# Written by `caldera apply`.\n{}", config.format_text()?);
+            let text = format!("{}\n{}", format_version_comment(self.record.version), config.format_text()?);
             replace_file(&path, &text, path.metadata()?.permissions().mode() & 0o777)?;
             tracing::info!("`caldera apply` has changed {}: {}", path.display(), differences.join("; "));
         }

@@ -48,6 +48,32 @@ pub fn list_differences(old: &ClusterConfig, new: &ClusterConfig) -> Result<Vec<
     Ok(lines)
 }
 
+/// Returns the keys of the settings in which `file` has the value of one of `superseded`, and of neither of `current`.
+pub(super) fn list_reverted_settings(
+    file: &ClusterConfig,
+    current: [&ClusterConfig; 2],
+    superseded: &[ClusterConfig],
+) -> Result<Vec<String>> {
+    let trees: Vec<_> = [file].into_iter().chain(current).chain(superseded).map(create_tree).collect::<Result<_>>()?;
+    let node_paths = file.nodes.iter().map(|node| vec!["node", node.name.as_str(), "settings"]);
+    let mut keys = Vec::new();
+    for path in [vec!["settings"], vec!["api"]].into_iter().chain(node_paths) {
+        let (name, parent_path) = path.split_last().expect("no path is empty");
+        // A configuration without the node says nothing about its settings.
+        let parents = trees.iter().map(|tree| parent_path.iter().try_fold(tree, |value, key| value.get(key)));
+        let tables = Vec::from_iter(parents.map(|parent| parent.map(|parent| parent.get(name))));
+        let [Some(own), Some(running), Some(applied), older @ ..] = tables.as_slice() else { continue };
+        for key in list_keys(&[*own, *running, *applied]).unwrap_or_default() {
+            let [value, running, applied] = [own, running, applied].map(|table| table.and_then(|table| table.get(key)));
+            let mut older_values = older.iter().flatten().map(|table| table.and_then(|table| table.get(key)));
+            if value != running && value != applied && older_values.any(|older| older == value) {
+                keys.push(key.clone());
+            }
+        }
+    }
+    Ok(keys)
+}
+
 fn compare_values(path: &[&str], values: [Option<&Value>; 2], lines: &mut Vec<String>) {
     match (path, values, list_keys(&values)) {
         (_, [old, new], _) if old == new => {}

@@ -18,7 +18,9 @@ pub(crate) use checked_file::{read_checked_file, write_checked_file};
 pub use differences::{keep_local_settings, list_differences};
 pub use record::{ConfigurationRecord, NodeIdentity};
 pub(crate) use resolution::is_equivalent;
-pub use resolution::{AmbiguousFileError, adapt_config, format_applied_header, load_applied_config};
+pub use resolution::{
+    AmbiguousFileError, adapt_config, format_applied_header, format_version_comment, load_applied_config,
+};
 pub use safety::{check_availability, check_online_change, check_stores, list_kept_nodes, list_nodes_by_name};
 pub use saved::SavedConfiguration;
 pub(crate) use saved::{PendingChange, StagedCertificates};

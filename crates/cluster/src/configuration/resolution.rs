@@ -4,13 +4,16 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
-use super::differences::{keep_local_settings, keep_model_settings, list_differences};
+use super::differences::{keep_local_settings, keep_model_settings, list_differences, list_reverted_settings};
 use super::record::NodeIdentity;
 use super::saved::SavedConfiguration;
 use crate::config::ClusterConfig;
 use crate::installation::has_saved_data;
 
-/// The cluster file is neither the node's record nor a file that the record has superseded.
+/// Precedes the version in `format_version_comment`.
+const VERSION_COMMENT_PREFIX: &str = "# This file has had the applied configuration ";
+
+/// The cluster file may be an edit, or a copy from before the node's record.
 #[derive(Debug, thiserror::Error)]
 #[error("the cluster file has been edited, but has never had the configuration of the last `caldera apply`. {0}")]
 pub struct AmbiguousFileError(String);
@@ -18,6 +21,19 @@ pub struct AmbiguousFileError(String);
 /// Returns the first line of `caldera apply --show`. A cluster file that has it replaces the configuration `version`.
 pub fn format_applied_header(version: u64) -> String {
     format!("# Applied configuration {version}")
+}
+
+/// Returns the line that `caldera apply` leaves in each file with the configuration `version`. Its later edits and their
+/// bundles keep it, and older copies lack it.
+pub fn format_version_comment(version: u64) -> String {
+    format!("{VERSION_COMMENT_PREFIX}{version}")
+}
+
+/// Returns the greatest version of `format_version_comment` in `file`, or 0.
+fn read_file_version(file: &ClusterConfig) -> u64 {
+    let text = std::fs::read_to_string(file.find_file_path()).unwrap_or_default();
+    let parse_line = |line: &str| line.split_once(VERSION_COMMENT_PREFIX)?.1.trim().parse().ok();
+    text.lines().filter_map(parse_line).max().unwrap_or(0)
 }
 
 /// Returns `config` with everything that only `file` determines.
@@ -106,6 +122,19 @@ impl SavedConfiguration {
             return Err(AmbiguousFileError(format!("It would change {differences}; {advice}")).into());
         }
         self.record.check_no_fenced_node(file)?;
+        if !file.has_several_groups() && !self.has_applied_header(file) && read_file_version(file) < self.record.version
+        {
+            let current = [adapt_config(applied.clone(), file), adapt_config(self.record.parse_config()?, file)];
+            let reverted =
+                list_reverted_settings(file, current.each_ref(), &Vec::from_iter(self.record.list_configs()))?;
+            ensure!(
+                reverted.is_empty(),
+                AmbiguousFileError(format!(
+                    "It has the earlier {}, and would change {differences}; {advice}",
+                    reverted.join(" and ")
+                ))
+            );
+        }
         // Such nodes would serve an empty store beside the others.
         let kept_count = applied.nodes.iter().filter(|&node| file.find_node(&node.into()).is_some()).count();
         let is_minority = 2 * kept_count <= applied.nodes.len() && !applied.has_several_groups();

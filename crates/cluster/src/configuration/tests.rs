@@ -48,6 +48,21 @@ fn adopting_node_keeps_only_the_edits_that_its_peer_has_too() {
 }
 
 #[test]
+fn only_a_return_to_a_superseded_setting_is_a_revert() {
+    let superseded = ["queue_limit = 5", "queue_limit = 6"].map(|settings| create_config(settings, &[1, 2]));
+    let mut applied = create_config("queue_limit = 7\npeak_sessions = 3", &[1, 2, 3]);
+    applied.nodes[2].settings.threads = Some(2);
+    let list_reverts = |settings: &str, running: &ClusterConfig| {
+        differences::list_reverted_settings(&create_config(settings, &[1, 2, 3]), [running, &applied], &superseded)
+            .unwrap()
+    };
+    assert_eq!(list_reverts("queue_limit = 5\npeak_sessions = 3", &applied), ["queue_limit"]);
+    assert_eq!(list_reverts("queue_limit = 8\nthreads = 1", &applied), ["peak_sessions"]);
+    assert!(list_reverts("queue_limit = 8\npeak_sessions = 4", &applied).is_empty());
+    assert!(list_reverts("queue_limit = 5\nthreads = 1", &create_config("queue_limit = 5", &[1, 2, 3])).is_empty());
+}
+
+#[test]
 fn machine_that_the_record_does_not_list_keeps_its_file() {
     let configs = [create_config("", &[1, 2, 3]), create_config("threads = 2", &[1, 2])];
     let mut file = create_config("queue_limit = 9", &[1, 2, 3]);

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use caldera_cluster::configuration::{
-    ConfigurationRecord, adapt_config, check_online_change, format_applied_header, keep_local_settings,
-    list_differences, load_applied_config,
+    ConfigurationRecord, adapt_config, check_online_change, format_applied_header, format_version_comment,
+    keep_local_settings, list_differences, load_applied_config,
 };
 use caldera_cluster::network::{CommitReply, ConfigurationState, Credentials};
 use caldera_cluster::{CertificateUse, ClusterConfig, remove_optional_file};
@@ -109,10 +109,26 @@ pub async fn run(
     let members = wait_for_change(&connector, &change.record, expected_members, epoch_counter, commit_result).await?;
     remove_previous_authorities(&new)?;
     println!("The group serves with configuration {}.", change.record.version);
+    if let Some(Err(error)) = file.is_some().then(|| append_version_comment(&new, change.record.version)) {
+        println!(
+            "note: cannot add the line `{}` to {}: {error}",
+            format_version_comment(change.record.version),
+            path.display()
+        );
+    }
     if !expected_members.is_subset(members) {
         println!("warning: {} has not joined yet; see `caldera status`", new.join_names(expected_members - members));
     }
     Ok(())
+}
+
+/// Lets the nodes tell later edits of `file` from its older copies. Appending keeps the file's owner and comments.
+fn append_version_comment(file: &ClusterConfig, version: u64) -> std::io::Result<()> {
+    writeln!(
+        std::fs::File::options().append(true).open(file.find_file_path())?,
+        "\n{}",
+        format_version_comment(version)
+    )
 }
 
 /// Returns the configuration in effect, as the node on this machine needs it. `state` is that of any member, whose
