@@ -163,6 +163,11 @@ fn requests_of_version_0_7_0_replay_and_continue_with_the_same_events_and_usage(
     assert_killed_group_keeps_usage("0.7.0", include_str!("fixtures/0.7.0/replies/usage.json"));
 }
 
+#[test]
+fn requests_of_version_0_8_0_replay_and_continue_with_the_same_events_and_usage() {
+    assert_killed_group_keeps_usage("0.8.0", include_str!("fixtures/0.8.0/replies/usage.json"));
+}
+
 /// The leader starts empty. After the upgrade, its copy becomes the only one.
 fn assert_only_store_opens_whole(version: &str) {
     let (mut group, calls) = restart_killed_nodes(version, &["node-1"], true, &[]);
@@ -200,6 +205,11 @@ fn only_store_of_version_0_7_0_opens_whole_and_reaches_an_empty_node() {
     assert_only_store_opens_whole("0.7.0");
 }
 
+#[test]
+fn only_store_of_version_0_8_0_opens_whole_and_reaches_an_empty_node() {
+    assert_only_store_opens_whole("0.8.0");
+}
+
 fn assert_killed_group_keeps_usage(version: &str, usage_json: &str) {
     let (mut group, calls) = restart_killed_group(version, true, &[]);
     calls.iter().for_each(|call| assert_call_replays(&group, call));
@@ -221,7 +231,7 @@ fn assert_killed_group_keeps_usage(version: &str, usage_json: &str) {
 
 #[test]
 fn token_logs_of_old_versions_supply_the_tokens_that_their_stores_lack() {
-    ["0.5.0", "0.6.0", "0.7.0"].into_iter().for_each(assert_token_log_supplies_tokens);
+    ["0.5.0", "0.6.0", "0.7.0", "0.8.0"].into_iter().for_each(assert_token_log_supplies_tokens);
 }
 
 /// With another KV type, no token can be generated again, so a stream has only those of the files.

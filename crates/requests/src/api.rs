@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::ControlFlow;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -445,15 +446,17 @@ pub trait RequestBackend: Send + Sync {
     /// Returns the matching requests, the newest first.
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError>;
 
-    /// Passes each matching request to `visit`, by ID. It omits `RequestFilter::attribute_gateway_requests`.
+    /// Passes the matching requests to `visit` until that breaks: owner by owner, the newest first, from the one that
+    /// follows the (owner, order, ID) `after`. It omits `RequestFilter::attribute_gateway_requests`.
     async fn visit_listings(
         &self,
         filter: Arc<RequestFilter>,
-        visit: &mut (dyn FnMut(RequestListing) + Send),
+        after: Option<(Owner, (u64, u64), RequestId)>,
+        visit: &mut (dyn FnMut(RequestListing) -> ControlFlow<()> + Send),
     ) -> Result<(), RequestError>;
 
-    /// Returns once the leader has read its directory, which the first listing of an epoch waits for.
-    async fn wait_for_directory(&self) -> Result<(), RequestError>;
+    /// Returns once every member has answered the leader, and its store has executed the earlier commands.
+    async fn wait_for_store(&self) -> Result<(), RequestError>;
 
     /// Returns `RequestListing::order`, also of an erased request.
     async fn find_order(&self, owner: Owner, id: RequestId) -> Result<Option<(u64, u64)>, RequestError>;

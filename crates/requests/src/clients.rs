@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::api::{Admission, Owner, RequestError, RequestId, RequestSnapshot, RequestStatus, StreamEvent, Token};
 use crate::listing::ListingPage;
 use crate::message::{Call, CallId, Event, Message, Operation, Reply, TokenWindow};
+use crate::object::{ObjectError, ObjectReply};
 use crate::record::Version;
 use crate::usage::Usage;
 
@@ -84,6 +85,7 @@ struct ClientCall {
     unread_page: Option<ListingPage>,
     unread_usage: Option<Vec<Usage>>,
     unread_order: Option<Version>,
+    unread_object_result: Option<Result<ObjectReply, ObjectError>>,
     unread_absent_names: Option<Vec<String>>,
     stream: Option<Stream>,
     subscription: Subscription,
@@ -235,6 +237,7 @@ impl Clients {
             unread_page: None,
             unread_usage: None,
             unread_order: None,
+            unread_object_result: None,
             unread_absent_names: None,
             window_end_index: self.window_token_count,
             subscription: if has_tokens { Subscription::Requested } else { Subscription::None },
@@ -272,6 +275,11 @@ impl Clients {
     /// Returns the result of a `FindOrder` call that has its reply.
     pub fn take_order(&mut self, call_id: CallId) -> Option<Version> {
         self.clients.get_mut(&call_id)?.unread_order.take()
+    }
+
+    /// Returns the result of an `Object` call that has its reply.
+    pub fn take_object_result(&mut self, call_id: CallId) -> Option<Result<ObjectReply, ObjectError>> {
+        self.clients.get_mut(&call_id)?.unread_object_result.take()
     }
 
     /// Returns the result of a deletion that has its reply.
@@ -400,6 +408,9 @@ impl Clients {
             }
             Message::Listing { call_id, page } => self.handle_result(call_id, |client| client.unread_page = Some(page)),
             Message::Order { call_id, order } => self.handle_result(call_id, |client| client.unread_order = order),
+            Message::Object { call_id, result } => {
+                self.handle_result(call_id, |client| client.unread_object_result = Some(result))
+            }
             Message::AbsentNodes { call_id, names } => {
                 self.handle_result(call_id, |client| client.unread_absent_names = Some(names))
             }

@@ -16,6 +16,7 @@ mod memory_limits;
 mod merge;
 mod message;
 mod node;
+mod object;
 mod options;
 mod record;
 mod replication;
@@ -37,6 +38,11 @@ pub use listing::{
     apply_action_to_all_matches, apply_action_to_running_requests, execute_action, hash_label_value, list_request_page,
 };
 pub use memory_limits::CallMemoryLimits;
+pub use object::{
+    MAX_CREATED_OBJECT_COUNT, MAX_OBJECT_BYTE_COUNT, MAX_OBJECT_PAGE_SIZE, MemoryObjects, NewObject, ObjectBackend,
+    ObjectBody, ObjectCounters, ObjectCursor, ObjectError, ObjectFilter, ObjectId, ObjectKey, ObjectKind, ObjectOrder,
+    ObjectPage, SavedObject,
+};
 pub use options::RequestOptions;
 pub use service::{GroupOffer, RelayEnd, RelayLink, RequestService};
 pub use store::StoreError;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Owner, RequestBackend, RequestError, RequestId, RequestMetadata, RequestStatus};
-use crate::record::{State, encode_value};
+use crate::record::{Body, Phase, State, encode_value};
 use crate::usage::{UnixDay, UsageFilter};
 
 const HASH_PREFIX: &str = "blake3:";
@@ -20,11 +21,11 @@ pub fn hash_label_value(value: &str) -> String {
     format!("{HASH_PREFIX}{}", blake3::hash(value.as_bytes()))
 }
 
-pub(crate) type LabelHash = [u8; 16];
+/// Of the requests in one reply of the leader.
+const MAX_PAGE_SIZE: usize = 1024;
 
-pub(crate) fn hash_label(name: &str, value: &str) -> LabelHash {
-    *blake3::hash(&encode_value(&(name, value))).as_bytes().first_chunk().expect("32 bytes hold 16")
-}
+/// A reply also ends once its labels have this size.
+const MAX_PAGE_LABEL_BYTE_COUNT: usize = 1 << 20;
 
 /// Concurrent calls share their disk syncs.
 const CONCURRENT_CALL_COUNT: usize = 16;
@@ -84,6 +85,35 @@ pub struct RequestListing {
     pub token_count: u32,
 }
 
+impl RequestListing {
+    pub(crate) fn new(id: RequestId, body: &Body, state: &State, token_count: u32) -> Self {
+        Self {
+            id,
+            owner: body.request.owner,
+            metadata: ListedMetadata::new(&body.request.metadata, state),
+            order: (body.order.epoch_counter, body.order.sequence),
+            status: state.get_status(),
+            prompt_token_count: body.request.count_prompt_tokens(),
+            forced_token_count: body.request.sampling.forced_token_ids.len() as u32,
+            token_count,
+        }
+    }
+}
+
+impl State {
+    pub(crate) fn get_status(&self) -> RequestStatus {
+        match self.phase.clone() {
+            _ if self.is_tombstone() => RequestStatus::Failed(RequestError::Deleted),
+            Phase::Running(_) | Phase::Interrupted { .. } if self.is_cancelling => RequestStatus::Cancelling,
+            Phase::Running(_) => RequestStatus::Running,
+            Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
+            Phase::Completed(reason) => RequestStatus::Completed(reason),
+            Phase::Failed(error) => RequestStatus::Failed(error),
+            Phase::Deleted | Phase::Marker(_) | Phase::Object(_) => RequestStatus::Failed(RequestError::Deleted),
+        }
+    }
+}
+
 /// The generation of an owner's keys that began when all its earlier keys were revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GenerationLimit {
@@ -107,8 +137,6 @@ impl GenerationLimit {
 pub enum LabelSelection {
     #[default]
     All,
-    /// Those whose labels the leader has in memory.
-    Cached,
     None,
 }
 
@@ -133,6 +161,8 @@ pub struct RequestFilter {
     /// `execute_action` sets this. Every member first erases its damaged files, which may hold further matches.
     pub is_for_deletion: bool,
     pub label_selection: LabelSelection,
+    /// Limits each reply of the leader, for a caller that needs only the first matches.
+    pub page_size: Option<usize>,
 }
 
 impl RequestFilter {
@@ -181,12 +211,8 @@ impl RequestFilter {
         self.matches_without_labels(listing) && (self.labels.is_empty() || has_labels(listing.metadata.decode_labels()))
     }
 
-    /// `matches_listing` for a request whose labels are known only by their `hash_label`.
-    pub(crate) fn matches_label_hashes(&self, listing: &RequestListing, hashes: &[LabelHash]) -> bool {
-        let has_label = |(name, value): (&String, &String)| {
-            [value, &hash_label_value(value)].iter().any(|value| hashes.contains(&hash_label(name, value)))
-        };
-        self.matches_without_labels(listing) && self.labels.iter().all(has_label)
+    pub(crate) fn get_page_size(&self) -> usize {
+        self.page_size.unwrap_or(MAX_PAGE_SIZE).clamp(1, MAX_PAGE_SIZE)
     }
 
     fn matches_without_labels(&self, listing: &RequestListing) -> bool {
@@ -199,11 +225,86 @@ impl RequestFilter {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+const OWNER_PREFIX_BYTE_COUNT: usize = 8;
+
+/// Orders requests by a prefix of their owner, then the newest first, and then by ID. The store's index saves it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ListingPosition(#[serde(with = "serde_bytes")] pub [u8; 40]);
+
+impl ListingPosition {
+    pub const FIRST: Self = Self([0; _]);
+
+    pub fn new(owner: &Owner, (epoch_counter, sequence): (u64, u64), id: RequestId) -> Self {
+        let fields =
+            [Self::get_owner_prefix(owner), &(!epoch_counter).to_be_bytes(), &(!sequence).to_be_bytes(), &id.0];
+        Self(fields.concat().try_into().expect("the fields have 40 bytes"))
+    }
+
+    pub fn from_body(id: RequestId, body: &Body) -> Self {
+        Self::new(&body.request.owner, (body.order.epoch_counter, body.order.sequence), id)
+    }
+
+    /// Objects are listed across owners.
+    pub fn from_object(order: (u64, u64), id: RequestId) -> Self {
+        Self::new(&Owner([0; 32]), order, id)
+    }
+
+    pub fn from_listing(listing: &RequestListing) -> Self {
+        Self::new(&listing.owner, listing.order, listing.id)
+    }
+
+    pub fn get_owner_prefix(owner: &Owner) -> &[u8] {
+        &owner.0[..OWNER_PREFIX_BYTE_COUNT]
+    }
+
+    pub fn get_id(&self) -> RequestId {
+        RequestId(*self.0.last_chunk().expect("40 bytes hold 16"))
+    }
+
+    /// The last position has no next one, and stays.
+    pub fn get_next(mut self) -> Self {
+        if let Some(index) = self.0.iter().rposition(|&byte| byte != u8::MAX) {
+            self.0[index] += 1;
+            self.0[index + 1..].fill(0);
+        }
+        self
+    }
+
+    pub fn get_previous(self) -> Self {
+        let invert = |position: Self| Self(position.0.map(|byte| !byte));
+        invert(invert(self).get_next())
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ListingPage {
+    /// In the order of their positions.
     pub listings: Vec<RequestListing>,
     /// The `after` of the next page, or `None` for the last page.
-    pub continues_after: Option<RequestId>,
+    pub continues_after: Option<ListingPosition>,
+}
+
+impl ListingPage {
+    /// Takes the matches of `filter` up to `continues_after`, in order. The page ends earlier if they exceed its limits.
+    pub fn from_matches(
+        filter: &RequestFilter,
+        listings: impl Iterator<Item = RequestListing>,
+        continues_after: Option<ListingPosition>,
+    ) -> Self {
+        let (mut page, mut label_byte_count) = (Self { listings: Vec::new(), continues_after }, 0);
+        for mut listing in listings {
+            if page.listings.len() == filter.get_page_size() || label_byte_count >= MAX_PAGE_LABEL_BYTE_COUNT {
+                page.continues_after = page.listings.last().map(ListingPosition::from_listing);
+                break;
+            }
+            if filter.label_selection == LabelSelection::None {
+                listing.metadata.labels = Bytes::new();
+            }
+            label_byte_count += listing.metadata.labels.len();
+            page.listings.push(listing);
+        }
+        page
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,8 +341,8 @@ impl ActionResult {
     }
 }
 
-/// Applies `action` to the queued and generating requests that match `filter`, without waiting for the first full listing
-/// of an epoch, which reads the whole store.
+/// Applies `action` to the queued and generating requests that match `filter`, without waiting for the listing of
+/// the others, which reads each of them.
 pub async fn apply_action_to_running_requests(
     backend: &dyn RequestBackend,
     action: RequestAction,
@@ -281,33 +382,25 @@ pub async fn execute_action(
     Ok(result)
 }
 
-/// Returns the `page_size` newest requests that match `filter` and follow the (order, ID) `after`, and whether more follow.
-/// Requests from unrelated disks can have equal orders, and are then listed by ID.
+/// Returns the `page_size` newest requests of `owner` that match `filter` and follow the (order, ID) `after`, and whether
+/// more follow. Requests from unrelated disks can have equal orders, and are then listed by ID.
 pub async fn list_request_page(
     backend: &dyn RequestBackend,
+    owner: Owner,
     filter: RequestFilter,
     after: Option<((u64, u64), RequestId)>,
     page_size: usize,
 ) -> Result<(Vec<RequestListing>, bool), RequestError> {
-    let (after, mut page, mut has_more) = (after.map(|(order, id)| (Reverse(order), id)), BTreeMap::new(), false);
+    let (filter, mut page) =
+        (RequestFilter { owner: Some(owner), page_size: Some(page_size + 1), ..filter }, Vec::new());
     let mut add_listing = |listing: RequestListing| {
-        let key = (Reverse(listing.order), listing.id);
-        if Some(key) > after && RequestAction::List.applies_to_status(&listing.status) {
-            page.insert(key, listing);
-            has_more |= page.len() > page_size && page.pop_last().is_some();
-        }
+        page.extend(RequestAction::List.applies_to_status(&listing.status).then_some(listing));
+        if page.len() > page_size { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     };
-    let cached_filter = RequestFilter { label_selection: LabelSelection::Cached, ..filter.clone() };
-    backend.visit_listings(Arc::new(cached_filter), &mut add_listing).await?;
-    let unlabeled_listings = page.values().filter(|listing| listing.metadata.labels.is_empty());
-    let ids = Vec::from_iter(unlabeled_listings.map(|listing| listing.id));
-    if !ids.is_empty() {
-        let mut add_labels = |listing: RequestListing| {
-            page.entry((Reverse(listing.order), listing.id)).and_modify(|listed| listed.metadata = listing.metadata);
-        };
-        backend.visit_listings(Arc::new(RequestFilter { ids, ..filter }), &mut add_labels).await?;
-    }
-    Ok((page.into_values().collect(), has_more))
+    backend.visit_listings(Arc::new(filter), after.map(|(order, id)| (owner, order, id)), &mut add_listing).await?;
+    let has_more = page.len() > page_size;
+    page.truncate(page_size);
+    Ok((page, has_more))
 }
 
 /// `execute_action`, which afterwards fails with `Unavailable` if an absent node may hold further matching requests.
@@ -350,7 +443,7 @@ async fn apply_to_listed_requests(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::{Phase, Version};
+    use crate::record::Version;
 
     #[test]
     fn request_without_a_saved_generation_belongs_to_the_key_that_existed_at_its_creation() {

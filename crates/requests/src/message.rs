@@ -10,7 +10,8 @@ use crate::api::{
     Token,
 };
 use crate::group_session::ClusterMembers;
-use crate::listing::{ListingPage, RequestFilter};
+use crate::listing::{ListingPage, ListingPosition, RequestFilter};
+use crate::object::{ObjectCall, ObjectError, ObjectReply};
 use crate::record::{Update, Version};
 use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
@@ -63,7 +64,7 @@ pub(crate) enum Operation {
     /// Answered with `Message::Listing`. It ignores the call's request ID and owner.
     List {
         filter: Arc<RequestFilter>,
-        after: Option<RequestId>,
+        after: Option<ListingPosition>,
     },
     /// Answered with `Message::Order`.
     FindOrder,
@@ -94,6 +95,8 @@ pub(crate) enum Operation {
     RunInBackground,
     /// See `RequestBackend::save_resuming_key`.
     SaveResumingKey(ResumingKey),
+    /// Answered with `Message::Object`. It ignores the call's request ID and owner.
+    Object(ObjectCall),
 }
 
 impl Operation {
@@ -162,6 +165,10 @@ pub(crate) enum Message {
         call_id: CallId,
         order: Option<Version>,
     },
+    Object {
+        call_id: CallId,
+        result: Result<ObjectReply, ObjectError>,
+    },
     /// Confirms a `Delete` or `DeleteTombstones`, and names the nodes that it has not reached.
     AbsentNodes {
         call_id: CallId,
@@ -194,6 +201,7 @@ impl Message {
                 | Listing { .. }
                 | Usage { .. }
                 | Order { .. }
+                | Object { .. }
                 | AbsentNodes { .. }
                 | Events(_)
                 | Deleted(_)

@@ -309,6 +309,7 @@ impl RequestNode {
             | Message::Reply { .. }
             | Message::Usage { .. }
             | Message::Order { .. }
+            | Message::Object { .. }
             | Message::AbsentNodes { .. }
             | Message::Listing { .. }
             | Message::Events(_)

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{NewRequest, RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{EpochId, Marker};
+use crate::object::ObjectBody;
+use crate::object::state::ObjectState;
 use crate::retention::PendingExpiry;
 use crate::run_ids::{RunRange, add_run_ranges, has_foreign_run};
 use crate::store::encode_tie_breaker;
@@ -82,6 +84,8 @@ pub(crate) enum Phase {
     Deleted,
     /// The record is no request.
     Marker(Marker),
+    /// Nor is this. The other fields of its `State` follow from it.
+    Object(Arc<ObjectState>),
 }
 
 /// How the group got a copy of a request. A join takes the maximum.
@@ -188,9 +192,9 @@ impl State {
         self.is_deleted || self.has_expiry() || matches!(self.phase, Phase::Deleted)
     }
 
-    /// Returns whether the record has no content.
+    /// Returns whether the record has no body of a request. See also `has_content`.
     pub fn is_erased(&self) -> bool {
-        self.is_tombstone() || matches!(self.phase, Phase::Marker(_))
+        self.is_tombstone() || matches!(self.phase, Phase::Marker(_) | Phase::Object(_))
     }
 
     /// Returns whether this is a tombstone that a later run would replace.
@@ -297,7 +301,9 @@ impl State {
 
     /// Returns whether both states come from one write, so that they have one age. A join may have added to either.
     pub fn is_same_write(&self, other: &Self) -> bool {
-        (self.get_run_count(), self.version, &self.phase) == (other.get_run_count(), other.version, &other.phase)
+        // An object's age counts from its creation.
+        self.get_object().and(other.get_object()).is_some()
+            || (self.get_run_count(), self.version, &self.phase) == (other.get_run_count(), other.version, &other.phase)
     }
 
     /// Makes this state supersede its earlier value, even if `epoch_counter` has restarted.
@@ -308,11 +314,15 @@ impl State {
         self.provenance = self.provenance.max(Provenance::Adopted);
     }
 
+    pub fn join_with(&self, other: &Self) -> Self {
+        self.get_record_state().join_with(other.get_record_state())
+    }
+
     /// The later run wins, and then the higher version, even over a final state: a node that was absent may hold a final
     /// state that was never confirmed, while the others went on. The encoding breaks ties between unrelated disks.
     ///
     /// A tombstone of store format 4 or earlier absorbs every state, since a `Marker::Usage` already counts its request.
-    pub fn join_with(&self, other: &Self) -> Self {
+    pub fn join_request(&self, other: &Self) -> Self {
         if self == other {
             return self.clone();
         }
@@ -368,7 +378,7 @@ impl Summary {
 
     /// Returns how many tokens of this copy stay in a join with `other`, or `None` if not even its body does.
     pub fn count_kept_tokens(&self, other: &State) -> Option<u32> {
-        (!self.state.is_erased() && !other.replaces_import(&self.state)).then_some(self.token_count)
+        (self.state.has_content() && !other.replaces_import(&self.state)).then_some(self.token_count)
     }
 
     /// Joins the states first, since a pairwise join drops the tokens at a tombstone that a later copy may replace.
@@ -404,6 +414,8 @@ pub(crate) struct Update {
     /// This is a new local expiry, which erases the content of its version. A join alone would keep that.
     pub is_local_expiry: bool,
     pub body: Option<Arc<Body>>,
+    /// `body` for an object.
+    pub object_body: Option<ObjectBody>,
     /// The index of `tokens[0]`.
     pub first_index: u32,
     pub tokens: Vec<Token>,
@@ -418,6 +430,7 @@ impl Update {
             keeps_age: false,
             is_local_expiry: false,
             body: None,
+            object_body: None,
             first_index: 0,
             tokens: Vec::new(),
         }

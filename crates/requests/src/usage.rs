@@ -3,7 +3,6 @@
 //! A total is the sum over the saved requests and their tombstones. Each has one row, so no crash, retry or merge counts
 //! a token twice. A constant marker adds the requests that store format 4 or earlier has erased.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use jiff::Span;
@@ -94,29 +93,4 @@ pub struct Usage {
 pub struct UsageFilter {
     pub owner: Option<Owner>,
     pub days: RangeInclusive<UnixDay>,
-}
-
-/// The totals of one store.
-#[derive(Default)]
-#[cfg_attr(test, derive(Clone, Serialize))]
-pub(crate) struct UsageTotals(BTreeMap<UsageAccount, UsageCounts>);
-
-impl UsageTotals {
-    /// `operator` adds or subtracts. A request without a creation time is not counted.
-    pub fn update_total(&mut self, Usage { account, counts }: Usage, operator: fn(u64, u64) -> u64) {
-        if account.day == 0 {
-            return;
-        }
-        let total = self.0.entry(account).or_default();
-        *total = total.combine_with(counts, operator);
-    }
-
-    /// Returns the totals by day, and then by key name.
-    pub fn list_totals(&self, filter: &UsageFilter) -> Vec<Usage> {
-        let is_selected = |(account, counts): &(&UsageAccount, &UsageCounts)| {
-            let has_owner = filter.owner.is_none_or(|owner| owner.0 == account.owner_hash);
-            has_owner && filter.days.contains(&account.day) && counts.request_count > 0
-        };
-        self.0.iter().filter(is_selected).map(|(account, &counts)| Usage { account: account.clone(), counts }).collect()
-    }
 }

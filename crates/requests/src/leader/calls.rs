@@ -8,6 +8,7 @@ use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
 use crate::api::{Admission, Idempotency, NewRequest, Owner, RequestError, RequestId};
 use crate::message::{Call, LEADER_RANK, Message, Operation, ProtocolError, Reply};
+use crate::object::ObjectCall;
 use crate::record::{Body, CrashHistory, Phase, State, Update, Version};
 use crate::store::{RequestOrigin, StoreCommand};
 use crate::tombstone::Erasure;
@@ -18,7 +19,7 @@ impl Leader {
         let call = RankCall { rank, call };
         match &call.call.operation {
             // These take one path, so that none overtakes a submission. The check is also their read barrier.
-            Operation::Submit(..) | Operation::List { after: None, .. } => {
+            Operation::Submit(..) | Operation::List { after: None, .. } | Operation::Object(ObjectCall::Create(_)) => {
                 self.check_disk_space(call);
             }
             &Operation::ExtendWindow { end_index } => {
@@ -47,6 +48,7 @@ impl Leader {
                 self.replicator.query_store(Pending::FindOrder(call), command);
             }
             Operation::List { .. } => self.start_listing(call),
+            Operation::Object(_) => self.start_object_call(call),
             Operation::Delete => self.start_deletion(call),
             Operation::DeleteTombstones(ref filter) => self.start_tombstone_deletion(Arc::clone(filter), call),
             _ => self.route_call(call),
@@ -289,6 +291,7 @@ impl Leader {
             Operation::List { .. }
             | Operation::ListUsage(_)
             | Operation::FindOrder
+            | Operation::Object(_)
             | Operation::ExtendWindow { .. }
             | Operation::DetachClient
             | Operation::DeleteTombstones(_) => {

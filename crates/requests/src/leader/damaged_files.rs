@@ -6,6 +6,7 @@
 use super::{Leader, Pending, RankCall};
 use crate::api::RequestError;
 use crate::message::{Operation, ProtocolError};
+use crate::object::ObjectCall;
 use crate::store::{StoreCommand, StoreReply};
 
 #[derive(Default)]
@@ -20,7 +21,7 @@ impl DamagedFiles {
     pub fn blocks_operation(&self, operation: &Operation) -> bool {
         let is_deletion = match operation {
             Operation::List { filter, .. } => filter.is_for_deletion,
-            operation => matches!(operation, Operation::Delete),
+            operation => matches!(operation, Operation::Delete | Operation::Object(ObjectCall::Delete { .. })),
         };
         self.may_exist && is_deletion
     }

@@ -51,6 +51,7 @@ impl Leader {
     /// Every member has synced the tombstone of `id`.
     pub(super) fn finish_erasure(&mut self, id: RequestId) {
         self.replicator.broadcast_message(&Message::Deleted(id));
+        self.continue_expiry(id);
         let entry = self.entries.remove(&id).expect("an entry stays in memory until its write is confirmed");
         for call in entry.deferred_calls {
             match entry.state.is_deleted {
@@ -130,7 +131,7 @@ impl Leader {
             return;
         }
         // There may be more markers than one batch.
-        self.next_expiry_at = self.now + BACKUP_INTERVAL;
+        self.expiry.due_at = self.now + BACKUP_INTERVAL;
         let tombstones = ids.into_iter().map(|id| Update::from_state(id, State::TOMBSTONE));
         self.replicator.broadcast_command(StoreCommand::Write(tombstones.collect()));
     }

@@ -181,7 +181,7 @@ impl Entry {
     }
 
     pub fn get_status(&self) -> RequestStatus {
-        get_status(&self.state)
+        self.state.get_status()
     }
 
     /// A stream that `is_reattached` already has the options and the presentation, so they are left empty.
@@ -231,17 +231,5 @@ impl Entry {
             is_quarantined: self.is_quarantined(),
             is_run_confirmed: self.run_stage == RunStage::Confirmed,
         }
-    }
-}
-
-pub(super) fn get_status(state: &State) -> RequestStatus {
-    match state.phase.clone() {
-        _ if state.is_tombstone() => RequestStatus::Failed(RequestError::Deleted),
-        Phase::Running(_) | Phase::Interrupted { .. } if state.is_cancelling => RequestStatus::Cancelling,
-        Phase::Running(_) => RequestStatus::Running,
-        Phase::Interrupted { last_delivered_index } => RequestStatus::Interrupted { last_delivered_index },
-        Phase::Completed(reason) => RequestStatus::Completed(reason),
-        Phase::Failed(error) => RequestStatus::Failed(error),
-        Phase::Deleted | Phase::Marker(_) => RequestStatus::Failed(RequestError::Deleted),
     }
 }

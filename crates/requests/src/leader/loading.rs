@@ -11,7 +11,7 @@ use crate::record::Update;
 use crate::store::{ReadRange, StoreCommand};
 
 const MAX_ID_COUNT_PER_READ: usize = 256;
-const MAX_WRITING_BYTE_COUNT: usize = 8 << 20;
+const MAX_WRITING_BYTE_COUNT: u64 = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct LoadQueue {
@@ -34,7 +34,7 @@ impl Leader {
             return;
         }
         loads.loaded_ids.retain(|id| entries.get(id).is_some_and(|entry| entry.unconfirmed_write_count > 0));
-        let writing_byte_count: usize = loads.loaded_ids.iter().map(|id| entries[id].count_saved_bytes()).sum();
+        let writing_byte_count: u64 = loads.loaded_ids.iter().map(|id| entries[id].count_saved_bytes()).sum();
         if loads.waiting_ids.is_empty() || writing_byte_count >= MAX_WRITING_BYTE_COUNT {
             return;
         }

@@ -7,13 +7,15 @@
 mod calls;
 mod damaged_files;
 mod deletion;
-mod directory;
 mod entry;
+mod expiry;
 mod generation;
 mod groups;
 mod interruption;
 mod isolation;
+mod listing;
 mod loading;
+mod objects;
 mod read_barrier;
 mod release;
 mod replies;
@@ -30,26 +32,27 @@ use std::time::Duration;
 use caldera_engine::SchedulerHandle;
 
 use self::damaged_files::DamagedFiles;
-use self::directory::Directory;
 use self::entry::Entry;
+use self::expiry::Expiry;
 use self::groups::GroupWaits;
 use self::loading::LoadQueue;
 use self::read_barrier::ReadBarrier;
 pub(crate) use self::release::CANCEL_REPLY_TIMEOUT;
 use self::replies::Pending;
-use self::resources::DiskSpace;
+use self::resources::{AccountSize, DiskSpace};
 use self::runs::{Formation, RunStage};
 use crate::api::RequestId;
 use crate::dispatch::Dispatcher;
 use crate::epoch::{ClusterNodes, GroupResources, LeaderLoad};
 use crate::marker::EpochId;
 use crate::merge::Merge;
-use crate::message::{Call, CallId, LEADER_RANK, Message};
+use crate::message::{Call, CallId, Message};
 use crate::options::{RevocationProbe, ServiceSettings};
 use crate::record::{Phase, Update};
 use crate::replication::Replicator;
-use crate::retention::{NodeRetentions, compute_expiry_interval};
+use crate::retention::NodeRetentions;
 use crate::store::StoreCommand;
+use crate::store::accounts::DiskAccount;
 use crate::tombstone::Erasure;
 
 /// Tokens are copied to the memory of the other nodes at this interval, which bounds the loss if the leader dies.
@@ -117,17 +120,17 @@ pub(crate) struct Leader {
     key_calls: BTreeMap<[u8; 32], Vec<RankCall>>,
     /// By `RankCall::get_key` of each deletion that is erasing a duplicate, the duplicates that remain.
     duplicate_ids: BTreeMap<(usize, CallId), Vec<RequestId>>,
-    /// `Some` from the first listing.
-    directory: Option<Directory>,
     /// Of the latest `Body::order`.
     last_sequence: u64,
     /// The quarantined request that runs alone, or will once its write is confirmed.
     trial_id: Option<RequestId>,
     /// From the latest check.
     disk_space: DiskSpace,
+    /// Empty unless the disk space is scarce.
+    account_sizes: BTreeMap<DiskAccount, AccountSize>,
     next_backup_at: Duration,
     next_save_at: Duration,
-    next_expiry_at: Duration,
+    expiry: Expiry,
 }
 
 impl Leader {
@@ -166,13 +169,13 @@ impl Leader {
             loads: LoadQueue::default(),
             key_calls: BTreeMap::new(),
             duplicate_ids: BTreeMap::new(),
-            directory: None,
             last_sequence: 0,
             trial_id: None,
             disk_space: DiskSpace::default(),
+            account_sizes: BTreeMap::new(),
             next_backup_at: now,
             next_save_at: now,
-            next_expiry_at: now,
+            expiry: Expiry::default(),
         }
     }
 
@@ -222,7 +225,7 @@ impl Leader {
     pub fn get_deadline(&self) -> Option<Duration> {
         let is_idle =
             self.entries.is_empty() && self.delayed_cancellations.is_empty() && self.group_waits.submissions.is_empty();
-        let deadline = if is_idle { self.next_expiry_at } else { self.next_backup_at };
+        let deadline = if is_idle { self.expiry.due_at } else { self.next_backup_at };
         self.serving_since.map(|_| deadline.min(self.replicator.get_deadline().unwrap_or(deadline)))
     }
 
@@ -230,8 +233,7 @@ impl Leader {
         if self.serving_since.is_none() || self.deliver_synced_steps() && self.now < self.next_backup_at {
             return;
         }
-        let now = self.now;
-        self.next_backup_at = now + BACKUP_INTERVAL;
+        self.next_backup_at = self.now + BACKUP_INTERVAL;
         self.apply_delayed_interruptions();
         self.continue_delayed_cancellations();
         self.advance_trials();
@@ -244,14 +246,7 @@ impl Leader {
         let entries = self.entries.values_mut().filter(|entry| !entry.is_backed_up());
         let backups: Vec<_> = entries.map(Entry::take_backup_update).collect();
         self.replicator.send_backups(&backups);
-        if now >= self.next_expiry_at {
-            self.next_expiry_at = now + compute_expiry_interval(self.settings.options.retention);
-            self.replicator.broadcast_command(StoreCommand::SaveClock);
-            self.query_expired_requests(LEADER_RANK);
-            if self.epoch.is_full {
-                self.replicator.query_store(Pending::ListDeletionMarkers, StoreCommand::ListDeletionMarkers);
-            }
-        }
+        self.start_expiry_if_due();
     }
 
     /// Saves the setting of a node without a store. Each of its relay sessions repeats it.
@@ -261,13 +256,6 @@ impl Leader {
             let markers = self.retentions.update_markers(&settings_ms, self.epoch.counter, |_| false);
             self.start_write(Vec::new(), markers);
         }
-    }
-
-    /// Each store's clock lacks the time in which that store was not open. So every age is a lower bound, and a request
-    /// has expired as soon as one node says so.
-    fn query_expired_requests(&mut self, rank: usize) {
-        let retention_ms = self.retentions.get_longest_ms();
-        self.replicator.query_rank(rank, Pending::ListExpired { rank }, StoreCommand::ListExpired { retention_ms });
     }
 
     fn start_serving(&mut self) {
@@ -358,10 +346,6 @@ impl Leader {
         self.release_tokens(id);
         if has_cancel_calls {
             self.answer_cancel_calls();
-        }
-        if let Some(directory) = &mut self.directory {
-            let entry = &self.entries[&id];
-            directory.update_listing(id, &entry.body, &entry.state, entry.released_count as u32);
         }
         if self.entries[&id].state.is_erased() {
             return self.finish_erasure(id);

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use super::deletion::TombstoneDeletion;
+use super::objects::ObjectWrite;
 use super::resources::DiskSpace;
-use super::{BACKUP_INTERVAL, Leader, RankCall};
+use super::{Leader, RankCall};
 use crate::api::RequestId;
 use crate::group_session::GroupSessionId;
-use crate::listing::ListingPage;
-use crate::message::{Message, Operation, ProtocolError};
-use crate::record::Update;
+use crate::message::{Message, ProtocolError};
 use crate::replication::{Confirmation, CorrelationId, MergeResult};
 use crate::store::{StoreCommand, StoreReply};
 
@@ -18,9 +17,22 @@ pub(super) enum Pending {
     CheckSpace(RankCall),
     EraseQuarantinedFiles,
     Write(Vec<RequestId>),
-    SaveTokens { started_at: Duration },
-    SessionBarrier { session_id: GroupSessionId, ids: Vec<RequestId> },
-    DeleteTombstones { deletion: TombstoneDeletion, ids: Vec<RequestId> },
+    SaveTokens {
+        started_at: Duration,
+    },
+    SessionBarrier {
+        session_id: GroupSessionId,
+        ids: Vec<RequestId>,
+    },
+    DeleteTombstones {
+        deletion: TombstoneDeletion,
+        ids: Vec<RequestId>,
+    },
+    WriteObjects {
+        next_step: ObjectWrite,
+        is_empty: bool,
+    },
+    ReadObjects(RankCall),
     Load(Vec<RequestId>),
     FindKey([u8; 32]),
     FindDuplicates(RankCall),
@@ -28,11 +40,17 @@ pub(super) enum Pending {
     FindOrder(RankCall),
     InspectMarkers,
     ListDeletionMarkers,
-    ListExpired { rank: usize },
+    ListExpired {
+        rank: usize,
+    },
     ListErased(GroupSessionId),
     FindTombstones(TombstoneDeletion),
-    Directory,
-    ReadLabels { call: RankCall, page: ListingPage },
+    ListRequests(RankCall),
+    /// `last_sequence` is that of the leader when it sent the command.
+    CountAccountBytes {
+        call: RankCall,
+        last_sequence: u64,
+    },
 }
 
 impl Leader {
@@ -50,7 +68,7 @@ impl Leader {
             Some(Confirmation::Answered(pending, reply)) => self.finish_query(pending, reply)?,
             Some(Confirmation::AnsweredByAll(Pending::CheckSpace(call), replies)) => {
                 self.disk_space = DiskSpace::from_replies(replies)?;
-                self.start_call(call);
+                self.count_account_bytes(call);
             }
             Some(Confirmation::AnsweredByAll(Pending::EraseQuarantinedFiles, replies)) => {
                 self.finish_file_erasure(replies)?
@@ -81,6 +99,7 @@ impl Leader {
                 self.raise_release_limits();
                 self.start_loads();
             }
+            Pending::WriteObjects { next_step, .. } => self.finish_object_write(next_step),
             Pending::SaveTokens { started_at } => self.schedule_next_save(started_at),
             Pending::DeleteTombstones { deletion, .. } => self.continue_tombstone_deletion(deletion),
             Pending::SessionBarrier { session_id, ids } => {
@@ -94,6 +113,7 @@ impl Leader {
     fn finish_query(&mut self, pending: Pending, reply: StoreReply) -> Result<(), ProtocolError> {
         match (pending, reply) {
             (Pending::Load(ids), StoreReply::Records(records)) => self.finish_loads(ids, records),
+            (Pending::ReadObjects(call), reply) => self.continue_object_call(call, reply)?,
             (Pending::FindKey(key_hash), StoreReply::Key(id)) => self.finish_key_lookup(key_hash, id),
             (Pending::FindDuplicates(call), StoreReply::Duplicates { ids, marker_ids }) => {
                 self.delete_duplicates(call, ids, marker_ids);
@@ -102,31 +122,24 @@ impl Leader {
                 self.replicator.send_message(rank, Message::Usage { call_id: call.call_id, totals });
             }
             (Pending::FindOrder(call), StoreReply::Origin(origin)) => self.send_order(call, origin),
-            (Pending::ReadLabels { call, page }, StoreReply::Records(records)) => self.add_labels(call, page, &records),
+            (Pending::ListRequests(call), StoreReply::Listing(page)) => self.finish_listing(call, page)?,
+            (Pending::CountAccountBytes { call, last_sequence }, StoreReply::AccountBytes(byte_counts)) => {
+                self.set_account_sizes(&call, last_sequence, byte_counts);
+                self.start_call(call);
+            }
             (
                 Pending::InspectMarkers,
-                StoreReply::Markers { deleted_ids, tombstones, latest_epoch_ids, retentions },
+                StoreReply::Markers { deleted_ids, tombstones, objects, latest_epoch_ids, retentions },
             ) => {
                 self.retentions = retentions;
-                self.start_first_write(&deleted_ids, tombstones, latest_epoch_ids);
+                self.start_first_write(&deleted_ids, tombstones, objects, latest_epoch_ids);
             }
             (Pending::FindTombstones(deletion), StoreReply::Tombstones { updates, next_bucket }) => {
                 self.delete_tombstones(TombstoneDeletion { next_bucket, ..deletion }, updates);
             }
             (Pending::ListDeletionMarkers, StoreReply::Ids(ids)) => self.replace_deletion_markers(ids),
-            (Pending::ListExpired { rank }, StoreReply::Records(records)) => {
-                if !records.is_empty() {
-                    // More requests than one batch may have expired.
-                    self.next_expiry_at = self.now + BACKUP_INTERVAL;
-                } else if rank + 1 < self.node_names.len() {
-                    self.query_expired_requests(rank + 1);
-                }
-                for Update { id, state, age_ms, .. } in records {
-                    self.route_own_call(id, Operation::Expire { version: state.version, age_ms });
-                }
-            }
+            (Pending::ListExpired { rank }, StoreReply::Records(records)) => self.expire_records(rank, records),
             (Pending::ListErased(session_id), StoreReply::Ids(ids)) => self.purge_recovered_cache(session_id, ids),
-            (Pending::Directory, reply) => self.continue_directory(reply)?,
             _ => return Err(ProtocolError),
         }
         Ok(())

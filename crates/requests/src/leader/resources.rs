@@ -6,13 +6,15 @@
 use caldera_engine::Attachment;
 
 use super::entry::Entry;
-use super::runs::RunStage;
 use super::{Leader, Pending, RankCall};
-use crate::api::{NewRequest, RequestError, RequestId, Token};
+use crate::api::{RequestError, RequestId, Token};
 use crate::epoch::GroupResources;
 use crate::memory_limits::CallMemoryLimits;
 use crate::message::{Operation, ProtocolError};
-use crate::store::StoreReply;
+use crate::object::ObjectCall;
+use crate::record::Version;
+use crate::store::accounts::{DiskAccount, count_content_bytes};
+use crate::store::{StoreCommand, StoreReply};
 
 /// The entry, the sequence, the stream and its connection.
 const FIXED_BYTE_COUNT: usize = 96 << 10;
@@ -23,45 +25,32 @@ const TEXT_COPY_COUNT: usize = 4;
 /// A parser and its validators, which exist from a request's first token.
 const PARSER_BYTE_COUNT: usize = 256 << 10;
 const PARSER_BYTE_COUNT_PER_DEFINITION_BYTE: usize = 64;
-/// The row, the lookup entries and the fixed members of a saved request.
-const RECORD_BYTE_COUNT: usize = 1 << 10;
 /// An owner gets at most this fraction of what the others leave, so that one owner never locks out the next.
 const OWNER_SHARE_PERCENT: usize = 75;
 /// The same for an API key and the disk space that the other keys leave.
 const KEY_SHARE_PERCENT: usize = 90;
 
-/// Returns about the size of the record of `request` with `token_count` tokens.
-pub(super) fn count_record_bytes(request: &NewRequest, token_count: usize) -> usize {
-    let logprob_count = request.sampling.top_logprob_count.map_or(0, |count| usize::from(count) + 1);
-    let label_byte_count: usize = request.metadata.labels.iter().map(|(name, value)| name.len() + value.len()).sum();
-    RECORD_BYTE_COUNT
-        + size_of::<u32>() * (request.prompt.len() + request.sampling.forced_token_ids.len() + token_count)
-        + size_of::<(u32, f32)>() * logprob_count * token_count
-        + Attachment::count_bytes(&request.attachments)
-        + request.presentation.len()
-        + request.output_options_json.len()
-        + request.constraint_json.as_ref().map_or(0, String::len)
-        + label_byte_count
-}
-
-/// Returns `count_record_bytes` for all choices of a submission, or 0 for another call.
+/// Returns `count_content_bytes` for all choices of a submission, the size of new objects, or 0 for another call.
 pub(super) fn count_submission_bytes(call: &RankCall) -> u64 {
+    if let Operation::Object(ObjectCall::Create(objects)) = &call.call.operation {
+        return objects.iter().map(|object| object.body.content.len() as u64).sum();
+    }
     let Operation::Submit(request, later_choices) = &call.call.operation else { return 0 };
     let requests = [request].into_iter().chain(later_choices.iter().map(|(_, request)| request));
-    requests.map(|request| count_record_bytes(request, 0) as u64).sum()
+    requests.map(|request| count_content_bytes(request, &[])).sum()
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum DiskAccount {
-    Owner([u8; 32]),
-    /// Includes all users of a gateway.
-    Key(String),
+fn list_accounts(call: &RankCall) -> Vec<DiskAccount> {
+    let Operation::Submit(request, _) = &call.call.operation else { return Vec::new() };
+    DiskAccount::list_accounts(request).into()
 }
 
-impl DiskAccount {
-    pub fn list_accounts(request: &NewRequest) -> [Self; 2] {
-        [Self::Owner(request.owner.0), Self::Key(request.metadata.key_name.clone())]
-    }
+/// The saved bytes of a `DiskAccount`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AccountSize {
+    byte_count: u64,
+    /// It includes the requests of this epoch up to this sequence of `Body::order`.
+    last_sequence: u64,
 }
 
 /// The worst of all members' disks.
@@ -88,8 +77,8 @@ impl DiskSpace {
 
 impl Entry {
     /// Returns about the size of the saved record.
-    pub(super) fn count_saved_bytes(&self) -> usize {
-        count_record_bytes(&self.body.request, self.tokens.len())
+    pub(super) fn count_saved_bytes(&self) -> u64 {
+        count_content_bytes(&self.body.request, &self.tokens)
     }
 
     fn estimate_byte_count(&self) -> usize {
@@ -111,12 +100,12 @@ impl Leader {
     /// Returns the size of the submissions between their check of the disk space and the confirmation of their first write.
     pub(super) fn count_unsaved_bytes(&self) -> u64 {
         let checked_calls = self.replicator.list_purposes().filter_map(|pending| match pending {
-            Pending::CheckSpace(submission) => Some(submission),
+            Pending::CheckSpace(call) | Pending::CountAccountBytes { call, .. } => Some(call),
             _ => None,
         });
         let calls = checked_calls.chain(self.key_calls.values().flatten()).chain(&self.group_waits.submissions);
         let entries = self.entries.values().filter(|entry| entry.state.is_provisional);
-        let entry_byte_counts = entries.map(|entry| count_record_bytes(&entry.body.request, 0) as u64);
+        let entry_byte_counts = entries.map(|entry| count_content_bytes(&entry.body.request, &[]));
         calls.map(count_submission_bytes).chain(entry_byte_counts).sum()
     }
 
@@ -127,20 +116,36 @@ impl Leader {
         }
     }
 
+    /// Starts a call that has passed its check of the disks, after it has read the sizes of its accounts if the space is
+    /// scarce. No call overtakes one that waits for those.
+    pub(super) fn count_account_bytes(&mut self, call: RankCall) {
+        let is_count = |pending: &Pending| matches!(pending, Pending::CountAccountBytes { .. });
+        if self.disk_space.scarce_byte_count.is_none() && !self.replicator.list_purposes().any(is_count) {
+            self.account_sizes.clear();
+            return self.start_call(call);
+        }
+        let command = StoreCommand::CountAccountBytes(list_accounts(&call));
+        self.replicator.query_store(Pending::CountAccountBytes { call, last_sequence: self.last_sequence }, command);
+    }
+
+    pub(super) fn set_account_sizes(&mut self, call: &RankCall, last_sequence: u64, byte_counts: Vec<u64>) {
+        let sizes = byte_counts.into_iter().map(|byte_count| AccountSize { byte_count, last_sequence });
+        self.account_sizes.extend(list_accounts(call).into_iter().zip(sizes));
+    }
+
     /// Checks that the new requests `ids` keep their owner and their key within their shares of the disk space.
-    /// The first check that finds the space scarce starts to read the directory, and counts only what has been read.
-    pub(super) fn check_disk_share(&mut self, ids: &[RequestId]) -> Result<(), RequestError> {
+    pub(super) fn check_disk_share(&self, ids: &[RequestId]) -> Result<(), RequestError> {
         let Some(usable_byte_count) = self.disk_space.scarce_byte_count else { return Ok(()) };
         let accounts = DiskAccount::list_accounts(&self.entries[&ids[0]].body.request);
         for (account, share_percent) in accounts.into_iter().zip([OWNER_SHARE_PERCENT, KEY_SHARE_PERCENT]) {
-            let saved_byte_count = self.count_account_bytes(&account);
+            let AccountSize { byte_count, last_sequence } =
+                self.account_sizes.get(&account).copied().unwrap_or_default();
             let is_new = |entry: &&Entry| {
-                entry.run_stage != RunStage::Confirmed
+                entry.body.order > Version { epoch_counter: self.epoch.counter, sequence: last_sequence }
                     && DiskAccount::list_accounts(&entry.body.request).contains(&account)
             };
-            let new_byte_count: usize = self.entries.values().filter(is_new).map(Entry::count_saved_bytes).sum();
-            if saved_byte_count + new_byte_count > (saved_byte_count + usable_byte_count as usize) / 100 * share_percent
-            {
+            let new_byte_count: u64 = self.entries.values().filter(is_new).map(Entry::count_saved_bytes).sum();
+            if byte_count + new_byte_count > (byte_count + usable_byte_count) / 100 * share_percent as u64 {
                 return Err(RequestError::DiskShareExceeded);
             }
         }

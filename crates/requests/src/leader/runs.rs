@@ -95,6 +95,7 @@ impl Leader {
         &mut self,
         selected_ids: &[RequestId],
         tombstones: Vec<Update>,
+        objects: Vec<Update>,
         parent_ids: Vec<EpochId>,
     ) {
         debug_assert!(
@@ -133,7 +134,7 @@ impl Leader {
         self.formation.markers =
             self.retentions.update_markers(&self.formation.member_retentions_ms, epoch.counter, is_removed);
         self.formation.markers.push(Marker::Epoch { id: epoch.id, parent_ids }.into_update());
-        self.start_write(updates, [expired_runs, tombstones].concat());
+        self.start_write(updates, [expired_runs, tombstones, objects].concat());
     }
 
     /// Called when every member has synced a write of `ids`. Returns whether it has started another.

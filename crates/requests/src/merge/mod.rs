@@ -259,7 +259,7 @@ impl Merge {
             let Some(min_stored_count) = stored_counts.min() else { continue };
             let (&source_rank, _) = summaries
                 .iter()
-                .filter(|(_, summary)| summary.state.is_erased() == joined.state.is_erased())
+                .filter(|(_, summary)| summary.state.has_content() == joined.state.has_content())
                 .min_by_key(|(_, summary)| {
                     let is_import = joined.state.replaces_import(&summary.state);
                     (summary.token_count != joined.token_count, is_import, summary.state != joined.state)

@@ -1,5 +1,6 @@
 //! Turns each method of `RequestBackend` into calls to the leader.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +14,14 @@ use super::RequestService;
 use super::open_call::OpenCall;
 use crate::api::*;
 use crate::leader::CANCEL_REPLY_TIMEOUT;
-use crate::listing::{RequestFilter, RequestListing};
+use crate::listing::{ListingPosition, RequestFilter, RequestListing};
 use crate::message::Operation;
+use crate::object::ObjectCall;
 use crate::store::{StoreCommand, StoreReply};
 use crate::usage::{Usage, UsageFilter};
 
-const LISTING_TIMEOUT: Duration = Duration::from_secs(240);
+/// A deletion by owner reads every tombstone.
+const TOMBSTONE_SCAN_TIMEOUT: Duration = Duration::from_secs(240);
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl RequestService {
@@ -38,7 +41,7 @@ impl RequestService {
 
     /// Repeats the call if a planned change of the epoch fails it, and a repetition has the same result.
     /// Such a submission is looked up instead. It gets `NotFound` only if a later epoch does not have the request.
-    async fn call_leader(
+    pub(super) async fn call_leader(
         &self,
         id: RequestId,
         owner: Owner,
@@ -46,11 +49,14 @@ impl RequestService {
         starting_after: Option<u32>,
         mut admission: Admission,
     ) -> Result<(OpenCall, Option<RequestSnapshot>), RequestError> {
-        // The first listing of an epoch reads the whole store, and so does a deletion by owner.
-        let reads_store = matches!(operation, Operation::List { .. } | Operation::DeleteTombstones(_));
-        let reply_timeout = if reads_store { LISTING_TIMEOUT } else { REPLY_TIMEOUT };
+        let reply_timeout =
+            if matches!(operation, Operation::DeleteTombstones(_)) { TOMBSTONE_SCAN_TIMEOUT } else { REPLY_TIMEOUT };
         let router = &self.shared.router;
-        let mut remaining_count = if matches!(operation, Operation::Delete) { 0 } else { MAX_REPETITION_COUNT };
+        let is_repeatable = !matches!(
+            operation,
+            Operation::Delete | Operation::Object(ObjectCall::Create(_) | ObjectCall::Delete { .. })
+        );
+        let mut remaining_count = if is_repeatable { MAX_REPETITION_COUNT } else { 0 };
         let mut submission_change_count = None;
         loop {
             router.wait_for_route().await?;
@@ -190,34 +196,38 @@ impl RequestBackend for RequestService {
 
     async fn list_requests(&self, filter: RequestFilter) -> Result<Vec<RequestListing>, RequestError> {
         let (filter, mut listings) = (Arc::new(filter), Vec::new());
-        self.visit_listings(Arc::clone(&filter), &mut |listing| listings.push(listing)).await?;
+        let mut add_listing = |listing| {
+            listings.push(listing);
+            ControlFlow::Continue(())
+        };
+        self.visit_listings(Arc::clone(&filter), None, &mut add_listing).await?;
         filter.attribute_gateway_requests(self, &mut listings).await?;
-        listings.sort_by_key(|listing| std::cmp::Reverse(listing.order));
+        listings.sort_by_key(|listing| (std::cmp::Reverse(listing.order), listing.id));
         Ok(listings)
     }
 
     async fn visit_listings(
         &self,
         filter: Arc<RequestFilter>,
-        visit: &mut (dyn FnMut(RequestListing) + Send),
+        after: Option<(Owner, (u64, u64), RequestId)>,
+        visit: &mut (dyn FnMut(RequestListing) -> ControlFlow<()> + Send),
     ) -> Result<(), RequestError> {
-        let mut after = None;
+        let mut after = after.map(|(owner, order, id)| ListingPosition::new(&owner, order, id));
         loop {
             let operation = Operation::List { filter: Arc::clone(&filter), after };
             let (call, _) =
                 self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await?;
             let page = call.take_page().ok_or(RequestError::Unavailable)?;
-            page.listings.into_iter().for_each(&mut *visit);
             after = page.continues_after;
-            if after.is_none() {
+            if page.listings.into_iter().try_for_each(&mut *visit).is_break() || after.is_none() {
                 return Ok(());
             }
         }
     }
 
-    async fn wait_for_directory(&self) -> Result<(), RequestError> {
-        // No ID follows this one, so the page is empty.
-        let operation = Operation::List { filter: Arc::default(), after: Some(RequestId([u8::MAX; 16])) };
+    async fn wait_for_store(&self) -> Result<(), RequestError> {
+        // No position follows this one, so the page is empty.
+        let operation = Operation::List { filter: Arc::default(), after: Some(ListingPosition([u8::MAX; _])) };
         self.call_leader(RequestId([0; 16]), Owner([0; 32]), operation, None, Admission::Open).await.map(drop)
     }
 

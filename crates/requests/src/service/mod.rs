@@ -2,6 +2,7 @@
 
 mod backend;
 mod groups;
+mod objects;
 mod open_call;
 mod relay;
 mod router;
@@ -88,6 +89,7 @@ struct Shared {
     leader_load: Mutex<Option<LeaderLoad>>,
     /// By correlation ID, the callers of `execute_store_command`.
     direct_replies: Mutex<BTreeMap<u64, DirectReplySender>>,
+    object_permits: tokio::sync::Semaphore,
     last_epoch_counter: AtomicU64,
     /// Tells `run_epoch` that the node has failed, or that its deadline or `is_draining` has changed.
     epoch_changed: Notify,
@@ -293,6 +295,7 @@ impl RequestService {
             resources: Mutex::default(),
             leader_load: Mutex::default(),
             direct_replies: Mutex::default(),
+            object_permits: tokio::sync::Semaphore::new(objects::MAX_CONCURRENT_CALL_COUNT),
             last_epoch_counter: AtomicU64::new(worker.get_epoch_counter()),
             epoch_changed: Notify::new(),
             led_epoch_counter: watch::Sender::default(),

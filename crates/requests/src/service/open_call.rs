@@ -12,6 +12,7 @@ use super::router::CallRouter;
 use crate::api::StreamEvent;
 use crate::listing::ListingPage;
 use crate::message::{CallId, Reply};
+use crate::object::{ObjectError, ObjectReply};
 use crate::record::Version;
 use crate::usage::Usage;
 
@@ -50,6 +51,10 @@ impl OpenCall {
 
     pub fn take_absent_names(&self) -> Option<Vec<String>> {
         self.router.update_clients(|clients, _| clients.take_absent_names(self.call_id))
+    }
+
+    pub fn take_object_result(&self) -> Option<Result<ObjectReply, ObjectError>> {
+        self.router.update_clients(|clients, _| clients.take_object_result(self.call_id))
     }
 
     pub fn take_page(&self) -> Option<ListingPage> {

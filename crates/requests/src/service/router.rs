@@ -284,6 +284,7 @@ impl OpenRoute {
             | Message::Listing { call_id, .. }
             | Message::Usage { call_id, .. }
             | Message::Order { call_id, .. }
+            | Message::Object { call_id, .. }
             | Message::AbsentNodes { call_id, .. } => {
                 if let (index @ 1.., session_call_id) = split_call_id(*call_id) {
                     *call_id = session_call_id;

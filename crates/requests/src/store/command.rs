@@ -5,10 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::DiskAccount;
 use super::token_log::TokenRun;
 use crate::api::{Owner, RequestId};
-use crate::listing::RequestFilter;
+use crate::listing::{ListingPage, ListingPosition, RequestFilter};
 use crate::marker::EpochId;
+use crate::object::{ObjectCursor, ObjectFilter, ObjectPage};
 use crate::record::{Summary, Update, Version};
 use crate::retention::NodeRetentions;
 use crate::usage::{Usage, UsageFilter};
@@ -40,6 +42,8 @@ pub(crate) enum StoreCommand {
     EraseQuarantinedFiles,
     /// The worker's own periodic command while it has a quarantined file.
     MaintainQuarantine,
+    /// The worker's own periodic command, which verifies the next pages of the database file.
+    ScrubPages,
     /// Erases the quarantined files whose records are all in the store, and an image that was not installed.
     FinishMerge,
     /// Saves `Marker::UpgradeComplete`. Every node must have executed `FinishMerge`.
@@ -66,7 +70,7 @@ pub(crate) enum StoreCommand {
     InspectMarkers,
     /// Returns `Ids` with one batch of the records that hold a `Marker::Deletion`.
     ListDeletionMarkers,
-    /// Returns `Records` with only their states and ages.
+    /// Returns `Records` with only their states and ages: one batch of requests, and one of objects.
     ListExpired {
         retention_ms: u64,
     },
@@ -97,6 +101,19 @@ pub(crate) enum StoreCommand {
     ListErased(Vec<RequestId>),
     /// Returns `Usage`.
     ListUsage(UsageFilter),
+    /// Returns `Listing`, with all labels. With `RequestFilter::is_running_only`, the page is empty.
+    ListRequests {
+        filter: Arc<RequestFilter>,
+        after: Option<ListingPosition>,
+    },
+    /// Returns `Objects`.
+    ListObjects {
+        filter: ObjectFilter,
+        after: Option<ObjectCursor>,
+        page_size: usize,
+    },
+    /// Returns `AccountBytes`.
+    CountAccountBytes(Vec<DiskAccount>),
     SaveClock,
     Image(ImageCommand),
     #[cfg(test)]
@@ -199,11 +216,17 @@ pub(crate) enum StoreReply {
         tombstones: Vec<Update>,
     },
     Usage(Vec<Usage>),
+    Listing(ListingPage),
+    Objects(ObjectPage),
+    /// The sum of `count_content_bytes` for each account.
+    AccountBytes(Vec<u64>),
     Markers {
         /// The running requests that were never acknowledged, and that a later epoch lacked.
         deleted_ids: Vec<RequestId>,
         /// For each request that a `Marker::ImportedDeletion` selects.
         tombstones: Vec<Update>,
+        /// For each provisional object: its rejection by the rule of `deleted_ids`, or else its confirmation.
+        objects: Vec<Update>,
         /// The epochs that no other follows.
         latest_epoch_ids: Vec<EpochId>,
         retentions: NodeRetentions,

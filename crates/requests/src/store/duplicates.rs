@@ -12,7 +12,7 @@ impl<D: Database> Store<D> {
     /// Returns (binding counter, order of admission, ID) of each request with `key_hash`. The key selects the maximum.
     fn list_key_bindings(&mut self, key_hash: &[u8; 32]) -> StoreResult<Vec<(u64, Version, RequestId)>> {
         let mut bindings = Vec::new();
-        for id in self.find_requests(Some(LookupKey::from_idempotency_key(key_hash)))? {
+        for id in self.find_requests(LookupKey::from_idempotency_key(key_hash))? {
             let body = self.database.read_body(id)?;
             bindings.push((body.get_binding_counter(&self.read_state(id)?), body.order, id));
         }
@@ -22,7 +22,7 @@ impl<D: Database> Store<D> {
     pub(super) fn find_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<Option<RequestId>> {
         match self.list_key_bindings(key_hash)?.into_iter().max() {
             Some((.., id)) => Ok(Some(id)),
-            None => Ok(self.find_requests(Some(LookupKey::from_call_key(key_hash)))?.pop()),
+            None => Ok(self.find_requests(LookupKey::from_call_key(key_hash))?.pop()),
         }
     }
 

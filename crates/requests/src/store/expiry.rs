@@ -1,7 +1,10 @@
 //! Finds the requests whose retention has ended, confirms local expiries, and finds the expired ones that a deletion selects.
 
+use std::collections::BTreeMap;
+
+use super::index::create_entry_error;
+use super::index::keys::{KeyKind, encode_time};
 use super::lookup::LookupKey;
-use super::row::ExpiryTimes;
 use super::{BUCKET_COUNT, Database, EXPIRY_BATCH_SIZE, ExpiryStep, Row, Store, StoreReply, StoreResult};
 use crate::api::RequestId;
 use crate::listing::RequestFilter;
@@ -19,22 +22,30 @@ impl<D: Database> Store<D> {
     /// Returns up to `EXPIRY_BATCH_SIZE` requests whose age has reached `retention_ms` or their own retention.
     pub(super) fn list_expired(&mut self, retention_ms: u64) -> StoreResult<Vec<Row>> {
         let clock_ms = self.metadata.clock_ms;
-        let is_due = |times: ExpiryTimes| times.is_due(clock_ms, retention_ms);
-        let due_entries = self.index.earliest_times.iter().filter(|&(_, &times)| is_due(times));
-        let mut expired_rows = Vec::new();
-        for bucket in Vec::from_iter(due_entries.map(|(&bucket, _)| bucket)) {
-            let rows = self.list_bucket(bucket)?;
-            match rows.iter().filter_map(Row::get_expiry_times).reduce(ExpiryTimes::compute_minimum) {
-                Some(times) => self.index.earliest_times.insert(bucket, times),
-                None => self.index.earliest_times.remove(&bucket),
-            };
-            let due_rows = rows.into_iter().filter(|row| row.get_expiry_times().is_some_and(is_due));
-            expired_rows.extend(due_rows.take(EXPIRY_BATCH_SIZE - expired_rows.len()));
-            if expired_rows.len() == EXPIRY_BATCH_SIZE {
-                break;
+        let [_, last_key] = KeyKind::Deadline.create_bounds(&[&encode_time(clock_ms)]);
+        let mut entries =
+            self.database.list_index_entries(&[KeyKind::Deadline.create_key(&[]), last_key], EXPIRY_BATCH_SIZE)?;
+        // The requests with one `min_retention_s` expire in the order of their ends.
+        let mut bounds = KeyKind::Ended.create_bounds(&[]);
+        while entries.len() < EXPIRY_BATCH_SIZE
+            && let Some((first_key, _)) = self.database.list_index_entries(&bounds, 1)?.pop()
+        {
+            let min_retention: [u8; 4] = *first_key[1..].first_chunk().ok_or_else(create_entry_error)?;
+            let age_ms = retention_ms.max(1000 * u64::from(u32::from_be_bytes(min_retention)));
+            if let Some(ended_at_ms) = clock_ms.checked_sub_unsigned(age_ms) {
+                let [_, last_key] = KeyKind::Ended.create_bounds(&[&min_retention, &encode_time(ended_at_ms)]);
+                entries.extend(
+                    self.database.list_index_entries(&[first_key, last_key], EXPIRY_BATCH_SIZE - entries.len())?,
+                );
             }
+            [_, bounds[0]] = KeyKind::Ended.create_bounds(&[&min_retention]);
         }
-        Ok(expired_rows)
+        let mut rows = BTreeMap::new();
+        for (key, _) in entries {
+            let row = self.read_indexed_row(&key)?;
+            rows.extend((!row.is_retained(clock_ms, retention_ms)).then_some((row.summary.id, row)));
+        }
+        Ok(rows.into_values().collect())
     }
 
     /// Returns `None` before the store's first merge. Store format 4 counted no runs, so its tombstone could erase a later run.
@@ -66,7 +77,7 @@ impl<D: Database> Store<D> {
         let (batch_ids, next_id) = (Vec::from_iter(ids.by_ref().take(CONFIRMATION_BATCH_SIZE)), ids.next());
         let mut tombstones = Vec::new();
         for id in batch_ids {
-            let row = self.read_row(id)?.expect("a bucket that matches its digest has each indexed expiry");
+            let row = self.read_indexed_row(&id.0)?;
             match step {
                 ExpiryStep::Review {
                     epoch_counter,
@@ -113,7 +124,6 @@ impl<D: Database> Store<D> {
     pub(super) fn expire_stale_copies(&mut self, tombstones: &[Update], retention_ms: u64) -> StoreResult<()> {
         let clock_ms = self.metadata.clock_ms;
         for tombstone in tombstones {
-            // Many IDs may have no row, and `Self::read_row` would read a whole bucket for each.
             let Some(mut row) = self.database.read_row(tombstone.id)?.filter(|row| !row.summary.state.is_erased())
             else {
                 continue;
@@ -165,7 +175,7 @@ impl<D: Database> Store<D> {
     ) -> StoreResult<StoreReply> {
         let (mut rows, mut next_bucket) = (Vec::new(), if filter.ids.is_empty() { first_bucket } else { BUCKET_COUNT });
         for &id in &filter.ids {
-            for choice_id in self.find_requests(Some(LookupKey::from_first_choice(id)))?.into_iter().chain([id]) {
+            for choice_id in self.find_requests(LookupKey::from_first_choice(id))?.into_iter().chain([id]) {
                 rows.extend(self.read_row(choice_id)?);
             }
         }

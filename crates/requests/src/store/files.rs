@@ -20,6 +20,8 @@ const DATABASE_NAME: &str = "requests.sqlite3";
 const CORRUPT_PREFIX: &str = "requests.corrupt-";
 /// A store of an older format, or one that an image replaces.
 const REPLACED_PREFIX: &str = "requests.replaced-";
+/// See `checksum_file`.
+const CHECKSUM_NAME: &str = "requests.checksums";
 const IMAGE_NAME: &str = "requests.image";
 /// Versions 0.5.0 and 0.6.0 had only the first segment.
 const TOKEN_LOG_NAMES: [&str; 2] = ["requests.tokens", "requests.tokens-2"];
@@ -32,6 +34,9 @@ const WAL_SUFFIX: &str = "-wal";
 const PARTIAL_EXTENSION: &str = "partial";
 /// Of an empty file beside a quarantined database whose erasure is due. It has no block that could become unreadable.
 const ERASURE_MARKER_EXTENSION: &str = "erase";
+
+/// The verification of this size takes about 0.3 s.
+const MIN_UNVERIFIED_BYTE_COUNT: u64 = 32 << 20;
 
 /// The unit in which a read fails.
 pub(super) const BLOCK_BYTE_COUNT: u64 = 4096;
@@ -95,6 +100,8 @@ pub(crate) struct StoreFiles {
     /// `RequestOptions::retention`, by which format 3 backdated requests.
     pub retention: Duration,
     pub space_state: Arc<SpaceState>,
+    /// A start verifies a smaller database whole, and so it needs no `checksum_file`.
+    pub min_unverified_byte_count: u64,
 }
 
 pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
@@ -139,11 +146,20 @@ impl StoreFiles {
             min_free_byte_count: 0,
             retention: RequestOptions::default().retention,
             space_state: Arc::default(),
+            min_unverified_byte_count: MIN_UNVERIFIED_BYTE_COUNT,
         }
     }
 
     pub fn get_database_path(&self) -> PathBuf {
         self.directory.join(DATABASE_NAME)
+    }
+
+    pub fn get_checksum_path(&self) -> PathBuf {
+        self.directory.join(CHECKSUM_NAME)
+    }
+
+    pub fn remove_checksum_file(&self) -> io::Result<()> {
+        self.erase_files(CHECKSUM_NAME, &|| {})
     }
 
     pub fn get_token_log_paths(&self) -> [PathBuf; 2] {

@@ -251,8 +251,8 @@ impl<D: Database> Store<D> {
         while self.index.markers.is_upgrade_complete
             && let Some(id) = self.index.markers.retry_ids.pop_first()
         {
-            let row = self.read_row(id)?.expect("a bucket that matches its digest has each indexed marker");
-            self.index.remove_row(&row);
+            let row = self.read_indexed_row(&id.0)?;
+            self.index_row(Some(&row), None)?;
             self.metadata.id_checksum = self.metadata.id_checksum.wrapping_sub(hash_id(id));
             self.is_dirty = true;
             self.database.remove_row(id)?;

@@ -351,6 +351,9 @@ pub fn scan_frames(
 /// The `first_index` of the value that holds a record's body.
 pub const BODY_INDEX: u32 = u32::MAX;
 
+/// The same for the body of an object, so that a salvage can decode it without its row.
+pub const OBJECT_BODY_INDEX: u32 = BODY_INDEX - 1;
+
 /// The bytes of a `PartKey` that all parts of one value share.
 const VALUE_KEY_BYTE_COUNT: usize = 24;
 

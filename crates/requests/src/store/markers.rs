@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::index::create_entry_error;
 use super::lookup::LookupKey;
 use super::{Database, Store, StoreReply, StoreResult};
 use crate::api::RequestId;
 use crate::marker::{
     EpochId, MAX_MARKER_LIST_LENGTH, Marker, UPGRADE_MARKER_ID, compute_retry_marker_id, list_met_conditions,
 };
+use crate::object::state::ObjectStage;
 use crate::record::{Phase, Provenance, State, Update, Version};
 use crate::retention::NodeRetentions;
 use crate::tombstone::Erasure;
@@ -97,7 +99,21 @@ impl<D: Database> Store<D> {
                 deleted_ids.push(id);
             }
         }
+        let mut objects = Vec::new();
+        for id in self.index.provisional_object_ids.clone() {
+            let object = *self.read_state(id)?.get_object().ok_or_else(create_entry_error)?;
+            let epoch_id = object.header.epoch_id;
+            let later_ids =
+                later_epochs.entry(epoch_id).or_insert_with(|| self.index.markers.find_later_epochs(epoch_id));
+            objects.push(
+                object.create_update(
+                    id,
+                    if later_ids.is_empty() { ObjectStage::Confirmed } else { ObjectStage::Rejected },
+                ),
+            );
+        }
         Ok(StoreReply::Markers {
+            objects,
             deleted_ids,
             tombstones: self.prepare_imported_deletions()?,
             latest_epoch_ids: self.index.markers.list_latest_epochs(),
@@ -108,7 +124,6 @@ impl<D: Database> Store<D> {
     fn prepare_imported_deletions(&mut self) -> StoreResult<Vec<Update>> {
         let mut tombstones = Vec::new();
         for id in self.index.markers.imported_deletion_ids.clone() {
-            // Most IDs have no row, and `Self::read_row` would read a whole bucket for each.
             if let Some(row) = self.database.read_row(id)?.filter(|row| !row.summary.state.is_erased())
                 && row.summary.state.provenance != Provenance::Admitted
             {
@@ -146,7 +161,7 @@ impl<D: Database> Store<D> {
         }
         let (met_conditions, binding_counter) = (list_met_conditions(&body), body.get_binding_counter(&state));
         for &condition in &met_conditions {
-            for marker_id in self.find_requests(Some(LookupKey::from_condition(condition)))? {
+            for marker_id in self.find_requests(LookupKey::from_condition(condition))? {
                 if let Some(row) = self.read_row(marker_id)?
                     && let Phase::Marker(Marker::Deletion { epoch_id, conditions, binding_limit }) =
                         row.summary.state.phase

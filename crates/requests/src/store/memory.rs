@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use serde::Serialize;
 
+use super::index::keys::IndexKey;
 use super::lookup::LookupKey;
-use super::{Database, Metadata, Row, StoreResult, get_bucket_bounds};
+use super::{Database, EntryVisitor, Metadata, Row, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
+use crate::object::ObjectBody;
 use crate::record::Body;
 
 #[derive(Clone, Default, Serialize)]
@@ -16,6 +18,7 @@ pub(crate) struct Disk {
     pub rows: BTreeMap<RequestId, Row>,
     pub bodies: BTreeMap<RequestId, Arc<Body>>,
     pub tokens: BTreeMap<RequestId, Vec<Token>>,
+    pub object_bodies: BTreeMap<RequestId, ObjectBody>,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -23,6 +26,9 @@ pub(crate) struct MemoryDatabase {
     written: Disk,
     /// What survives a crash.
     pub synced: Disk,
+    /// No `Disk` has them, so a store builds them when it is opened.
+    #[serde(skip)]
+    index_entries: BTreeMap<IndexKey, Vec<u8>>,
     pub is_nearly_full: bool,
     pub scarce_byte_count: Option<u64>,
     /// An injected fault: commits succeed without syncing.
@@ -74,6 +80,15 @@ impl Database for MemoryDatabase {
         Ok(self.written.tokens.get(&id).cloned().unwrap_or_default())
     }
 
+    fn read_object_body(&mut self, id: RequestId) -> StoreResult<ObjectBody> {
+        Ok(self.written.object_bodies[&id].clone())
+    }
+
+    fn write_object_body(&mut self, id: RequestId, body: &ObjectBody) -> StoreResult<u32> {
+        assert!(self.written.object_bodies.insert(id, body.clone()).is_none(), "the body of {id} was written twice");
+        Ok(1)
+    }
+
     fn write_row(&mut self, row: &Row, _: &[LookupKey]) -> StoreResult<()> {
         self.written.rows.insert(row.summary.id, row.clone());
         Ok(())
@@ -96,8 +111,36 @@ impl Database for MemoryDatabase {
         Ok(1)
     }
 
-    fn erase_content(&mut self, row: &Row) -> StoreResult<()> {
+    fn find_unerased_records(&mut self) -> StoreResult<()> {
+        Ok(())
+    }
+
+    fn read_index_entry(&mut self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.index_entries.get(key).cloned())
+    }
+
+    fn write_index_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> StoreResult<()> {
+        match value {
+            Some(value) => self.index_entries.insert(key.to_vec(), value.to_vec()),
+            None => self.index_entries.remove(key),
+        };
+        Ok(())
+    }
+
+    fn visit_index_entries(
+        &mut self,
+        [first_key, last_key]: &[IndexKey; 2],
+        max_count: usize,
+        visit: EntryVisitor,
+    ) -> StoreResult<()> {
+        let entries = self.index_entries.range::<IndexKey, _>(first_key..).take_while(|&(key, _)| key <= last_key);
+        entries.take(max_count).try_for_each(|(key, value)| visit(key, value))
+    }
+
+    fn erase_content(&mut self, row: &Row, index_keys: Vec<IndexKey>) -> StoreResult<()> {
+        index_keys.iter().for_each(|key| drop(self.index_entries.remove(key)));
         self.written.bodies.remove(&row.summary.id);
+        self.written.object_bodies.remove(&row.summary.id);
         self.written.tokens.remove(&row.summary.id);
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! One node's copy of the records. The logic here is independent of SQLite, so that it can be simulated.
 
+pub(crate) mod accounts;
 mod cells;
+mod checksum_file;
 mod command;
 mod duplicates;
 mod expiry;
@@ -11,16 +13,19 @@ pub(crate) mod import;
 mod index;
 mod join;
 mod legacy;
+mod listing;
 mod lookup;
 mod markers;
 #[cfg(test)]
 pub(crate) mod memory;
+mod objects;
 mod overwrite;
 mod packed;
 mod progress;
 mod quarantine;
 mod row;
 mod salvage;
+mod scrub;
 pub(crate) mod space;
 pub(crate) mod sqlite;
 mod stored;
@@ -34,20 +39,19 @@ mod vfs;
 mod wal;
 pub(crate) mod worker;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::command::{ExpiryStep, ImageCommand, ReadRange, RequestOrigin, StoreCommand, StoreReply};
 use self::index::RowIndex;
-use self::lookup::{LookupDigests, LookupKey, list_lookup_keys, list_state_keys};
-use self::markers::MarkerIndex;
+use self::index::keys::IndexKey;
+use self::lookup::{LookupKey, list_lookup_keys, list_state_keys};
 pub(crate) use self::row::Row;
 pub(crate) use self::stored::{encode_summary, encode_tie_breaker};
 use crate::api::{Owner, RequestId, Token};
+use crate::object::ObjectBody;
 use crate::record::{Body, State, Summary, Update};
-use crate::usage::UsageTotals;
 
 /// Records are grouped by the leading bits of their IDs, and formation lists only buckets whose digests differ.
 pub(crate) const BUCKET_BIT_COUNT: u32 = 10;
@@ -57,7 +61,7 @@ pub(crate) const BUCKET_COUNT: usize = 1 << BUCKET_BIT_COUNT;
 const READ_BYTE_LIMIT: usize = 1 << 20;
 /// Every buffer of a part is below the size from which the allocator maps new memory.
 pub(crate) const IMAGE_PART_BYTE_COUNT: usize = 192 << 10;
-const EXPIRY_BATCH_SIZE: usize = 256;
+pub(crate) const EXPIRY_BATCH_SIZE: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -85,6 +89,12 @@ pub enum StoreError {
     Sql(String),
     #[error("cannot access the request store: {0}")]
     Io(String),
+    #[error(
+        "the upgrade of the request store needs about {} MiB of free disk space; free it, or run the previous release \
+         and delete requests",
+        byte_count.div_ceil(1 << 20)
+    )]
+    UpgradeNeedsSpace { byte_count: u64 },
     /// The store is intact, but differs from the others until the next merge.
     #[error("a quarantined file has become readable, and its records need a merge")]
     RecordsRecovered,
@@ -105,7 +115,20 @@ pub(crate) struct Metadata {
     pub row_checksum: Option<u64>,
     /// A process has not closed the store cleanly, so the write-ahead log may have later commits than the database file.
     pub needs_wal: bool,
+    /// Of the entries in the index, or 0 while that is incomplete.
+    pub index_version: u32,
+    /// Those fields of `RowIndex`.
+    pub deletion_checksum: u64,
+    pub ended_count: u64,
+    /// The XOR of the hashes of all index entries. The database sets this field and the next two.
+    pub index_checksum: u64,
+    /// A hash of the other fields, by which `checksum_file` names a state of the database.
+    pub commit_id: u64,
+    pub previous_commit_id: u64,
 }
+
+/// Takes the key and the value of an index entry.
+pub(crate) type EntryVisitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> StoreResult<()>;
 
 /// Writes are visible at once and durable after `commit_transaction`.
 pub(crate) trait Database {
@@ -123,15 +146,37 @@ pub(crate) trait Database {
     ) -> StoreResult<()>;
     fn read_body(&mut self, id: RequestId) -> StoreResult<Arc<Body>>;
     fn read_tokens(&mut self, id: RequestId) -> StoreResult<Vec<Token>>;
+    fn read_object_body(&mut self, id: RequestId) -> StoreResult<ObjectBody>;
     /// Erases a row that has no lookup entry and no content.
     fn remove_row(&mut self, id: RequestId) -> StoreResult<()>;
     /// Also replaces the lookup entries for `previous_keys` with those of `row`.
     fn write_row(&mut self, row: &Row, previous_keys: &[LookupKey]) -> StoreResult<()>;
-    /// Returns the number of parts that it wrote, as does `append_tokens`.
+    /// Returns the number of parts that it wrote, as do the next two.
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32>;
     fn append_tokens(&mut self, id: RequestId, first_index: u32, tokens: &[Token]) -> StoreResult<u32>;
-    /// Erases the body and the tokens. See also `SqliteDatabase::finish_erasure`.
-    fn erase_content(&mut self, row: &Row) -> StoreResult<()>;
+    fn write_object_body(&mut self, id: RequestId, body: &ObjectBody) -> StoreResult<u32>;
+    /// Erases the body, the tokens and the entries `index_keys`, at the latest by `SqliteDatabase::finish_erasure`.
+    fn erase_content(&mut self, row: &Row, index_keys: Vec<IndexKey>) -> StoreResult<()>;
+    /// Finds the tombstones that still have content, after the index, which names them, was emptied.
+    fn find_unerased_records(&mut self) -> StoreResult<()>;
+    fn read_index_entry(&mut self, key: &[u8]) -> StoreResult<Option<Vec<u8>>>;
+    /// `None` removes the entry.
+    fn write_index_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> StoreResult<()>;
+    /// Passes the first `max_count` entries within the inclusive `bounds` to `visit`.
+    fn visit_index_entries(&mut self, bounds: &[IndexKey; 2], max_count: usize, visit: EntryVisitor)
+    -> StoreResult<()>;
+    fn list_index_entries(
+        &mut self,
+        bounds: &[IndexKey; 2],
+        max_count: usize,
+    ) -> StoreResult<Vec<(IndexKey, Vec<u8>)>> {
+        let mut entries = Vec::new();
+        self.visit_index_entries(bounds, max_count, &mut |key, value| {
+            entries.push((key.to_vec(), value.to_vec()));
+            Ok(())
+        })?;
+        Ok(entries)
+    }
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()>;
     /// Returns the size of an image of this database.
     fn get_file_byte_count(&mut self) -> StoreResult<u64>;
@@ -169,49 +214,6 @@ pub(crate) struct Store<D> {
 }
 
 impl<D: Database> Store<D> {
-    pub fn open(database: D) -> StoreResult<Self> {
-        Self::open_with_visitor(database, |_, _, _| Ok(()))
-    }
-
-    /// `visit_bucket` gets each bucket with its rows when its digest is known, and may write to that bucket.
-    fn open_with_visitor(
-        mut database: D,
-        mut visit_bucket: impl FnMut(&mut Self, usize, &[Row]) -> StoreResult<()>,
-    ) -> StoreResult<Self> {
-        let metadata = database.read_metadata()?;
-        let index = RowIndex {
-            digests: vec![0; BUCKET_COUNT],
-            lookup_digests: LookupDigests::default(),
-            running_ids: BTreeSet::new(),
-            unfinished_ids: BTreeSet::new(),
-            unconfirmed_expiry_ids: BTreeSet::new(),
-            deletion_checksum: 0,
-            markers: MarkerIndex::default(),
-            usage_totals: UsageTotals::default(),
-            earliest_times: BTreeMap::new(),
-        };
-        let (mut store, mut id_checksum, mut row_checksum) =
-            (Self { database, metadata, index, is_dirty: false }, 0u64, 0);
-        for bucket in 0..BUCKET_COUNT {
-            let rows = store.database.list_bucket(bucket)?;
-            store.database.verify_part_counts(bucket, &rows)?;
-            for row in &rows {
-                store.index.add_row(row);
-                id_checksum = id_checksum.wrapping_add(hash_id(row.summary.id));
-            }
-            row_checksum ^= store.index.digests[bucket] as u64;
-            visit_bucket(&mut store, bucket, &rows)?;
-        }
-        if id_checksum != metadata.id_checksum {
-            return Err(StoreError::Corrupt("the IDs in the table requests do not match their checksum".into()));
-        }
-        if metadata.row_checksum.is_some_and(|checksum| checksum != row_checksum) {
-            return Err(StoreError::Corrupt("the states in the table requests do not match their checksum".into()));
-        }
-        store.find_requests(None)?;
-        Ok(store)
-    }
-
     fn list_bucket(&mut self, bucket: usize) -> StoreResult<Vec<Row>> {
         let rows = self.database.list_bucket(bucket)?;
         if rows.iter().fold(0, |digest, row| digest ^ hash_summary(&row.summary)) != self.index.digests[bucket] {
@@ -223,24 +225,15 @@ impl<D: Database> Store<D> {
         Ok(rows)
     }
 
-    /// Returns `None` only if the whole bucket is intact, since a damaged key hides its row and can hide others.
+    /// No damaged key hides a row, since the database verifies each page that it reads.
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
-        let row = self.database.read_row(id)?;
-        if row.is_none() && self.list_bucket(get_bucket(id))?.iter().any(|row| row.summary.id == id) {
-            return Err(StoreError::Corrupt(format!("the table requests is out of order at {id}")));
-        }
-        Ok(row)
+        self.database.read_row(id)
     }
 
-    /// Returns the requests that have `key` and are not deleted. `None` only verifies all lookup entries.
-    fn find_requests(&mut self, key: Option<LookupKey>) -> StoreResult<Vec<RequestId>> {
-        let bounds = key.map_or([LookupKey([0; 16]), LookupKey([u8::MAX; 16])], LookupKey::get_partition_bounds);
-        let (mut ids, mut digests) = (Vec::new(), LookupDigests::default());
-        self.database.visit_lookup_entries(bounds, &mut |entry_key, id| {
-            digests.toggle_entry(entry_key, id);
-            ids.extend((Some(entry_key) == key).then_some(id));
-        })?;
-        self.index.lookup_digests.verify_entries(&digests, key).map(|()| ids)
+    /// Returns the records that have `key`.
+    fn find_requests(&mut self, key: LookupKey) -> StoreResult<Vec<RequestId>> {
+        let mut ids = Vec::new();
+        self.database.visit_lookup_entries([key; 2], &mut |_, id| ids.push(id)).map(|()| ids)
     }
 
     fn read_state(&mut self, id: RequestId) -> StoreResult<State> {
@@ -296,7 +289,7 @@ impl<D: Database> Store<D> {
             StoreCommand::ReadRunning => {
                 let mut records = Vec::new();
                 for id in &self.index.running_ids | &self.index.unfinished_ids {
-                    let row = self.read_row(id)?.expect("a bucket that matches its digest has each running request");
+                    let row = self.read_indexed_row(&id.0)?;
                     records.push(read_record(&mut self.database, row, true, clock_ms)?);
                 }
                 return Ok(StoreReply::Records(records));
@@ -315,7 +308,7 @@ impl<D: Database> Store<D> {
                     age_ms: row.get_age_ms(clock_ms),
                     ..Update::from_state(row.summary.id, row.summary.state)
                 };
-                let rows = self.list_expired(*retention_ms)?;
+                let rows = [self.list_expired(*retention_ms)?, self.list_expired_objects()?].concat();
                 return Ok(StoreReply::Records(rows.into_iter().map(create_record).collect()));
             }
             StoreCommand::ExpireLocally { retention_ms } => {
@@ -331,16 +324,26 @@ impl<D: Database> Store<D> {
                 return self.prepare_tombstone_deletion(filter, *first_bucket);
             }
             StoreCommand::ListErased(ids) => {
-                let mut erased_ids = Vec::new();
-                for &id in ids {
+                let (mut erased_ids, mut ids) = (Vec::new(), ids.clone());
+                // Each page of the rows is then read once.
+                ids.sort_unstable();
+                for id in ids {
                     if self.read_row(id)?.is_none_or(|row| row.summary.state.is_erased()) {
                         erased_ids.push(id);
                     }
                 }
                 return Ok(StoreReply::Ids(erased_ids));
             }
-            StoreCommand::ListUsage(filter) => {
-                return Ok(StoreReply::Usage(self.index.usage_totals.list_totals(filter)));
+            StoreCommand::ListUsage(filter) => return self.list_usage(filter).map(StoreReply::Usage),
+            StoreCommand::ListRequests { filter, after } => {
+                return self.list_requests(filter, *after).map(StoreReply::Listing);
+            }
+            &StoreCommand::ListObjects { filter, after, page_size } => {
+                return self.list_objects(filter, after, page_size).map(StoreReply::Objects);
+            }
+            StoreCommand::CountAccountBytes(accounts) => {
+                let byte_counts = accounts.iter().map(|account| self.count_account_bytes(account));
+                return byte_counts.collect::<StoreResult<_>>().map(StoreReply::AccountBytes);
             }
             StoreCommand::CheckSpace { .. } => {
                 let is_nearly_full = self.database.is_nearly_full()?;
@@ -348,7 +351,10 @@ impl<D: Database> Store<D> {
             }
             StoreCommand::Write(updates) => updates.iter().try_for_each(|update| self.apply_update(update))?,
             // The worker has the files.
-            StoreCommand::RequireReadableFiles | StoreCommand::MaintainQuarantine | StoreCommand::LogTokens(_) => {}
+            StoreCommand::RequireReadableFiles
+            | StoreCommand::MaintainQuarantine
+            | StoreCommand::ScrubPages
+            | StoreCommand::LogTokens(_) => {}
             StoreCommand::EraseQuarantinedFiles => return Ok(StoreReply::QuarantinedFiles { is_erased: true }),
             StoreCommand::FinishMerge => self.remove_retry_markers()?,
             StoreCommand::CompleteUpgrade => self.complete_upgrade()?,
@@ -366,7 +372,7 @@ impl<D: Database> Store<D> {
         if !std::mem::take(&mut self.is_dirty) {
             return Ok(());
         }
-        self.metadata.row_checksum = Some(self.compute_digest() as u64);
+        self.save_index_totals()?;
         self.database.commit_transaction(self.metadata)
     }
 
@@ -414,8 +420,7 @@ impl<D: Database> Store<D> {
     /// Joins `update` into its record.
     fn apply_update(&mut self, update: &Update) -> StoreResult<()> {
         let id = update.id;
-        // A whole record is new or comes from a merge, which has verified its bucket.
-        let previous = if update.body.is_some() { self.database.read_row(id)? } else { self.read_row(id)? };
+        let previous = self.read_row(id)?;
         let previous_summary = previous.as_ref().map(|row| &row.summary);
         let kept_count = previous_summary.and_then(|summary| summary.count_kept_tokens(&update.state));
         let stored_count = kept_count.unwrap_or(0);
@@ -431,12 +436,15 @@ impl<D: Database> Store<D> {
         if previous_summary == Some(&summary) {
             return Ok(());
         }
+        if summary.state.get_object().is_some() {
+            return self.save_object(previous.as_ref(), summary, update);
+        }
         let mut row = Row::from_summary(summary);
         if row.summary.state.is_erased() {
             let is_erasure =
                 |previous: &&Row| row.summary.state.is_tombstone() && !previous.summary.state.is_tombstone();
             let unerased_row = previous.as_ref().filter(is_erasure);
-            unerased_row.into_iter().try_for_each(|row| self.database.erase_content(row))?;
+            unerased_row.into_iter().try_for_each(|row| self.erase_content(row))?;
             row.lookup_keys = list_state_keys(&row.summary.state);
             if row.summary.state.is_restorable() {
                 row.max_retention_s = previous.as_ref().and_then(|previous| previous.max_retention_s);
@@ -449,15 +457,17 @@ impl<D: Database> Store<D> {
                 (Some(previous), _) => row = Row { summary: row.summary, ..previous.clone() },
                 (None, Some(body)) => {
                     let imported_row = previous.as_ref().filter(|previous| !previous.summary.state.is_erased());
-                    imported_row.into_iter().try_for_each(|row| self.database.erase_content(row))?;
+                    imported_row.into_iter().try_for_each(|row| self.erase_content(row))?;
                     (row.part_count, row.lookup_keys) = (self.database.write_body(id, body)?, list_lookup_keys(body));
                     row.copy_request_fields(&body.request);
+                    self.index_content(id, body, &[])?;
                 }
                 (None, None) => return Ok(()),
             }
             if row.summary.token_count > stored_count {
-                row.part_count +=
-                    self.database.append_tokens(id, stored_count, &update.tokens[known_count as usize..])?;
+                let tokens = &update.tokens[known_count as usize..];
+                row.part_count += self.database.append_tokens(id, stored_count, tokens)?;
+                self.index_tokens(&row, tokens)?;
             }
         }
         row.ended_at_ms =
@@ -488,11 +498,10 @@ impl<D: Database> Store<D> {
     }
 
     fn save_row(&mut self, previous: Option<&Row>, row: &Row) -> StoreResult<()> {
-        match previous {
-            Some(previous) => self.index.remove_row(previous),
-            None => self.metadata.id_checksum = self.metadata.id_checksum.wrapping_add(hash_id(row.summary.id)),
+        if previous.is_none() {
+            self.metadata.id_checksum = self.metadata.id_checksum.wrapping_add(hash_id(row.summary.id));
         }
-        self.index.add_row(row);
+        self.index_row(previous, Some(row))?;
         self.is_dirty = true;
         self.database.write_row(row, previous.map_or(&[], |previous| &previous.lookup_keys))
     }
@@ -505,6 +514,8 @@ fn read_record(database: &mut impl Database, row: Row, includes_body: bool, cloc
     if !record.state.is_erased() {
         record.body = includes_body.then(|| database.read_body(id)).transpose()?;
         record.tokens = database.read_tokens(id)?;
+    } else if includes_body && record.state.has_content() {
+        record.object_body = Some(database.read_object_body(id)?);
     }
     if record.get_end_index() != token_count {
         return Err(StoreError::Corrupt(format!("{id} has {} of {token_count} tokens", record.tokens.len())));

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::lookup::LookupKey;
 use crate::api::{NewRequest, RequestError};
 use crate::marker::Marker;
+use crate::object::state::ObjectStage;
 use crate::record::{Phase, Summary};
 use crate::usage::{Usage, UsageAccount, UsageCounts};
 
@@ -12,6 +13,7 @@ use crate::usage::{Usage, UsageAccount, UsageCounts};
 pub(crate) struct Row {
     pub summary: Summary,
     /// On this store's clock. `None` for a running request, and for a tombstone without `State::is_restorable`.
+    /// For an object, it is the time of the creation.
     pub ended_at_ms: Option<i64>,
     /// The number of frames that hold the body and the tokens in this store.
     pub(super) part_count: u32,
@@ -47,6 +49,12 @@ impl Row {
     /// Returns `None` unless the row has content that can expire.
     pub(super) fn get_expiry_times(&self) -> Option<ExpiryTimes> {
         self.compute_times().filter(|_| !self.summary.state.is_erased())
+    }
+
+    /// Returns `None` unless the row is an object that can expire.
+    pub(super) fn get_object_deadline(&self) -> Option<i64> {
+        self.summary.state.get_object().filter(|object| object.stage == ObjectStage::Confirmed)?;
+        self.compute_times().map(|times| times.deadline_ms).filter(|&deadline_ms| deadline_ms != i64::MAX)
     }
 
     pub(super) fn is_retained(&self, clock_ms: i64, retention_ms: u64) -> bool {
@@ -104,7 +112,7 @@ impl Row {
     /// See `ended_at_ms`.
     pub(super) fn can_have_age(&self) -> bool {
         let state = &self.summary.state;
-        !state.is_running() && (!state.is_erased() || state.is_restorable())
+        !state.is_running() && (state.has_content() || state.is_restorable())
     }
 
     pub(super) fn get_age_ms(&self, clock_ms: i64) -> u64 {
@@ -112,9 +120,8 @@ impl Row {
     }
 }
 
-/// On a store's clock, of one request or as lower bounds for several.
+/// On a store's clock.
 #[derive(Clone, Copy)]
-#[cfg_attr(test, derive(Serialize))]
 pub(super) struct ExpiryTimes {
     pub(super) ended_at_ms: i64,
     /// The group's retention ends no earlier.
@@ -124,14 +131,6 @@ pub(super) struct ExpiryTimes {
 }
 
 impl ExpiryTimes {
-    pub(super) fn compute_minimum(self, other: Self) -> Self {
-        Self {
-            ended_at_ms: self.ended_at_ms.min(other.ended_at_ms),
-            kept_until_ms: self.kept_until_ms.min(other.kept_until_ms),
-            deadline_ms: self.deadline_ms.min(other.deadline_ms),
-        }
-    }
-
     pub(super) fn is_due(&self, clock_ms: i64, retention_ms: u64) -> bool {
         self.ended_at_ms.saturating_add_unsigned(retention_ms).max(self.kept_until_ms).min(self.deadline_ms) <= clock_ms
     }

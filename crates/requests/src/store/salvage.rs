@@ -14,14 +14,17 @@ use std::sync::Arc;
 use super::cells::{INDEX_LEAF_TYPE, MIN_FREE_BLOCK_BYTE_COUNT, Page};
 use super::files::{BLOCK_BYTE_COUNT, DamagedFileReader, get_wal_path};
 use super::frame::{
-    BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_COUNT, RunsKey, ValueAssembler, scan_frames,
+    BODY_INDEX, Frame, FrameKind, FrameLocation, MAX_PART_BYTE_COUNT, OBJECT_BODY_INDEX, RunsKey, ValueAssembler,
+    scan_frames,
 };
 use super::sqlite::{METADATA_BACKUP_KEY, PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, SqliteDatabase, read_format_versions};
 use super::stored::{
-    MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_metadata, decode_row, decode_tokens,
+    MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_metadata, decode_object_body, decode_row,
+    decode_tokens,
 };
 use super::{Database, Metadata, Row, Store, StoreCommand, StoreResult, legacy, wal};
 use crate::api::{RequestId, Token};
+use crate::object::ObjectBody;
 use crate::record::{Body, State, Summary, Update};
 use crate::run_ids::add_run_ranges;
 
@@ -68,6 +71,7 @@ impl SalvageReport {
 #[derive(Default)]
 pub struct SalvagedContent {
     pub body: Option<Arc<Body>>,
+    object_body: Option<ObjectBody>,
     /// Contiguous from index 0.
     tokens: Vec<Token>,
 }
@@ -76,7 +80,7 @@ impl SalvagedContent {
     /// A running request can generate its tokens again.
     fn suffices_for_row(&self, Row { summary, .. }: &Row) -> bool {
         let has_tokens = summary.state.is_running() || summary.token_count as usize <= self.tokens.len();
-        summary.state.is_erased() || (self.body.is_some() && has_tokens)
+        !summary.state.has_content() || self.object_body.is_some() || (self.body.is_some() && has_tokens)
     }
 
     /// Call it in the order of `first_index`.
@@ -145,12 +149,21 @@ impl Salvage<'_> {
             }
         }
         state.is_cancelling |= is_cancelled && !state.is_cancelled() && !state.is_erased();
-        let SalvagedContent { body, tokens } = &mut content;
+        let SalvagedContent { body, object_body, tokens } = &mut content;
         tokens.truncate(row.summary.token_count as usize);
         let retention = self.store.database.files.retention;
-        let age_ms = body.as_ref().map_or(0, |body| row.compute_true_age_ms(&body.request, self.clock_ms, retention));
+        let age_ms = match &body {
+            Some(body) => row.compute_true_age_ms(&body.request, self.clock_ms, retention),
+            None => object_body.as_ref().map_or(0, |_| row.get_age_ms(self.clock_ms)),
+        };
         let (body, tokens) = (body.take(), std::mem::take(tokens));
-        let record = Update { age_ms, body, tokens, ..Update::from_state(id, row.summary.state) };
+        let record = Update {
+            age_ms,
+            body,
+            object_body: object_body.take(),
+            tokens,
+            ..Update::from_state(id, row.summary.state)
+        };
         self.store.apply_update(&record)?;
         // A join with the same write may keep the earlier limit.
         if let Some(final_limit) = final_limit
@@ -333,7 +346,8 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         let database = &mut salvage.store.database;
         match database.read_row(id)? {
             None => new_ids.push(id),
-            Some(row) if row.summary.state.is_erased() => {}
+            Some(row) if !row.summary.state.has_content() => {}
+            Some(row) if row.summary.state.is_erased() => content.object_body = Some(database.read_object_body(id)?),
             Some(_) => (content.body, content.tokens) = (Some(database.read_body(id)?), database.read_tokens(id)?),
         }
         for FoundFrame { kind, key, payload } in frames {
@@ -363,6 +377,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
             let frame = Frame { kind, key: &key, payload: &payload };
             match assembler.add_part(frame) {
                 Some((BODY_INDEX, value)) => content.body = Some(decode_body(id, value)?),
+                Some((OBJECT_BODY_INDEX, value)) => content.object_body = Some(decode_object_body(id, value)?),
                 Some((first_index, value)) => content.add_tokens(first_index, decode_tokens(id, value)?),
                 None if kind == FrameKind::Runs => earlier_runs.extend(decode_earlier_runs(frame)?),
                 None if !kind.is_part() => rows.push(decode_row(frame)?),
@@ -372,7 +387,7 @@ fn import_frames(files: &[SourceFile], salvage: &mut Salvage, record_progress: &
         for row in rows.iter_mut().filter(|row| row.summary.state.run_ids.len() == MAX_ROW_RUN_RANGE_COUNT) {
             add_run_ranges(&mut row.summary.state.run_ids, &earlier_runs);
         }
-        if rows.iter().all(|row| row.summary.state.is_provisional && !row.summary.state.is_erased()) {
+        if rows.iter().all(|row| row.summary.state.is_provisional && row.summary.state.has_content()) {
             unconfirmed_ids.push(id);
             rowless_ids.extend(rows.is_empty().then_some(id));
         }

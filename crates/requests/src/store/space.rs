@@ -183,7 +183,7 @@ impl StoreFiles {
     }
 
     /// Returns an unlinked file, whose blocks are released when it is dropped.
-    fn probe_allocation(&self, byte_count: u64) -> io::Result<File> {
+    pub(super) fn probe_allocation(&self, byte_count: u64) -> io::Result<File> {
         let path = self.directory.join(PROBE_NAME);
         let file = open_private_file(&path)?;
         fs::remove_file(path)?;

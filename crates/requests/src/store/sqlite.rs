@@ -2,12 +2,13 @@
 //!
 //! | Table | One row for | Content |
 //! |---|---|---|
-//! | `requests` | A request, a tombstone, or a marker | State, version, token count, end time on the store's clock, own retention, release limit, lookup keys. A tombstone adds a `RequestHeader` |
-//! | `chunks` | Up to 4,000 bytes of a request's body, or of a run of its tokens | The only client text |
+//! | `requests` | A request, an object, a tombstone, or a marker | State, version, token count, end time on the store's clock, own retention, release limit, lookup keys. A tombstone adds a `RequestHeader` |
+//! | `chunks` | Up to 4,000 bytes of a body, or of a run of its tokens | The only client text |
 //! | `lookup_keys` | An idempotency key of a request, choice 0 of an expired one, or a condition of a deletion marker | A hash and the request ID |
-//! | `metadata` | The store | The last epoch counter, the clock, checksums of all request IDs and states, and whether it needs its write-ahead log |
+//! | `metadata` | The store | The last epoch counter, the clock, checksums of all request IDs, states and index entries, the IDs of the last two commits, and whether it needs its write-ahead log |
 //! | `backups` | A cancelled or failed request that has content, or the store | A second copy of its row, or of the metadata up to 1 s earlier. Only a salvage reads it |
 //! | `runs` | Up to 59 ranges of run IDs, of a request that has run in more epochs than its row can list | Run counts and IDs |
+//! | `indexes` | An entry of the index, which the other tables imply | See `index::keys` |
 //!
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
 //! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.
@@ -16,7 +17,10 @@
 //! has its default. A value with a valid checksum and an unknown field is reported as written by a newer program, and
 //! never as corrupt.
 
-use std::cell::Cell;
+mod erasure;
+mod pages;
+
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
@@ -27,36 +31,41 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
+use self::erasure::UnerasedRecord;
+use super::checksum_file::ChecksumFile;
 use super::files::{StoreFiles, convert_read_error, get_file_ids, get_wal_path};
 use super::frame::{
-    BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, PartKey, RunsKey, ValueAssembler, create_runs_key, find_marker,
-    get_key_bounds, split_value,
+    BODY_INDEX, Frame, FrameKind, MAX_PART_BYTE_COUNT, OBJECT_BODY_INDEX, PartKey, RunsKey, ValueAssembler,
+    create_runs_key, find_marker, get_key_bounds, split_value,
 };
+use super::index::keys::IndexKey;
 use super::lookup::LookupKey;
 use super::progress::sync_with_progress;
 use super::space::{PREALLOCATED_BYTE_COUNT, get_allocated_byte_count, preallocate_space};
 use super::stored::{
-    MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_metadata, decode_row, decode_tokens, encode_body,
-    encode_earlier_runs, encode_metadata, encode_row, encode_tokens,
+    MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_object_body, decode_row, decode_tokens,
+    encode_body, encode_earlier_runs, encode_metadata, encode_object_body, encode_row, encode_tokens,
 };
-use super::verification::{CHECKS, verify_pages, visit_frames, visit_rows};
+use super::verification::{CHECKS, get_blob, hash_index_entry, read_metadata, verify_pages, visit_frames, visit_rows};
 use super::vfs::{KEEPS_WAL_SPACE, VFS_NAME};
 use super::wal::verify_wal;
-use super::{Database, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
+use super::{Database, EntryVisitor, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
 use crate::api::{RequestId, Token};
+use crate::object::ObjectBody;
 use crate::record::{Body, Phase, Summary};
 use crate::run_ids::add_run_ranges;
 
 /// Covers the schema, the frames, and the meaning of the names in `stored`.
-pub const STORE_FORMAT_VERSION: u32 = 6;
+pub const STORE_FORMAT_VERSION: u32 = 7;
 
-/// The first format with `SCHEMA`, except for the tables after `FORMAT_3_TABLE_COUNT`.
+/// The first format with the first tables of `SCHEMA`.
 const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;
-
-const FORMAT_3_TABLE_COUNT: usize = 4;
 
 /// The first format with the tables `backups` and `runs`.
 pub(super) const BACKUP_FORMAT_VERSION: u32 = 6;
+
+/// The first format with the table `indexes`.
+pub(super) const INDEX_FORMAT_VERSION: u32 = 7;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
 pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
@@ -64,27 +73,36 @@ pub(super) const APPLICATION_ID_BASE: i64 = 0x4341_4c00;
 pub(super) const PAGE_BYTE_COUNT: usize = 4096;
 
 /// SQLite's page cache. The operating system caches the file too, and a larger one would only grow with the tombstones.
-const CACHE_KIB: u32 = 512;
+const CACHE_KIB: u32 = 2 << 10;
 
 /// SQLite's page cache while an image takes a store's records, which dirty pages all over its indexes.
 const JOIN_CACHE_KIB: u32 = 16 << 10;
-
-/// `secure_delete` writes each erased page to the WAL. One transaction erases at most this many parts, whose pages and
-/// their neighbours fit in the disk reserve.
-const MAX_ERASED_PART_COUNT: usize = 256;
 
 /// SQLite reports progress after this many instructions, or pages of a check.
 const PROGRESS_STEP_COUNT: i32 = 64;
 
 /// `frame` defines `key` and `data`, which must stay adjacent. `vfs` needs `metadata` to be the first table.
-const SCHEMA: [&str; 6] = [
+const SCHEMA: [&str; 7] = [
     "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE requests (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE chunks (key BLOB NOT NULL UNIQUE, data BLOB NOT NULL) STRICT",
     "CREATE TABLE lookup_keys (key BLOB, id BLOB, PRIMARY KEY (key, id)) STRICT, WITHOUT ROWID",
     "CREATE TABLE backups (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE runs (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
+    "CREATE TABLE indexes (key BLOB PRIMARY KEY, value BLOB NOT NULL) STRICT, WITHOUT ROWID",
 ];
+
+fn get_format_tables(format_version: u32) -> &'static [&'static str] {
+    match format_version {
+        ..BACKUP_FORMAT_VERSION => &SCHEMA[..4],
+        BACKUP_FORMAT_VERSION => &SCHEMA[..6],
+        _ => &SCHEMA,
+    }
+}
+
+fn format_missing_tables(format_version: u32) -> String {
+    get_format_tables(format_version).join(";").replace("TABLE", "TABLE IF NOT EXISTS")
+}
 
 const METADATA_KEY: [u8; 16] = [0; 16];
 
@@ -134,7 +152,7 @@ pub(super) fn convert_header_error(error: rusqlite::Error) -> StoreError {
 pub(super) fn open_connection(path: &Path) -> StoreResult<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags_and_vfs(path, flags, *VFS_NAME)?;
-    connection.set_prepared_statement_cache_capacity(32);
+    connection.set_prepared_statement_cache_capacity(48);
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // `secure_delete` needs the bundled SQLite: old versions leave copies of moved cells (journal/secure-deletion.md).
     // An exclusive lock keeps the WAL index in memory. `fullfsync` only has an effect on macOS.
@@ -192,8 +210,8 @@ fn verify_schema(connection: &Connection) -> StoreResult<()> {
         Err(StoreError::Corrupt(format!("user_version {version} does not match application_id {application_id:#x}")))
     } else if !(MIN_SCHEMA_FORMAT_VERSION.into()..=STORE_FORMAT_VERSION.into()).contains(&version) {
         Err(StoreError::UnsupportedFormat { found: version as u32, supported: STORE_FORMAT_VERSION })
-    } else if schema != SCHEMA && (version >= BACKUP_FORMAT_VERSION.into() || schema != SCHEMA[..FORMAT_3_TABLE_COUNT])
-    {
+    } else if !(version as u32..=STORE_FORMAT_VERSION).any(|version| schema == get_format_tables(version)) {
+        // An interrupted upgrade leaves the tables of a later format.
         Err(StoreError::Corrupt(format!("its schema is not that of format {version}")))
     } else {
         // A damaged header can make the database read-only.
@@ -210,8 +228,11 @@ pub(crate) struct SqliteDatabase {
     progress_count: Arc<AtomicU64>,
     /// `get_file_ids` when the files were opened.
     file_ids: [Option<(u64, u64)>; 2],
-    /// The records that have a tombstone, and may still have parts.
-    unerased_ids: Vec<RequestId>,
+    /// Of the last commit, except that `index_checksum` also covers the open transaction.
+    metadata: Metadata,
+    /// `Some` once `vfs` has the checksum of every page in use.
+    checksum_file: RefCell<Option<ChecksumFile>>,
+    unerased_records: Vec<UnerasedRecord>,
     /// The WAL holds erased content until it is truncated.
     has_erased_content: bool,
     has_wal: bool,
@@ -238,13 +259,15 @@ impl SqliteDatabase {
         };
         connection.progress_handler(PROGRESS_STEP_COUNT, Some(record_progress))?;
         let database = Self {
+            metadata: read_metadata(&connection, &progress_count)?,
+            checksum_file: RefCell::new(None),
             connection,
             file: File::options().read(true).write(true).open(path)?,
             path: path.to_owned(),
             files,
             progress_count,
             file_ids: get_file_ids(path)?,
-            unerased_ids: Vec::new(),
+            unerased_records: Vec::new(),
             has_erased_content: true,
             has_wal: true,
             preallocated_offset: Cell::new(None),
@@ -269,16 +292,17 @@ impl SqliteDatabase {
         Ok(self.connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
     }
 
-    /// Must precede the first commit to a store of an earlier format.
-    pub fn create_missing_tables(&self) -> StoreResult<()> {
-        let statements = SCHEMA[FORMAT_3_TABLE_COUNT..].join(";").replace("TABLE", "TABLE IF NOT EXISTS");
-        self.execute_sql(&format!("SAVEPOINT tables; {statements}; RELEASE tables"))
+    /// Must precede the first commit to a store of format 5 or earlier.
+    pub fn create_backup_tables(&self) -> StoreResult<()> {
+        self.execute_sql(&format!("SAVEPOINT tables; {}; RELEASE tables", format_missing_tables(BACKUP_FORMAT_VERSION)))
     }
 
+    /// Creates the missing tables in the same transaction, since an earlier program would take them for damage.
     /// No transaction may be open. A salvage trusts the version, so no page of the old format may stay in either file.
     pub fn save_format_version(&self) -> StoreResult<()> {
         self.truncate_wal()?;
-        self.execute_sql(&format!("BEGIN; {}; COMMIT", format_version_statements()))
+        let tables = format_missing_tables(STORE_FORMAT_VERSION);
+        self.execute_sql(&format!("BEGIN; {tables}; {}; COMMIT", format_version_statements()))
     }
 
     /// Writes the values of `id` again if there is a `new_body` or a payload contains a marker, which that escapes.
@@ -309,45 +333,6 @@ impl SqliteDatabase {
             self.truncate_wal()?;
         }
         Err(StoreError::Io(format!("{} or its write-ahead log was removed or replaced", self.path.display())))
-    }
-
-    /// Finds the erasures that a crash or an error interrupted, for `finish_erasure`.
-    pub fn find_unerased_records(&mut self) -> StoreResult<()> {
-        let statement = "SELECT key, data FROM requests WHERE key IN (SELECT substr(key, 1, 16) FROM chunks)";
-        let get_deleted_id = |frame: Frame| Ok(decode_row(frame)?.summary.state.is_erased().then(|| frame.get_id()));
-        self.unerased_ids = self.query_frames(statement, [], get_deleted_id)?.into_iter().flatten().collect();
-        Ok(())
-    }
-
-    fn erase_next_parts(&mut self) -> StoreResult<()> {
-        let statement =
-            "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks WHERE key BETWEEN ? AND ? LIMIT ?)";
-        let mut remaining_count = MAX_ERASED_PART_COUNT;
-        while let Some(&id) = self.unerased_ids.last().filter(|_| remaining_count > 0) {
-            let [first_key, last_key] = get_key_bounds(id, [0, BODY_INDEX]);
-            self.has_erased_content = true;
-            remaining_count -=
-                self.execute_statement(statement, params![first_key, last_key, remaining_count as i64])?;
-            self.unerased_ids.pop_if(|_| remaining_count > 0);
-        }
-        Ok(())
-    }
-
-    /// Removes the content of every committed tombstone from both files. No deletion may be confirmed before this has
-    /// succeeded, even one that changed no row. No transaction may be open.
-    pub fn finish_erasure(&mut self) -> StoreResult<()> {
-        while !self.unerased_ids.is_empty() {
-            self.truncate_wal()?;
-            self.erase_next_parts()?;
-            self.execute_sql("COMMIT")?;
-        }
-        if self.has_wal && self.has_erased_content {
-            // SQLite does not sync the truncation.
-            self.truncate_wal()?;
-            StoreFiles::sync_wal(&self.path)?;
-            self.has_erased_content = false;
-        }
-        Ok(())
     }
 
     /// Lets deletions and running requests continue when another program fills the disk. Updates `SpaceState` if the files
@@ -505,6 +490,10 @@ impl SqliteDatabase {
     /// With an exclusive lock no reader can block the checkpoint. On a nearly full disk, the WAL is overwritten instead.
     pub fn truncate_wal(&self) -> StoreResult<()> {
         self.preallocated_offset.set(None);
+        if self.saves_checksums() {
+            self.connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |_| Ok(()))?;
+            self.save_page_checksums();
+        }
         KEEPS_WAL_SPACE.set(self.keeps_wal_space());
         let result = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
         KEEPS_WAL_SPACE.set(false);
@@ -558,9 +547,7 @@ fn create_part_count_error(row: &Row, part_count: u32) -> StoreError {
 
 impl Database for SqliteDatabase {
     fn read_metadata(&mut self) -> StoreResult<Metadata> {
-        let mut values =
-            self.query_frames("SELECT key, data FROM metadata", [], |frame| decode_metadata(frame.payload))?;
-        Ok(values.pop().unwrap_or_default())
+        Ok(self.metadata)
     }
 
     fn read_row(&mut self, id: RequestId) -> StoreResult<Option<Row>> {
@@ -587,7 +574,7 @@ impl Database for SqliteDatabase {
         match rows
             .iter()
             .zip(part_counts)
-            .find(|&(row, count)| !row.summary.state.is_erased() && count != row.part_count)
+            .find(|&(row, count)| row.summary.state.has_content() && count != row.part_count)
         {
             Some((row, count)) => Err(create_part_count_error(row, count)),
             None => Ok(()),
@@ -621,6 +608,19 @@ impl Database for SqliteDatabase {
             decode_tokens(id, value).map(|chunk| tokens.extend(chunk))
         })?;
         Ok(tokens)
+    }
+
+    fn read_object_body(&mut self, id: RequestId) -> StoreResult<ObjectBody> {
+        let mut body = None;
+        self.visit_values(id, [OBJECT_BODY_INDEX; 2], |_, value| {
+            decode_object_body(id, value).map(|value| body = Some(value))
+        })?;
+        body.ok_or_else(|| StoreError::Corrupt(format!("the object {id} lacks a part of its body")))
+    }
+
+    fn write_object_body(&mut self, id: RequestId, body: &ObjectBody) -> StoreResult<u32> {
+        self.erase_record_now(id)?;
+        self.write_value(id, OBJECT_BODY_INDEX, &encode_object_body(body))
     }
 
     fn write_row(&mut self, row: &Row, previous_keys: &[LookupKey]) -> StoreResult<()> {
@@ -657,11 +657,7 @@ impl Database for SqliteDatabase {
 
     fn write_body(&mut self, id: RequestId, body: &Arc<Body>) -> StoreResult<u32> {
         // A later run replaces a tombstone, whose parts may be left, and the group's own request replaces an imported copy.
-        if let Some(index) = self.unerased_ids.iter().position(|&unerased_id| unerased_id == id) {
-            self.unerased_ids.swap_remove(index);
-            self.has_erased_content = true;
-            self.execute_statement(DELETE_PARTS, get_key_bounds(id, [0, BODY_INDEX]))?;
-        }
+        self.erase_record_now(id)?;
         self.write_value(id, BODY_INDEX, &encode_body(body))
     }
 
@@ -670,20 +666,64 @@ impl Database for SqliteDatabase {
     }
 
     /// A damaged index could hide a part, or select another record's, so the parts are verified and counted first.
-    fn erase_content(&mut self, row: &Row) -> StoreResult<()> {
+    fn erase_content(&mut self, row: &Row, index_keys: Vec<IndexKey>) -> StoreResult<()> {
         let (id, first_indexes, mut part_count) = (row.summary.id, [0, BODY_INDEX], 0);
         self.visit_parts(id, first_indexes, |_| {
             part_count += 1;
             Ok(())
         })?;
-        self.unerased_ids.push(id);
+        self.unerased_records.push(UnerasedRecord { id, index_keys, is_saved: false });
         if part_count != row.part_count {
             return Err(create_part_count_error(row, part_count));
         }
         Ok(())
     }
 
+    fn find_unerased_records(&mut self) -> StoreResult<()> {
+        self.scan_unerased_records()
+    }
+
+    fn read_index_entry(&mut self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        let mut value = None;
+        visit_rows(&self.connection, "SELECT value FROM indexes WHERE key = ?", [key], &self.progress_count, |row| {
+            get_blob(row, 0).map(|bytes| value = Some(bytes.to_vec()))
+        })?;
+        Ok(value)
+    }
+
+    fn write_index_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> StoreResult<()> {
+        let previous_value = self.read_index_entry(key)?;
+        match value {
+            _ if value == previous_value.as_deref() => return Ok(()),
+            Some(value) => self.execute_statement("INSERT OR REPLACE INTO indexes VALUES (?, ?)", [key, value])?,
+            None => self.execute_statement("DELETE FROM indexes WHERE key = ?", [key])?,
+        };
+        for value in previous_value.as_deref().into_iter().chain(value) {
+            self.metadata.index_checksum ^= hash_index_entry(key, value);
+        }
+        Ok(())
+    }
+
+    fn visit_index_entries(
+        &mut self,
+        [first_key, last_key]: &[IndexKey; 2],
+        max_count: usize,
+        visit: EntryVisitor,
+    ) -> StoreResult<()> {
+        // The unary plus keeps SQLite from preparing the statement again for each limit.
+        let statement = "SELECT key, value FROM indexes WHERE key BETWEEN ? AND ? ORDER BY key LIMIT +?";
+        let parameters = params![first_key, last_key, i64::try_from(max_count).unwrap_or(i64::MAX)];
+        visit_rows(&self.connection, statement, parameters, &self.progress_count, |row| {
+            visit(get_blob(row, 0)?, get_blob(row, 1)?)
+        })
+    }
+
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()> {
+        self.erase_next_parts()?;
+        let Metadata { index_checksum, commit_id: previous_commit_id, .. } = self.metadata;
+        let mut metadata = Metadata { index_checksum, previous_commit_id, commit_id: 0, ..metadata };
+        let hash = blake3::hash(&encode_metadata(metadata));
+        metadata.commit_id = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes hold 8"));
         let frame = Frame { kind: FrameKind::Metadata, key: &METADATA_KEY, payload: &encode_metadata(metadata) };
         // A disk block spans two frames of the WAL, so the metadata's frame must separate each row from its copy.
         let backups = std::mem::take(&mut self.pending_backups);
@@ -699,8 +739,10 @@ impl Database for SqliteDatabase {
             self.execute_statement(INSERT_BACKUP, [frame.key, &frame.encode_data()])?;
             self.backup_clock_ms = Some(metadata.clock_ms);
         }
-        self.erase_next_parts()?;
         self.connection.execute_batch("COMMIT")?;
+        self.metadata = metadata;
+        // The commit may have ended with a checkpoint.
+        self.save_page_checksums();
         self.record_progress();
         Ok(())
     }

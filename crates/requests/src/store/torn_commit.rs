@@ -12,7 +12,7 @@ use std::path::Path;
 use super::StoreResult;
 use super::files::{StoreFiles, get_wal_path, open_private_file};
 use super::frame::{FrameKind, scan_frames};
-use super::sqlite::{PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, read_format_versions};
+use super::sqlite::{BACKUP_FORMAT_VERSION, PAGE_BYTE_COUNT, STORE_FORMAT_VERSION, read_format_versions};
 use super::stored::decode_metadata;
 use super::vfs::METADATA_PAGE_INDEX;
 use super::wal::{FRAME_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, find_wal_damage, is_frame_of_page};
@@ -57,7 +57,8 @@ pub(super) fn quarantine_torn_commits(files: &StoreFiles) -> StoreResult<Option<
     let (mut prefix, mut header) = (vec![0; PREFIX_BYTE_COUNT], [0; HEADER_BYTE_COUNT]);
     wal_file.read_exact_at(&mut header, 0)?;
     if File::open(&path)?.read_exact(&mut prefix).is_err()
-        || read_format_versions(&prefix[..])? != [STORE_FORMAT_VERSION; 2]
+        || !(BACKUP_FORMAT_VERSION..=STORE_FORMAT_VERSION)
+            .any(|version| read_format_versions(&prefix[..]).is_ok_and(|versions| versions == [version; 2]))
     {
         return Ok(None);
     }

@@ -1,16 +1,20 @@
-//! Upgrades a store of formats 3 to 5 in place. Each step is idempotent, so the next start completes an interrupted upgrade.
+//! Upgrades a store of formats 3 to 6 in place. Each step is idempotent, so the next start completes an interrupted upgrade.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use super::files::is_out_of_space;
 use super::lookup::list_lookup_keys;
-use super::sqlite::SqliteDatabase;
-use super::{BUCKET_COUNT, Database, Row, Store, StoreResult};
+use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
+use super::{BUCKET_COUNT, Database, Row, Store, StoreError, StoreResult};
 use crate::api::NewRequest;
 use crate::record::Body;
 
 /// Each row may be in another page, so this bounds the write-ahead log.
 const COMMIT_ROW_COUNT: usize = 256;
+
+/// What the index takes for a request with a few labels.
+const INDEX_BYTE_COUNT_PER_REQUEST: u64 = 400;
 
 /// Version 0.5.0 looked for expired requests at least this often.
 const FORMAT_3_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -53,13 +57,43 @@ impl Store<SqliteDatabase> {
         Ok(request.metadata.call_idempotency.is_some().then(|| Body { request: Arc::new(request), ..*body }))
     }
 
-    /// Each field that formats 5 and 6 add has a default, so no row of format 4 or 5 is rewritten.
-    pub(super) fn upgrade_format(&mut self, saved_version: u32) -> StoreResult<()> {
-        self.database.create_missing_tables()?;
-        if saved_version == 3 {
-            self.upgrade_format_3()?;
+    /// Verifies the whole store, and upgrades it or builds its index if necessary.
+    pub(super) fn open_verified(mut database: SqliteDatabase) -> StoreResult<Self> {
+        let from = database.get_format_version()?;
+        if from < STORE_FORMAT_VERSION {
+            tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
         }
-        self.commit_commands()?;
+        database.verify_content()?;
+        database.start_saving_checksums()?;
+        let mut store = Self::verify_rows(database)?;
+        store.metadata.needs_wal = true;
+        if from < STORE_FORMAT_VERSION {
+            store.upgrade_format(from)?;
+        } else if store.metadata.has_index() {
+            return store.database.load_unerased_records().map(|()| store);
+        }
+        store.build_index()?;
+        // An empty store needs no write to open.
+        store.is_dirty = store.metadata.id_checksum != 0;
+        store.commit_commands().map(|()| store)
+    }
+
+    /// Each field that later formats add has a default, so no row of formats 4 to 6 is rewritten.
+    fn upgrade_format(&mut self, saved_version: u32) -> StoreResult<()> {
+        // The previous release still opens the store after this error.
+        let byte_count = (INDEX_BYTE_COUNT_PER_REQUEST * self.index.ended_count)
+            .saturating_sub(self.database.get_reusable_byte_count()?);
+        if byte_count > 0
+            && self.database.files.probe_allocation(byte_count).is_err_and(|error| is_out_of_space(&error))
+        {
+            return Err(StoreError::UpgradeNeedsSpace { byte_count });
+        }
+        self.metadata.index_version = 0;
+        if saved_version == 3 {
+            self.database.create_backup_tables()?;
+            self.upgrade_format_3()?;
+            self.commit_commands()?;
+        }
         self.database.save_format_version()
     }
 

@@ -1,4 +1,4 @@
-//! Checks a whole database file: when it is opened, and while it is sent to other nodes. Otherwise replacing disks one
+//! Checks a whole database file: when it is opened without saved page checksums, and while it is sent to other nodes. Otherwise replacing disks one
 //! by one would spread one disk's damage to all.
 
 use std::hash::{BuildHasher, RandomState};
@@ -11,13 +11,14 @@ use std::thread::{self, JoinHandle};
 use rusqlite::{Connection, OpenFlags, Params};
 
 use super::frame::Frame;
-use super::sqlite::{BACKUP_FORMAT_VERSION, convert_header_error};
-use super::{StoreError, StoreResult};
+use super::sqlite::{BACKUP_FORMAT_VERSION, INDEX_FORMAT_VERSION, convert_header_error};
+use super::stored::decode_metadata;
+use super::{Metadata, StoreError, StoreResult};
 
 type Check = fn(&Connection, &AtomicU64) -> StoreResult<()>;
 
 /// They leave the tables `requests` and `lookup_keys` to `Store::open`.
-pub const CHECKS: [Check; 4] = [verify_pages, verify_chunks, verify_chunk_index, verify_backups];
+pub const CHECKS: [Check; 5] = [verify_pages, verify_chunks, verify_chunk_index, verify_backups, verify_index_entries];
 
 /// `CHECKS` on their own threads.
 #[derive(Default)]
@@ -59,13 +60,48 @@ fn verify_chunks(connection: &Connection, progress_count: &AtomicU64) -> StoreRe
     visit_frames(connection, "SELECT key, data FROM chunks NOT INDEXED", [], progress_count, |_| Ok(()))
 }
 
+fn read_format_version(connection: &Connection) -> StoreResult<u32> {
+    connection.pragma_query_value(None, "user_version", |row| row.get(0)).map_err(convert_header_error)
+}
+
+pub fn read_metadata(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<Metadata> {
+    let mut metadata = Metadata::default();
+    visit_frames(connection, "SELECT key, data FROM metadata", [], progress_count, |frame| {
+        decode_metadata(frame.payload).map(|value| metadata = value)
+    })?;
+    Ok(metadata)
+}
+
 fn verify_backups(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
-    let version: u32 =
-        connection.pragma_query_value(None, "user_version", |row| row.get(0)).map_err(convert_header_error)?;
-    if version < BACKUP_FORMAT_VERSION {
+    if read_format_version(connection)? < BACKUP_FORMAT_VERSION {
         return Ok(());
     }
     visit_frames(connection, "SELECT key, data FROM backups", [], progress_count, |_| Ok(()))
+}
+
+pub fn hash_index_entry(key: &[u8], value: &[u8]) -> u64 {
+    let hash = blake3::Hasher::new().update(&(key.len() as u32).to_le_bytes()).update(key).update(value).finalize();
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes hold 8"))
+}
+
+fn verify_index_entries(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
+    if read_format_version(connection)? < INDEX_FORMAT_VERSION {
+        return Ok(());
+    }
+    let (mut checksum, mut previous_key, mut is_sorted) =
+        (read_metadata(connection, progress_count)?.index_checksum, Vec::new(), true);
+    visit_rows(connection, "SELECT key, value FROM indexes", [], progress_count, |row| {
+        let key = get_blob(row, 0)?;
+        checksum ^= hash_index_entry(key, get_blob(row, 1)?);
+        is_sorted &= *previous_key < *key;
+        key.clone_into(&mut previous_key);
+        Ok(())
+    })?;
+    if checksum == 0 && is_sorted {
+        Ok(())
+    } else {
+        Err(StoreError::Corrupt("the table indexes does not match its checksum".into()))
+    }
 }
 
 /// Compares sums of hashes in two scans. `PRAGMA integrity_check` looks up each row, which takes five times as long.
@@ -86,7 +122,7 @@ fn verify_chunk_index(connection: &Connection, progress_count: &AtomicU64) -> St
     }
 }
 
-fn get_blob<'a>(row: &'a rusqlite::Row, column_index: usize) -> StoreResult<&'a [u8]> {
+pub fn get_blob<'a>(row: &'a rusqlite::Row, column_index: usize) -> StoreResult<&'a [u8]> {
     let value = row.get_ref(column_index)?;
     value.as_blob().map_err(|_| StoreError::Corrupt(format!("column {column_index} has type {}", value.data_type())))
 }

@@ -2,8 +2,8 @@
 //! truncations that can keep their disk space.
 //!
 //! SQLite trusts its page headers, cell sizes and free list. If a bit of those flips, its next write can overwrite intact
-//! records. The store is verified in full when it is opened, which reads every page that is in use. From then on, a
-//! read must return what this connection last read or wrote there. The files are those of the default VFS.
+//! records. A store that is opened either loads the checksums from `checksum_file`, or is verified in full, which reads
+//! every page that is in use. From then on, a read must return what was last read or written there. The files are those of the default VFS.
 //!
 //! SQLite's cache hides a file that was overwritten in place, as by `cp`. So each write and commit also reads a sentinel:
 //! a page that differs in every older copy of its file.
@@ -12,19 +12,22 @@
 mod pending_writes;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::ptr::null;
+use std::ptr::{null, null_mut};
 use std::slice::from_raw_parts;
 use std::sync::LazyLock;
 
 use caldera_system::is_unreadable_block;
+use rusqlite::Connection;
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
 use self::pending_writes::PendingWrites;
+use super::checksum_file::BLOCK_PAGE_COUNT;
 use super::progress::record_thread_progress;
 use super::space::PREALLOCATED_BYTE_COUNT;
 use super::sqlite::PAGE_BYTE_COUNT;
-use super::wal::{FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
+use super::wal::{FRAME_BYTE_COUNT, FRAME_HEADER_BYTE_COUNT, HEADER_BYTE_COUNT, create_header};
 
 const MISSING_METHOD: &str = "every VFS has the methods of version 1";
 
@@ -37,11 +40,13 @@ thread_local! {
 }
 
 /// Of a database or a write-ahead log.
-struct PageChecksums {
+pub struct PageChecksums {
     first_page_offset: usize,
     page_stride: usize,
     /// By page index, and 0 if unknown. They take 1 MiB for each GiB of the file.
-    checksums: Vec<u32>,
+    pub checksums: Vec<u32>,
+    /// The blocks of `checksum_file` with a page that was written since it was saved.
+    pub changed_blocks: BTreeSet<usize>,
     /// Of a write-ahead log, as last read or written. With another header, the next process would ignore every frame.
     header: Option<[u8; HEADER_BYTE_COUNT]>,
     /// The index of the sentinel: `METADATA_PAGE_INDEX`, or the page that was last written to a write-ahead log.
@@ -50,11 +55,25 @@ struct PageChecksums {
     is_damaged: bool,
 }
 
-fn compute_checksum(page: &[u8]) -> u32 {
+pub fn compute_checksum(page: &[u8]) -> u32 {
     u32::from_le_bytes(*blake3::hash(page).as_bytes().first_chunk().expect("32 bytes hold 4")).max(1)
 }
 
 impl PageChecksums {
+    /// Has no effect, and returns false, if a page that was read has another checksum.
+    pub fn add_saved_checksums(&mut self, mut checksums: Vec<u32>) -> bool {
+        checksums.resize(checksums.len().max(self.checksums.len()), 0);
+        for (saved_checksum, &checksum) in
+            checksums.iter_mut().zip(&self.checksums).filter(|&(_, &checksum)| checksum != 0)
+        {
+            if ![0, checksum].contains(&std::mem::replace(saved_checksum, checksum)) {
+                return false;
+            }
+        }
+        self.checksums = checksums;
+        true
+    }
+
     fn is_wal(&self) -> bool {
         self.first_page_offset > 0
     }
@@ -80,6 +99,10 @@ impl PageChecksums {
     }
 
     fn record_read(&mut self, offset: usize, bytes: &[u8]) {
+        // The recovery of a write-ahead log reads whole frames.
+        if self.is_wal() && bytes.len() == FRAME_BYTE_COUNT {
+            return self.record_read(offset + FRAME_HEADER_BYTE_COUNT, &bytes[FRAME_HEADER_BYTE_COUNT..]);
+        }
         self.record_header(offset, bytes);
         if let Some((saved_checksum, true)) = self.find_page(offset, bytes.len()) {
             let checksum = compute_checksum(bytes);
@@ -93,6 +116,8 @@ impl PageChecksums {
             *saved_checksum = if is_whole_page && has_succeeded { compute_checksum(bytes) } else { 0 };
             if self.is_wal() {
                 self.sentinel_index = Some((offset - self.first_page_offset) / self.page_stride);
+            } else {
+                self.changed_blocks.insert(offset / PAGE_BYTE_COUNT / BLOCK_PAGE_COUNT);
             }
         }
     }
@@ -118,6 +143,20 @@ struct CheckedFile {
 unsafe fn get_checked_file<'a>(file: *mut sqlite3_file) -> &'a mut CheckedFile {
     // SAFETY: the pointer is from `Box::into_raw`, and `methods` is the first field.
     unsafe { &mut *(*file).pMethods.cast_mut().cast() }
+}
+
+/// Calls `update` with the checksums of the database file. `connection` must use this VFS, and `update` must not use it.
+pub fn update_page_checksums<T>(connection: &Connection, update: impl FnOnce(&mut PageChecksums) -> T) -> T {
+    let mut file: *mut sqlite3_file = null_mut();
+    // SAFETY: the opcode writes one pointer. `open_file` has replaced the methods of the open file, and none of them
+    // runs, since a `Connection` is not `Sync`.
+    unsafe {
+        let argument = (&raw mut file).cast();
+        let code =
+            ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), ffi::SQLITE_FCNTL_FILE_POINTER, argument);
+        assert!(code == ffi::SQLITE_OK && !(*file).pMethods.is_null(), "the database file is not open");
+        update(&mut get_checked_file(file).pages)
+    }
 }
 
 /// Returns from the calling method unless the code is `SQLITE_OK`.
@@ -348,6 +387,7 @@ unsafe extern "C" fn open_file(
             first_page_offset,
             page_stride,
             checksums: Vec::new(),
+            changed_blocks: BTreeSet::new(),
             header: None,
             sentinel_index,
             is_damaged: false,

@@ -73,6 +73,31 @@ pub fn verify_wal(database_path: &Path) -> StoreResult<()> {
 
 /// Returns `Corrupt` for an unreadable block, a damaged header, or a log without its database.
 pub fn find_wal_damage(database_path: &Path) -> StoreResult<Option<WalDamage>> {
+    read_wal(database_path, &mut |_| {})
+}
+
+/// Calls `visit` with the zero-based index and the bytes of each page of the commits that SQLite accepts.
+pub fn visit_committed_pages(database_path: &Path, visit: &mut dyn FnMut(usize, &[u8])) -> StoreResult<()> {
+    let mut uncommitted_frames = Vec::new();
+    let mut add_frame = |frame: &[u8; FRAME_BYTE_COUNT]| {
+        uncommitted_frames.push(*frame);
+        if is_commit_frame(frame) {
+            for frame in uncommitted_frames.drain(..) {
+                visit((read_integer(&frame, 0) as usize).wrapping_sub(1), &frame[FRAME_HEADER_BYTE_COUNT..]);
+            }
+        }
+    };
+    read_wal(database_path, &mut add_frame).map(drop)
+}
+
+fn is_commit_frame(frame: &[u8]) -> bool {
+    read_integer(frame, 4) != 0
+}
+
+type FrameVisitor<'a> = &'a mut dyn FnMut(&[u8; FRAME_BYTE_COUNT]);
+
+/// `visit` gets each frame before the first invalid one.
+fn read_wal(database_path: &Path, visit: FrameVisitor) -> StoreResult<Option<WalDamage>> {
     let mut reader = match File::open(get_wal_path(database_path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => BufReader::new(result?),
@@ -85,11 +110,15 @@ pub fn find_wal_damage(database_path: &Path) -> StoreResult<Option<WalDamage>> {
     if database_path.metadata()?.len() < PAGE_BYTE_COUNT as u64 {
         return Err(StoreError::Corrupt("it has a write-ahead log, but its database file has no page".into()));
     }
-    scan_wal(header, reader)
+    scan_wal(header, reader, visit)
 }
 
 /// `reader` starts after `header`.
-fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResult<Option<WalDamage>> {
+fn scan_wal(
+    header: [u8; HEADER_BYTE_COUNT],
+    mut reader: impl Read,
+    visit: FrameVisitor,
+) -> StoreResult<Option<WalDamage>> {
     let mut frame = [0; FRAME_BYTE_COUNT];
     let is_big_endian = header[3] & 1 == 1;
     let mut sums = extend_checksum([0; 2], &header[..24], is_big_endian);
@@ -113,7 +142,10 @@ fn scan_wal(header: [u8; HEADER_BYTE_COUNT], mut reader: impl Read) -> StoreResu
         if salt_distance > 0 || !has_valid_checksum {
             first_invalid_index.get_or_insert(frame_index);
         }
-        let is_commit = read_integer(&frame, 4) != 0;
+        if first_invalid_index.is_none() {
+            visit(&frame);
+        }
+        let is_commit = is_commit_frame(&frame);
         if is_commit && first_invalid_index.is_none() {
             last_valid_commit_index = std::mem::replace(&mut valid_frame_count, frame_index + 1);
         }

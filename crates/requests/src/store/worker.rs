@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use super::files::{StoreFiles, get_wal_path};
 use super::progress::set_thread_counter;
 use super::quarantine::{Quarantine, READ_TIMEOUT};
+use super::scrub::{SCRUB_INTERVAL, Scrub};
 use super::sqlite::{STORE_FORMAT_VERSION, SqliteDatabase};
 use super::token_log::{TokenLog, replay_runs};
 use super::torn_commit::quarantine_torn_commits;
@@ -73,6 +74,7 @@ pub(crate) struct StoreWorker {
     verification: Verification,
     pub(super) quarantine: Quarantine,
     quarantine_maintained_at: Instant,
+    pub(super) scrub: Scrub,
     /// The next batch that succeeds must return `StoreError::RecordsRecovered`.
     has_recovered_records: bool,
     /// `Store::compute_digest` of the last commit that succeeded, and of any later attempt. A reopened store that has
@@ -128,6 +130,7 @@ impl StoreWorker {
             token_log: Arc::new(TokenLog::open(files.clone())?),
             quarantine: Quarantine::new(files.clone()),
             quarantine_maintained_at: Instant::now(),
+            scrub: Scrub::new(SCRUB_INTERVAL),
             has_recovered_records: false,
             files,
             counters,
@@ -172,9 +175,9 @@ impl StoreWorker {
     }
 
     fn has_ended_requests(&self) -> bool {
-        self.store.as_ref().is_some_and(|Store { index, .. }| {
-            !index.earliest_times.is_empty() || !index.unconfirmed_expiry_ids.is_empty()
-        })
+        self.store
+            .as_ref()
+            .is_some_and(|Store { index, .. }| index.ended_count > 0 || !index.unconfirmed_expiry_ids.is_empty())
     }
 
     /// Waits for a job, which is `SaveClock` if no commit has saved the clock for `CLOCK_SAVE_INTERVAL`.
@@ -193,6 +196,12 @@ impl StoreWorker {
                     return Some(StoreJob { command: StoreCommand::MaintainQuarantine, address: None });
                 }
                 timeout = timeout.min(QUARANTINE_MAINTENANCE_INTERVAL);
+            }
+            if self.store.is_some() {
+                match self.scrub.get_delay() {
+                    Duration::ZERO => return Some(StoreJob { command: StoreCommand::ScrubPages, address: None }),
+                    delay => timeout = timeout.min(delay),
+                }
             }
             match jobs.recv_timeout(timeout) {
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
@@ -299,6 +308,7 @@ impl StoreWorker {
                 StoreCommand::Image(ImageCommand::Install) => store = self.install_image(store)?,
                 StoreCommand::RequireReadableFiles => self.quarantine.require_readable_files()?,
                 StoreCommand::MaintainQuarantine => self.quarantine.maintain_files(record_progress)?,
+                StoreCommand::ScrubPages => self.scrub.verify_next_pages(&store.database)?,
                 StoreCommand::EraseQuarantinedFiles => {
                     if self.quarantine.require_readable_files().is_ok() {
                         self.quarantine.request_erasure(record_progress)?;
@@ -491,8 +501,9 @@ impl StoreWorker {
         database.close_cleanly()?;
         self.files.install_image(&|| self.record_progress())?;
         tracing::info!("installed the image of another node's request store");
-        let database = self.open_database(&self.files.get_database_path())?;
+        let mut database = self.open_database(&self.files.get_database_path())?;
         database.verify_pages()?;
+        database.start_saving_checksums()?;
         Ok(Store { database, metadata: Metadata { needs_wal: true, ..metadata }, index, is_dirty })
     }
 
@@ -535,15 +546,18 @@ impl StoreWorker {
         if !has_wal && self.expected_digests.is_empty() && database.read_metadata()?.needs_wal {
             return Err(StoreError::Corrupt("it was not closed cleanly, and its write-ahead log is missing".into()));
         }
-        database.verify_content()?;
-        database.find_unerased_records()?;
-        let mut store = Store::open(database)?;
+        let is_indexed =
+            database.get_format_version()? == STORE_FORMAT_VERSION && database.read_metadata()?.has_index();
+        let mut store = if is_indexed && database.load_page_checksums()? {
+            database.load_unerased_records()?;
+            self.scrub = Scrub::new(Duration::ZERO);
+            Store::open_indexed(database)?
+        } else {
+            self.scrub = Scrub::new(SCRUB_INTERVAL);
+            Store::open_verified(database)?
+        };
         store.metadata.needs_wal = true;
         store.metadata.clock_ms = store.metadata.clock_ms.max(self.min_clock_ms.unwrap_or(i64::MIN));
-        if let from @ ..STORE_FORMAT_VERSION = store.database.get_format_version()? {
-            tracing::info!(from, to = STORE_FORMAT_VERSION, "upgrading the format of the request store");
-            store.upgrade_format(from)?;
-        }
         self.quarantine.salvage_new_files(&mut store, &|| self.counters.record_progress())?;
         store.metadata.is_merged &= !self.quarantine.has_unmerged_loss();
         let digest = store.compute_digest();

@@ -9,11 +9,11 @@ use super::group::{CallHandle, Group};
 use super::service::{RunningEpoch, create_directories, open_services, write_updates};
 use super::{create_id, create_record};
 use crate::api::*;
-use crate::listing::{ListingPage, RequestAction, RequestFilter, apply_action};
+use crate::listing::{ListingPage, ListingPosition, RequestAction, RequestFilter, apply_action};
 use crate::message::Operation;
 use crate::record::{Phase, encode_value};
 
-fn start_listing(group: &mut Group, filter: RequestFilter, after: Option<RequestId>) -> CallHandle {
+fn start_listing(group: &mut Group, filter: RequestFilter, after: Option<ListingPosition>) -> CallHandle {
     group.start_call(0, create_id(0), OWNER, Operation::List { filter: Arc::new(filter), after }, None).unwrap()
 }
 
@@ -81,18 +81,18 @@ fn large_presentation_is_sent_to_few_streams_at_once_and_to_no_reattached_one() 
 }
 
 #[test]
-fn running_requests_are_listed_during_the_first_scan() {
+fn listing_takes_one_store_command_and_can_select_the_running_requests() {
     let mut group = Group::start(2);
     let ids = [1, 1000].map(|token_count| group.submit_request(0, create_request(1, token_count)).unwrap().0);
     group.run_steps(5);
-    let [full_call, running_call] = [false, true].map(|is_running_only| {
+    let calls = [false, true].map(|is_running_only| {
         start_listing(&mut group, RequestFilter { is_running_only, ..RequestFilter::default() }, None)
     });
-    (0..3).for_each(|_| run_store_round(&mut group));
-    assert!(take_page(&mut group, full_call).is_none());
-    assert!(take_page(&mut group, running_call).unwrap().listings.iter().map(|listing| listing.id).eq([ids[1]]));
-    group.deliver_all();
-    assert_eq!(take_page(&mut group, full_call).unwrap().listings.len(), 2);
+    // The first round checks the disks.
+    (0..2).for_each(|_| run_store_round(&mut group));
+    let listed_ids = calls
+        .map(|call| Vec::from_iter(take_page(&mut group, call).unwrap().listings.iter().map(|listing| listing.id)));
+    assert_eq!(listed_ids, [vec![ids[1], ids[0]], vec![ids[1]]]);
 }
 
 /// The action advances only when it is polled. Its result therefore has the later request only if the full listing starts

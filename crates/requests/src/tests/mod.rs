@@ -13,6 +13,7 @@ mod history;
 mod imports;
 mod load;
 mod model;
+mod objects;
 mod old_disks;
 mod raised_retention;
 mod random_schedules;

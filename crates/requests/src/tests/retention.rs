@@ -28,6 +28,19 @@ fn submit_interrupted_request(group: &mut Group) -> RequestId {
 }
 
 #[test]
+fn backlog_of_several_batches_expires_without_waiting_for_the_timer() {
+    let mut group = Group::start(2);
+    for index in 0..600 {
+        group.submit_request(0, create_request(index, 1)).unwrap();
+        group.run_steps(1);
+    }
+    assert_eq!(count_requests_after(&mut group, 0), 600);
+    group.advance_clock(Duration::from_secs(RETENTION_S + 60));
+    group.deliver_all();
+    assert_eq!([0, 1].map(|rank| group.get_disk(rank).bodies.len()), [0, 0]);
+}
+
+#[test]
 fn own_retention_does_not_depend_on_a_change_of_the_setting() {
     for retention_s in [3600, 7 * RETENTION_S, u64::MAX] {
         let mut group = Group::start(2);

@@ -60,14 +60,14 @@ impl<S: Send + Sync> FromRequestParts<S> for Selection {
     }
 }
 
-/// The leader's first scan reads every saved request, so no permit is held during it.
+/// No permit is held while the leader is stalled.
 async fn acquire_scan_permit(
     state: &ServerState,
     budget: &WorkBudget,
     owner: Owner,
     byte_count: usize,
 ) -> Result<WorkPermit, ApiError> {
-    state.get_services()?.backend.wait_for_directory().await?;
+    state.get_services()?.backend.wait_for_store().await?;
     Ok(budget.acquire_bytes(owner, byte_count).await)
 }
 
@@ -101,7 +101,7 @@ pub async fn list_requests(State(state): SharedState, selection: Selection) -> R
         }
         None => None,
     };
-    let (page, has_more) = list_request_page(backend, selection.filter, after, page_size).await?;
+    let (page, has_more) = list_request_page(backend, selection.owner, selection.filter, after, page_size).await?;
     let is_small = page.iter().map(|listing| listing.metadata.labels.len()).sum::<usize>() <= MAX_SMALL_BODY_BYTE_COUNT;
     state.render_json(selection.account, is_small, move |_| Ok(render_page(&page, has_more))).await
 }

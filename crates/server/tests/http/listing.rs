@@ -333,40 +333,20 @@ async fn deletion_by_label_stops_a_running_request_during_an_earlier_deletion() 
 }
 
 #[tokio::test]
-async fn deletion_by_label_stops_a_running_request_during_the_first_scan() {
+async fn deletion_by_label_stops_a_request_that_a_new_epoch_has_restored() {
     let mut server = TestServer::start(Setup { queue_limit: 4000, ..Setup::new(&["a", "b"]) }).await;
-    let service = server.group.service.clone();
     save_labeled_requests(&server, "other", 4000).await;
     server.lock_script().stall_index = Some(1);
-    // The scan takes over 600 store commands. On a busy machine, it can end before the stream was read.
-    for _ in 0..10 {
-        let mut stream = server.open_stream(CHAT, json!({"metadata": {"matter": "1"}})).await;
-        stream.read_events(1).await;
-        // A submission starts the scan if disk space is scarce, so the deletion needs an epoch without one.
-        server.end_epoch().await;
-        let start_count = server.lock_script().started.len();
-        server.start_epoch().await;
-        wait_until(|| server.lock_script().started.len() > start_count).await;
-        let deletion = server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=1");
-        let deletion = tokio::spawn(fetch_json(deletion, 200));
-        stream.read_to_end().await;
-        // Each listing takes one store command, and so does the wait if the scan has ended.
-        let list_repeatedly = async {
-            for _ in 0..8 {
-                service.list_requests(RequestFilter { is_running_only: true, ..Default::default() }).await.unwrap();
-            }
-        };
-        let is_stopped_during_scan = tokio::select! {
-            biased;
-            _ = service.wait_for_directory() => false,
-            () = list_repeatedly => true,
-        };
-        deletion.await.unwrap();
-        if is_stopped_during_scan {
-            return;
-        }
-    }
-    panic!("the request always ran until the leader had read its directory");
+    let mut stream = server.open_stream(CHAT, json!({"metadata": {"matter": "1"}})).await;
+    stream.read_events(1).await;
+    server.end_epoch().await;
+    let start_count = server.lock_script().started.len();
+    server.start_epoch().await;
+    wait_until(|| server.lock_script().started.len() > start_count).await;
+    let deleted = fetch_json(server.build_request(Method::DELETE, "/v1/requests?metadata[matter]=1"), 200).await;
+    assert_eq!(list_ids(&deleted), [json!(stream.id)]);
+    stream.read_to_end().await;
+    assert_eq!(server.group.service.list_requests(RequestFilter::default()).await.unwrap().len(), 4000);
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::body::{decode_body, encode_body};
+pub use self::object::{decode_object_body, encode_object_body};
 use super::frame::{
     Frame, FrameKind, MAX_ROW_BYTE_COUNT, RunsKey, create_expiry_key, create_runs_key, parse_expiry_run_count,
 };
@@ -29,6 +30,7 @@ use super::packed::{PackedToken, SavedList, pack_list};
 use super::{Metadata, Row, StoreError, StoreResult};
 use crate::api::{RequestError, RequestId, ResumingKey, Token};
 use crate::marker::{Condition, EpochId, Marker};
+use crate::object::state::ObjectState;
 use crate::record::{CrashHistory, Phase, Provenance, State, Summary, Version};
 use crate::retention::PendingExpiry;
 use crate::run_ids::RunRange;
@@ -68,6 +70,7 @@ macro_rules! define_optional {
 }
 
 mod body;
+mod object;
 
 define_optional!(optional_finish_reason, FinishReason, "StoredFinishReason");
 define_optional!(optional_resuming_key, ResumingKey, "StoredResumingKey");
@@ -172,6 +175,7 @@ enum StoredPhase {
     Failed(#[serde(with = "StoredError")] RequestError),
     Deleted,
     Marker(#[serde(with = "StoredMarker")] Marker),
+    Object(#[serde(with = "object")] Arc<ObjectState>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -366,6 +370,18 @@ struct StoredMetadata {
     row_checksum: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
     needs_wal: bool,
+    #[serde(rename = "iv", default, skip_serializing_if = "is_default")]
+    index_version: u32,
+    #[serde(rename = "ic", default, skip_serializing_if = "is_default")]
+    index_checksum: u64,
+    #[serde(rename = "dc", default, skip_serializing_if = "is_default")]
+    deletion_checksum: u64,
+    #[serde(rename = "ec", default, skip_serializing_if = "is_default")]
+    ended_count: u64,
+    #[serde(rename = "c", default, skip_serializing_if = "is_default")]
+    commit_id: u64,
+    #[serde(rename = "p", default, skip_serializing_if = "is_default")]
+    previous_commit_id: u64,
 }
 
 #[derive(Serialize, Deserialize)]

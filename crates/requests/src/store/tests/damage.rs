@@ -23,8 +23,7 @@ fn is_deleted(index: u32) -> bool {
 }
 
 /// The last 12 records are each committed alone, and are only in the write-ahead log.
-fn create_running_store(directory: &Path) -> StoreWorker {
-    let mut worker = open_worker(directory);
+pub(super) fn fill_running_store(mut worker: StoreWorker) -> StoreWorker {
     let records = (0..RECORD_COUNT - 12).map(create_written_record).collect();
     worker.execute_batch(&[StoreCommand::BeginEpoch { counter: 9 }, StoreCommand::Write(records)]).unwrap();
     execute_command(
@@ -37,13 +36,13 @@ fn create_running_store(directory: &Path) -> StoreWorker {
     worker
 }
 
-/// The files of `create_running_store`, as a crash leaves them.
+/// The files of `fill_running_store`, as a crash leaves them.
 struct Snapshot([Vec<u8>; 2]);
 
 impl Snapshot {
     fn create() -> Self {
         let directory = tempdir().unwrap();
-        let _worker = create_running_store(directory.path());
+        let _worker = fill_running_store(open_worker(directory.path()));
         Self(get_paths(&directory).map(|path| fs::read(path).unwrap()))
     }
 
@@ -89,7 +88,7 @@ fn list_lost_indexes(worker: &mut StoreWorker, case: &str) -> Vec<u32> {
     lost_indexes
 }
 
-fn assert_no_loss(worker: &mut StoreWorker, directory: &TempDir, case: &str) {
+pub(super) fn assert_no_loss(worker: &mut StoreWorker, directory: &TempDir, case: &str) {
     assert_eq!(list_lost_indexes(worker, case), [0; 0], "{case}");
     let live_indexes = Vec::from_iter((0..RECORD_COUNT).filter(|&index| !is_deleted(index)));
     let running_count = live_indexes.iter().filter(|index| index.is_multiple_of(7)).count();

@@ -12,10 +12,10 @@ fn newer_format_is_refused_and_kept() {
     let directory = tempdir().unwrap();
     drop(open_worker(directory.path()));
     let files = get_files(directory.path());
-    let statements = format!("PRAGMA user_version = 7; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 7);
+    let statements = format!("PRAGMA user_version = 8; PRAGMA application_id = {}", sqlite::APPLICATION_ID_BASE + 8);
     rusqlite::Connection::open(files.get_database_path()).unwrap().execute_batch(&statements).unwrap();
     let result = StoreWorker::open(files.clone(), Arc::default());
-    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 7, supported: 6 })));
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { found: 8, supported: 7 })));
     assert!(files.list_quarantined_databases().unwrap().is_empty());
 }
 
@@ -92,7 +92,7 @@ fn assert_store_opens_whole(bytes: &[u8]) {
     }
     assert!(files.list_quarantined_databases().unwrap().is_empty());
     let connection = rusqlite::Connection::open(files.get_database_path()).unwrap();
-    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(6));
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(7));
 }
 
 #[test]

@@ -113,8 +113,8 @@ fn damaged_record_of_a_target_does_not_enter_the_image() {
     execute_command(&mut source, StoreCommand::Write(vec![create_canary_record(50, 1)]));
     let (image, records) = (read_image(&mut source).unwrap(), [create_format_records().remove(2)]);
     let (expected, offsets) = (&records[0], list_id_offsets(&records, records[0].id));
-    // The row, its 2 chunks, their index entries and the lookup entry.
-    assert_eq!(offsets.len(), 6);
+    // The row, its 2 chunks, their index entries, the lookup entry, and the entries of its term and its end.
+    assert_eq!(offsets.len(), 8);
     let mut installed_count = 0;
     for offset in offsets {
         let directory = tempdir().unwrap();
@@ -133,8 +133,8 @@ fn damaged_record_of_a_target_does_not_enter_the_image() {
         let reply = execute_command(&mut target, StoreCommand::FindKey(get_key_hash(expected)));
         assert!(matches!(reply, StoreReply::Key(id) if id == Some(expected.id)), "offset {offset}");
     }
-    // The join reads neither the chunk index nor the lookup entry.
-    assert_eq!(installed_count, 3);
+    // The join reads neither the chunk index nor the other entries.
+    assert_eq!(installed_count, 5);
 }
 
 #[test]
@@ -183,7 +183,7 @@ fn incomplete_image_is_not_installed_and_leaves_no_content() {
     }
 }
 
-/// The source finds damage in a chunk or its index entry, and the target in a row or a lookup entry.
+/// The source finds damage in a chunk or an index entry, and the target in a row or a lookup entry.
 #[test]
 fn image_with_a_flipped_bit_in_content_or_in_any_index_is_not_installed() {
     let (records, mut reported_count) = (create_format_records(), 0);
@@ -197,7 +197,7 @@ fn image_with_a_flipped_bit_in_content_or_in_any_index_is_not_installed() {
         }
         assert!(read_one_record(&mut target, 0).unwrap().is_none(), "offset {offset}");
     }
-    assert_eq!((offsets.len(), reported_count), (6, 4));
+    assert_eq!((offsets.len(), reported_count), (8, 6));
 }
 
 #[test]

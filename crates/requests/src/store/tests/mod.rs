@@ -6,12 +6,16 @@ mod disk_faults;
 mod formats;
 mod frames;
 mod images;
+mod indexes;
+mod migration;
+mod objects;
 mod page_checksums;
 pub(super) mod power_loss;
 mod quarantine;
 #[cfg(target_os = "linux")]
 mod reserve;
 mod salvage;
+mod saved_checksums;
 mod stale_files;
 mod token_log;
 mod torn_commits;

@@ -21,6 +21,8 @@ thread_local! {
     pub static QUOTA_BYTE_COUNT: Cell<u64> = const { Cell::new(u64::MAX) };
     /// Allocations also fail while this file exists.
     pub static QUOTA_BLOCKING_PATH: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
+    /// Every write of SQLite fails after this many more.
+    pub(super) static REMAINING_WRITE_COUNT: Cell<Option<usize>> = const { Cell::new(None) };
     /// The open file prevents the reuse of its inode number.
     pub(super) static UNWRITABLE_RANGE: RefCell<Option<(fs::File, Range<u64>)>> = const { RefCell::new(None) };
 }
@@ -43,7 +45,9 @@ pub fn check_write(inode: u64, offset: u64, byte_count: usize) -> io::Result<()>
     let is_hit = |(file, range): &(fs::File, Range<u64>)| {
         file.metadata().unwrap().ino() == inode && offset < range.end && range.start < offset + byte_count as u64
     };
-    if UNWRITABLE_RANGE.with_borrow(|fault| fault.as_ref().is_some_and(is_hit)) {
+    let remaining_count =
+        REMAINING_WRITE_COUNT.replace(REMAINING_WRITE_COUNT.get().map(|count| count.saturating_sub(1)));
+    if remaining_count == Some(0) || UNWRITABLE_RANGE.with_borrow(|fault| fault.as_ref().is_some_and(is_hit)) {
         Err(Errno::IO.into())
     } else {
         Ok(())
