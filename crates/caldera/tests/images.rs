@@ -148,7 +148,7 @@ fn every_api_gives_the_same_prompt_also_with_tool_results() {
     let cached_count =
         send_call(&group, "/v1/responses", &follow_up)["usage"]["input_tokens_details"]["cached_tokens"].as_u64();
     assert!(cached_count >= Some(token_count));
-    assert_eq!(count_encoded_tiles(&group), 2 * IMAGE_TILE_COUNT);
+    wait_until("the metric counts each tile once", || count_encoded_tiles(&group) == 2 * IMAGE_TILE_COUNT);
 }
 
 #[test]
