@@ -50,6 +50,7 @@ It holds no call back, and asks no question about quotes. The rules above remain
 **Rejected.** An exception for prose that mentions the marker. `<tool_call>find a="see` and `<tool_call> tags, like "this` differ only in
 their words, so the exception would be the next heuristic.
 
-**Cost.** A valid call after a malformed one, or after such prose, arrives as text, which nobody executes.
+**Cost.** A valid call after a malformed one, or after such prose, arrives as text, which nobody executes. That withdraws a part of
+[an earlier fix](bug-lost-calls-and-prose.md), which delivered such a call.
 
 **Test.** `after_one_malformed_call_the_rest_of_the_reply_is_content`.

@@ -13,6 +13,6 @@ the user's consecutive messages are joined.
 without it would be wrong.
 
 **Cost.** A new question whose image precedes a further user message, or lies between two texts in the Messages API, gets 200 with the
-note and the header instead of 400.
+note and the header instead of 400. [An earlier fix](../bug-omitted-input.md) refused that form, but it has the same bytes as the turn after a refusal.
 
 **Tests.** `attachment_is_refused_only_in_the_newest_input` and the three tests after it.

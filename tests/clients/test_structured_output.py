@@ -100,7 +100,11 @@ def test_anthropic_sdk_parses_a_stream_across_a_crash(group: Group) -> None:
 
 def test_invalid_reply_is_an_error_before_and_after_a_crash(group: Group, tmp_path: Path) -> None:
     response_format = {"type": "json_schema", "json_schema": {"name": "value", "schema": UNSATISFIABLE_SCHEMA}}
-    messages = [{"role": "user", "content": 'Return JSON with the key "private_key_name" and the value 1.'}]
+    # With the schema at the end of the prompt, the small model copies its keywords, and fails at its first key.
+    messages = [
+        {"role": "system", "content": json.dumps(UNSATISFIABLE_SCHEMA)},
+        {"role": "user", "content": 'Return this JSON: {"private_key_name": 1}'},
+    ]
     body: dict[str, Any] = REQUEST | {"messages": messages, "response_format": response_format, "temperature": 0}
     outputs = []
     for has_crash in (False, True):

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use caldera_checkpoint::is_generated_model;
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use crate::certificates::CertificateUse;
+use crate::config_positions::FileSection;
 use crate::configuration::NodeIdentity;
 use crate::formation::GroupRules;
 use crate::settings::{REMOVED_SETTINGS, Settings};
@@ -104,25 +104,6 @@ fn is_default(settings: &Settings) -> bool {
     *settings == Settings::default()
 }
 
-/// The part of the file that has an error.
-#[derive(Clone, Copy)]
-enum FileSection {
-    File,
-    Settings,
-    Node(usize),
-    Cable(usize),
-}
-
-/// The byte offsets of the tables.
-#[derive(Deserialize)]
-struct SectionSpans {
-    settings: Option<Spanned<IgnoredAny>>,
-    #[serde(default)]
-    node: Vec<Spanned<IgnoredAny>>,
-    #[serde(default)]
-    cable: Vec<Spanned<IgnoredAny>>,
-}
-
 impl ClusterConfig {
     /// Reads a cluster file, or `cluster.toml` in a directory.
     pub fn load(path: &Path) -> Result<Self> {
@@ -160,16 +141,11 @@ impl ClusterConfig {
         {
             *name = normalize_name(name);
         }
-        let spans: SectionSpans = toml::from_str(text).map_err(describe_syntax_error)?;
-        config.find_error().map_err(|(section, message)| {
-            let span = match section {
-                FileSection::File => None,
-                FileSection::Settings => spans.settings.as_ref(),
-                FileSection::Node(index) => spans.node.get(index),
-                FileSection::Cable(index) => spans.cable.get(index),
-            };
-            describe_error(span.map(|span| span.span().start), &message)
-        })?;
+        let root = DeTable::parse(text).map_err(describe_syntax_error)?;
+        let describe_section_error = |(section, message): (FileSection, String)| {
+            describe_error(section.find_error_offset(root.get_ref(), &message), &message)
+        };
+        config.find_error().map_err(describe_section_error)?;
         Ok(config)
     }
 

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod config;
+mod config_positions;
 pub mod configuration;
 mod durable_file;
 pub mod formation;

@@ -9,16 +9,16 @@ mod names;
 mod precedence;
 mod quantization;
 mod safetensors;
+mod shards;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::config::read_config;
 use self::quantization::read_quantization;
+use self::shards::{Shard, open_shards};
 use crate::binding::bind_tensors;
 use crate::checkpoint::{ModelFiles, TokenizerSource};
 use crate::error::{CheckpointError, Result, ensure, refusal};
@@ -52,15 +52,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
     let mut table = TensorTable::default();
     table.quantization = read_quantization(&json).map_err(add_path)?;
     let mut files = vec![config_file];
-    let paths = match content {
-        WeightContent::Excerpts(manifest) => {
-            manifest.files.iter().skip(1).map(|file| directory.join(&file.name)).collect()
-        }
-        _ => list_weight_files(directory, weight_file_name.as_deref())?,
-    };
-    for path in paths {
-        let file = SourceFile::open(&path, content)?;
-        let mut entries = safetensors::read_entries(&file)?;
+    for Shard { file, mut entries } in open_shards(directory, weight_file_name.as_deref(), content)? {
         entries.retain(|entry| {
             !(matches!(table.quantization, Quantization::Fp8 { .. }) && is_activation_scale(&entry.name))
         });
@@ -109,33 +101,6 @@ fn read_json<T: DeserializeOwned>(file: &SourceFile, offset: u64, byte_count: u6
     let value_count = bytes.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count();
     ensure!(value_count <= MAX_JSON_VALUE_COUNT, "{path}: the JSON has more than {MAX_JSON_VALUE_COUNT} values");
     serde_json::from_slice(bytes).map_err(|error| refusal!("{path}: {error}"))
-}
-
-fn list_weight_files(directory: &Path, explicit_name: Option<&str>) -> Result<Vec<PathBuf>> {
-    #[derive(Deserialize)]
-    struct Index {
-        weight_map: BTreeMap<String, String>,
-    }
-
-    let (single_name, index_name) = ("model.safetensors", "model.safetensors.index.json");
-    let is_sharded = !directory.join(single_name).exists() && directory.join(index_name).exists();
-    let name = explicit_name.unwrap_or(if is_sharded { index_name } else { single_name });
-    ensure!(
-        Path::new(name).components().all(|component| matches!(component, Component::Normal(_) | Component::CurDir)),
-        "transformers_weights = {name:?} is outside the model directory {}",
-        directory.display()
-    );
-    let index_path = directory.join(name);
-    if !name.ends_with(".safetensors.index.json") {
-        return Ok(vec![index_path]);
-    }
-    let index_file = SourceFile::open(&index_path, WeightContent::Weights)?;
-    let index: Index = read_json(&index_file, 0, index_file.source.get_byte_count())?;
-    let names: BTreeSet<String> = index.weight_map.into_values().collect();
-    if let Some(name) = names.iter().find(|name| name.contains('/')) {
-        return Err(refusal!("shard {name:?} is outside the model directory").add_path(&index_path));
-    }
-    Ok(names.iter().map(|name| directory.join(name)).collect())
 }
 
 /// A snapshot in the Hugging Face cache, `models--OWNER--NAME/snapshots/COMMIT`, is named `NAME`.

@@ -105,5 +105,6 @@ fn missing_truncated_and_foreign_files_are_named() {
     assert_refused(open_path("absent.gguf".as_ref()), "absent.gguf: No such file");
     assert_refused(open_bytes(&bytes[..bytes.len() - 1]), "truncated: tensor \"output.weight\"");
     assert_refused(open_bytes(&bytes[..1000]), "truncated");
-    assert_refused(open_bytes(b"version https://git-lfs.github.com/spec/v1"), "not a GGUF file");
+    assert_refused(open_bytes(b"version https://git-lfs.github.com/spec/v1"), "a Git LFS pointer");
+    assert_refused(open_bytes(b"PK\x03\x04 an archive"), "not a GGUF file");
 }

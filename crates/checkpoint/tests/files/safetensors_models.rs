@@ -70,6 +70,29 @@ fn shards_equal_the_single_file() {
 }
 
 #[test]
+fn index_selects_between_the_copies_of_a_tensor() {
+    for overlay_name in ["z.safetensors", "a.safetensors", "./tuned/a.safetensors"] {
+        let directory = create_directory();
+        let path = directory.path();
+        let expected = read_matrices(&open_path(path).unwrap());
+        let (name, _) = TENSOR_SHAPES[8];
+        // The stale copy has a shape that the model would refuse.
+        let mut stale_shapes = TENSOR_SHAPES.to_vec();
+        stale_shapes[8].1 = &[32, 64];
+        fs::remove_file(path.join("model.safetensors")).unwrap();
+        fs::create_dir(path.join("tuned")).unwrap();
+        write_weights(&path.join("base.safetensors"), &stale_shapes, "F32");
+        write_weights(&path.join(overlay_name), &TENSOR_SHAPES[8..9], "F32");
+        let weight_map = json!({"model.norm.weight": "base.safetensors", format!("model.{name}.weight"): overlay_name});
+        fs::write(path.join("model.safetensors.index.json"), json!({"weight_map": weight_map}).to_string()).unwrap();
+        let original = open_path(path).unwrap();
+        assert!(read_matrices(&original) == expected);
+        let copy = Checkpoint::open_manifest(&original.create_manifest(None).unwrap(), OpenOptions::default()).unwrap();
+        assert_eq!(copy.get_content_hash(None).unwrap(), original.get_content_hash(None).unwrap());
+    }
+}
+
+#[test]
 fn placeholder_of_a_file_is_named() {
     let pointer = "version https://git-lfs.github.com/spec/v1\noid sha256:0\nsize 1\n";
     for (content, expected) in [(pointer, "a Git LFS pointer"), ("<!DOCTYPE html>\n<html>", "a web page")] {
