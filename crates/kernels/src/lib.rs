@@ -20,6 +20,8 @@ mod row_transfer;
 #[allow(unsafe_code)]
 mod simd;
 #[allow(unsafe_code)]
+mod stream_gate;
+#[allow(unsafe_code)]
 mod streams;
 mod sum_checksum;
 mod vector_math;
@@ -35,6 +37,7 @@ pub use matrix::{Matrix, MatrixLayout, MatrixSource, PANEL_WIDTH, pack_matrix};
 pub use residual::ResidualUpdate;
 pub use residual_sums::ResidualAdder;
 pub use row_transfer::{RowCodec, RowEncoding};
+pub use stream_gate::GatedValues;
 pub use streams::{STREAM_COEFFICIENT_COUNT, STREAM_COUNT, StreamAddends, StreamQuanta, StreamWeights, Streams};
 pub use weight_type::{WeightType, dequantize_row, is_finite_row};
 pub use word_matmul::{MAX_WORD_ROW_WIDTH, WORD_TILE_ROW_COUNT, WordMatrix, WordRows};

@@ -332,7 +332,7 @@ impl Kernels {
 
 /// Gives the same bits as `ResidualAdder`, and zeroes `sums`.
 #[inline(always)]
-pub(crate) fn take_sums<S: Simd>(simd: S, sums: &mut [i64], quantum: f32, values: &mut [f32]) {
+fn take_sums<S: Simd>(simd: S, sums: &mut [i64], quantum: f32, values: &mut [f32]) {
     for (values, sums) in values.as_chunks_mut::<LANE_COUNT>().0.iter_mut().zip(sums.as_chunks_mut().0) {
         let addends = simd.mul_f32(simd.convert_i64_to_f32(&std::mem::take(sums)), simd.splat_f32(quantum));
         *values = simd.to_array_f32(simd.add_f32(simd.load_f32(values), addends));

@@ -40,6 +40,19 @@ pub(crate) fn compute_sigmoid<S: Simd>(simd: S, input: S::F32) -> S::F32 {
     simd.div_f32(one, simd.add_f32(one, compute_exp(simd, simd.sub_f32(simd.splat_f32(0.0), input))))
 }
 
+/// Returns `max(x, 0) + log(1 + u)` for `u = exp(-|x|)`. The logarithm is `2 atanh(s)` for `s = u / (2 + u)`, at most 1/3.
+#[inline(always)]
+fn compute_softplus<S: Simd>(simd: S, input: S::F32) -> S::F32 {
+    let zero = simd.splat_f32(0.0);
+    let power = compute_exp(simd, simd.sub_f32(zero, simd.cast_bits_to_f32(simd.to_magnitude_bits(input))));
+    let ratio = simd.div_f32(power, simd.add_f32(simd.splat_f32(2.0), power));
+    let (square, mut series) = (simd.mul_f32(ratio, ratio), zero);
+    for divisor in [15.0, 13.0, 11.0, 9.0, 7.0, 5.0, 3.0, 1.0] {
+        series = simd.fma_f32(series, square, simd.splat_f32(2.0 / divisor));
+    }
+    simd.fma_f32(series, ratio, simd.max_f32(input, zero))
+}
+
 /// Loads fewer than 16 values, with `padding` in the remaining lanes.
 #[inline(always)]
 pub(crate) fn load_padded<S: Simd>(simd: S, values: &[f32], padding: f32) -> S::F32 {
@@ -58,6 +71,14 @@ impl Kernels {
             }
             let results = simd.to_array_f32(compute_exp(simd, load_padded(simd, tail, 0.0)));
             tail.copy_from_slice(&results[..tail.len()]);
+        });
+    }
+
+    /// Replaces each value x with log(1 + e^x), within 4 ulp. Inputs below -86.5 give 0.
+    pub fn softplus_in_place(self, values: &mut [f32]) {
+        dispatch!(self, |simd| for chunk in values.chunks_mut(LANE_COUNT) {
+            let results = simd.to_array_f32(compute_softplus(simd, load_padded(simd, chunk, 0.0)));
+            chunk.copy_from_slice(&results[..chunk.len()]);
         });
     }
 

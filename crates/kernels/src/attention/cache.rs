@@ -9,7 +9,7 @@ use caldera_system::HugeBuffer;
 
 use super::format::{GroupLayout, KvType, PAGE_GROUP_COUNT, QuantizedHead};
 use super::token_major::{PageLayout, TokenMajorShape};
-use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT};
+use super::{GROUP_TOKEN_COUNT, PAGE_TOKEN_COUNT, words};
 use crate::checksum::{MismatchFlag, read_word, replace_word, sum_bytes, update_checksum};
 use crate::kernel_set::{Kernels, dispatch};
 use crate::simd::Simd;
@@ -22,6 +22,10 @@ pub enum KvLayer {
     Grouped { head_size: usize },
     /// For `Kernels::store_tokens` and `Kernels::attend_tokens`.
     TokenMajor(TokenMajorShape),
+    /// Like `TokenMajor`, but each pool of tokens has only one key and value, from `Kernels::pool_entries`.
+    PooledEntries(TokenMajorShape),
+    /// For `KvCache::store_token_word`.
+    Words,
 }
 
 impl KvLayer {
@@ -29,7 +33,8 @@ impl KvLayer {
     pub fn get_page_byte_count(self, kv_type: KvType) -> usize {
         match self {
             Self::Grouped { head_size } => GroupLayout::new(kv_type, head_size).get_page_byte_count(),
-            Self::TokenMajor(shape) => PageLayout::new(kv_type, shape).get_byte_count(),
+            Self::TokenMajor(_) | Self::PooledEntries(_) => PageLayout::new(kv_type, self).get_byte_count(),
+            Self::Words => PAGE_TOKEN_COUNT * words::SLOT_BYTE_COUNT,
         }
     }
 
@@ -43,7 +48,10 @@ impl KvLayer {
                     visit(checksum.start, sum_bytes(simd, &page[group]));
                 }
             }
-            Self::TokenMajor(shape) => PageLayout::new(kv_type, shape).compute_checksums(simd, page, visit),
+            Self::TokenMajor(_) | Self::PooledEntries(_) => {
+                PageLayout::new(kv_type, self).compute_checksums(simd, page, visit)
+            }
+            Self::Words => words::compute_checksums(page, visit),
         }
     }
 
@@ -253,7 +261,10 @@ impl KvCache {
         let (kv_type, zeros) = (self.shape.kv_type, <QuantizedHead as bytemuck::Zeroable>::zeroed());
         for (layer_index, range) in list_ranges(&Arc::clone(&self.maps), page) {
             match (self.shape.layers[layer_index], &mut self.get_bytes_mut()[range]) {
-                (KvLayer::TokenMajor(shape), bytes) => PageLayout::new(kv_type, shape).erase_tokens(bytes, first_token),
+                (layer @ (KvLayer::TokenMajor(_) | KvLayer::PooledEntries(_)), bytes) => {
+                    PageLayout::new(kv_type, layer).erase_tokens(bytes, first_token)
+                }
+                (KvLayer::Words, bytes) => bytes[first_token * words::SLOT_BYTE_COUNT..].fill(0),
                 (KvLayer::Grouped { head_size }, bytes) => {
                     let layout = GroupLayout::new(kv_type, head_size);
                     for token in first_token..PAGE_TOKEN_COUNT {
@@ -279,12 +290,9 @@ impl KvCache {
         GroupLayout::new(self.shape.kv_type, head_size)
     }
 
-    /// Panics unless the layer is `KvLayer::TokenMajor`.
+    /// Panics unless the layer is `KvLayer::TokenMajor` or `KvLayer::PooledEntries`.
     pub(super) fn get_token_major_layout(&self, layer_index: usize) -> PageLayout {
-        let KvLayer::TokenMajor(shape) = self.shape.layers[layer_index] else {
-            panic!("layer {layer_index} of the KV cache is not token-major");
-        };
-        PageLayout::new(self.shape.kv_type, shape)
+        PageLayout::new(self.shape.kv_type, self.shape.layers[layer_index])
     }
 
     /// Returns the memory of all pages.

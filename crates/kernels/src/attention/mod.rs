@@ -31,6 +31,7 @@ mod span;
 mod token_copy;
 mod token_major;
 mod winograd;
+mod words;
 #[allow(unsafe_code)]
 mod worker;
 
@@ -45,8 +46,9 @@ pub use plan::{AttentionPlan, AttentionSequence, AttentionShape};
 pub use rope::{Rope, RopeLayout};
 pub use token_copy::{TokenCopy, TokenRun};
 pub use token_major::{
-    AttendedTokens, HeadLayout, HeadSource, INDEX_POOL_SIZES, IndexQueries, MAX_TOKEN_MAJOR_SIZE, Norm, PoolGates,
-    RopeTable, TokenBatch, TokenInput, TokenMajorShape, TokenQueries, TokenSelections, TokenSequence,
+    AttendedTokens, CandidateBlocks, CandidateUse, HeadLayout, HeadSource, INDEX_POOL_SIZES, IndexQueries,
+    MAX_TOKEN_MAJOR_SIZE, Norm, PoolGates, RopeTable, TokenBatch, TokenInput, TokenMajorShape, TokenQueries,
+    TokenSelections, TokenSequence,
 };
 
 use crate::simd::Line;

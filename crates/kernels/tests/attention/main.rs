@@ -2,6 +2,7 @@
 
 mod bit_flips;
 mod delta;
+mod entries;
 mod fixture;
 mod token_major;
 

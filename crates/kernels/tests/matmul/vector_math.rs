@@ -41,3 +41,19 @@ fn reductions_follow_the_lane_order() {
         assert_eq!(configurations.compute_everywhere("max", |kernels, _| kernels.find_max(&values)), expected);
     }
 }
+
+#[test]
+fn softplus_is_within_four_ulp() {
+    let magnitudes = (1e-9f32.to_bits()..200f32.to_bits()).step_by(4999).map(f32::from_bits);
+    let inputs: Vec<f32> = magnitudes.flat_map(|value| [value, -value]).filter(|&value| value >= -86.0).collect();
+    let bits = Configurations::new().compute_everywhere("softplus", |kernels, _| {
+        let mut values = [&inputs[..], &[f32::MIN, f32::INFINITY, f32::NAN]].concat();
+        kernels.softplus_in_place(&mut values);
+        to_bits(&values)
+    });
+    assert_eq!(bits[inputs.len()..], to_bits(&[0.0, f32::INFINITY, f32::NAN]));
+    for (input, actual) in inputs.into_iter().zip(bits.into_iter().map(f32::from_bits)) {
+        let error = (f64::from(actual) - libm::log1p(libm::exp(input.into()))).abs();
+        assert!(error <= 4.0 * f64::from(actual.next_up() - actual), "softplus({input}) = {actual}");
+    }
+}

@@ -41,6 +41,13 @@ pub enum AttendedTokens<'a> {
     /// This many of the latest, including its own.
     Window(usize),
     Selected(&'a TokenSelections),
+    /// The tokens of a window, followed by the selected entries of a `KvLayer::PooledEntries` whose records have the same
+    /// format. A row without a selection attends to the entries of all complete pools.
+    WindowAndEntries {
+        window_length: usize,
+        layer_index: usize,
+        selections: &'a TokenSelections,
+    },
 }
 
 /// All head indexes are local to the rank.
@@ -48,7 +55,8 @@ pub enum AttendedTokens<'a> {
 pub struct TokenQueries<'a> {
     /// Multiplied by the keys.
     pub key_queries: HeadSource<'a>,
-    /// Multiplied by the values. Required if those are part of the keys.
+    /// Multiplied by the values. Required if those are part of the keys. If it has a rotation, so have the values, and
+    /// the output gets the inverse.
     pub value_queries: Option<HeadSource<'a>>,
     /// For each query head, the head of `TokenInput::keys` that it reads.
     pub stored_heads: &'a [usize],
@@ -59,6 +67,14 @@ pub struct TokenQueries<'a> {
     pub sinks: Option<&'a [f32]>,
     pub output_scale: f32,
     pub output_layout: HeadLayout,
+}
+
+/// The token list of one row with `AttendedTokens::WindowAndEntries`.
+struct MergedList<'a> {
+    window: Range<usize>,
+    entry_count: usize,
+    /// `None` for all entries below `entry_count`.
+    selection: Option<&'a [u32]>,
 }
 
 /// Queries that read the same tokens of one stored head: each of `heads` of each of `rows`.
@@ -132,6 +148,8 @@ struct Call<'a> {
     sequences: &'a [TokenSequence],
     layout: PageLayout,
     page_map: PageMap,
+    /// For `AttendedTokens::WindowAndEntries`.
+    entries: Option<(PageLayout, PageMap)>,
     cache: &'a [u8],
     mismatch_flag: &'a MismatchFlag,
     input: TokenQueries<'a>,
@@ -155,7 +173,20 @@ impl Kernels {
         assert_eq!(input.value_queries.is_some(), layout.shape.is_value_in_key, "wrong value_queries for {layout:?}");
         let line_count = 2 * layout.value.block_count + 1;
         let (page_map, sequences, output) = (cache.get_page_map(layer_index), &batch.sequences, output.get_writer());
+        let entries = match input.tokens {
+            AttendedTokens::WindowAndEntries { layer_index, .. } => {
+                let entry_layout = cache.get_token_major_layout(layer_index);
+                assert!(
+                    entry_layout.has_pooled_entries
+                        && [entry_layout.key, entry_layout.value] == [layout.key, layout.value],
+                    "the entries of {entry_layout:?} do not fit {layout:?}"
+                );
+                Some((entry_layout, cache.get_page_map(layer_index)))
+            }
+            _ => None,
+        };
         let call = Call {
+            entries,
             sequences,
             layout,
             page_map,
@@ -244,9 +275,24 @@ impl Call<'_> {
         }
     }
 
+    #[inline(always)]
+    fn get_merged_list(&self, sequence: &TokenSequence, row: usize) -> Option<MergedList<'_>> {
+        let AttendedTokens::WindowAndEntries { window_length, selections, .. } = self.input.tokens else { return None };
+        let (position, pool_size) = (sequence.get_position(row), self.entries?.0.shape.index_pool_size);
+        let selection = selections.is_sparse(position).then(|| selections.get_row(row));
+        Some(MergedList {
+            window: (position + 1).saturating_sub(window_length)..position + 1,
+            entry_count: selection.map_or((position + 1) >> pool_size.trailing_zeros(), <[u32]>::len),
+            selection,
+        })
+    }
+
     /// Returns the entries of its token list that `row` attends to.
     #[inline(always)]
     fn get_entries(&self, sequence: &TokenSequence, row: usize) -> Range<usize> {
+        if let Some(MergedList { window, entry_count, .. }) = self.get_merged_list(sequence, row) {
+            return 0..window.len() + entry_count;
+        }
         let end = self.get_selection(sequence, row).map_or(sequence.get_position(row) + 1, RowSelection::count_tokens);
         match self.input.tokens {
             AttendedTokens::Window(length) => end.saturating_sub(length)..end,
@@ -265,7 +311,9 @@ impl Call<'_> {
                 let mut row = sequence.query_rows.start;
                 while row < sequence.query_rows.end {
                     let candidates = (row..sequence.query_rows.end).take(MAX_QUERY_COUNT / head_count);
-                    let dense_count = candidates.take_while(|&row| self.get_selection(sequence, row).is_none()).count();
+                    let dense_count = candidates
+                        .take_while(|&row| self.entries.is_none() && self.get_selection(sequence, row).is_none())
+                        .count();
                     let rows = row..row + dense_count.max(1);
                     let entries = self.get_entries(sequence, row).start..self.get_entries(sequence, rows.end - 1).end;
                     row = rows.end;
@@ -321,6 +369,20 @@ impl Call<'_> {
         let get_page_start = |page_index: usize| self.page_map.get_range(kv_head, sequence.pages[page_index]).start;
         let locate_token =
             |page_start: usize, token: usize| self.layout.locate_token(head, token).map(|offset| page_start + offset);
+        if let (Some(list), Some((layout, page_map))) =
+            (self.get_merged_list(sequence, block.rows.start), &self.entries)
+        {
+            return span.set_tokens(clip_to_span(block.entries.clone(), span_index), |token| {
+                let Some(index) = (first_entry + token).checked_sub(list.window.len()) else {
+                    let position = list.window.start + first_entry + token;
+                    return locate_token(get_page_start(position / PAGE_TOKEN_COUNT), position % PAGE_TOKEN_COUNT);
+                };
+                let (entry, page_entry_count) =
+                    (list.selection.map_or(index, |entries| entries[index] as usize), layout.count_index_keys());
+                let page = page_map.get_range(kv_head, sequence.pages[entry >> page_entry_count.trailing_zeros()]);
+                layout.locate_token(head, entry & (page_entry_count - 1)).map(|offset| page.start + offset)
+            });
+        }
         match (selection, clip_to_span(block.entries.clone(), span_index)) {
             (Some(selection), tokens) => span.set_tokens(tokens, |token| {
                 let position = selection.get_position(first_entry + token);
@@ -407,6 +469,9 @@ impl Call<'_> {
         let lines = &mut state[..2 * block_count];
         transform_hadamard(simd, lines);
         bytemuck::cast_slice_mut::<Line, f32>(lines)[self.layout.shape.value_size..].fill(0.0);
+        if let Some((table, layout)) = self.input.value_queries.and_then(|queries| queries.rope) {
+            table.rotate_channels::<true>(row, layout, bytemuck::cast_slice_mut(lines));
+        }
         let (output_row, first_block) = self.input.output_layout.locate_head(row, head, block_count);
         for (offset, [low, high]) in lines.as_chunks().0.iter().enumerate() {
             let factor = simd.splat_f32(factor);

@@ -3,14 +3,15 @@
 //! Each stored head has the two `f32` scales of each token, followed by one record for each token: its key, then its
 //! value. Then come the checksums, one for each token's scales and record, since sparse attention reads single tokens.
 //!
-//! With pooled index keys, each token then has a slot of `pool`.
+//! With pooled index keys, each token then has a slot of `pool`. With pooled entries, each pool has the place of one
+//! token above, and all its tokens but the last have a slot.
 //!
 //! The index keys come last: one `f32` scale for each key, then one line for each 16 keys and 4 bytes of a key, with
 //! each key in its lane, then one line that starts with the checksum of all those. 8-bit index keys have a bias of 128.
 
 use std::ops::Range;
 
-use super::super::{KvType, PAGE_TOKEN_COUNT};
+use super::super::{KvLayer, KvType, PAGE_TOKEN_COUNT};
 use super::heads::Integers;
 use super::pool::get_slot_byte_count;
 use crate::activations::BLOCK_WIDTH;
@@ -83,14 +84,24 @@ pub(in super::super) struct PageLayout {
     pub(super) key: VectorFormat,
     pub(super) value: VectorFormat,
     pub(super) index_key: VectorFormat,
+    pub(super) has_pooled_entries: bool,
+    /// For each head of a page.
+    record_count: usize,
 }
 
 impl PageLayout {
     /// Keys of 12 bits are stored in 16. Index keys have the width of values.
-    pub(in super::super) fn new(kv_type: KvType, shape: TokenMajorShape) -> Self {
+    pub(in super::super) fn new(kv_type: KvType, layer: KvLayer) -> Self {
+        let (shape, has_pooled_entries, record_count) = match layer {
+            KvLayer::TokenMajor(shape) => (shape, false, PAGE_TOKEN_COUNT),
+            KvLayer::PooledEntries(shape) => (shape, true, PAGE_TOKEN_COUNT / shape.index_pool_size),
+            KvLayer::Grouped { .. } | KvLayer::Words => panic!("{layer:?} is not token-major"),
+        };
         let has_wide_values = kv_type.get_value_bits() > 8;
         Self {
             shape,
+            has_pooled_entries,
+            record_count,
             key: VectorFormat::new(shape.key_size, kv_type.get_key_bits() > 8),
             value: VectorFormat::new(shape.value_size, has_wide_values),
             index_key: VectorFormat::new(shape.index_key_size, has_wide_values),
@@ -104,19 +115,19 @@ impl PageLayout {
 
     #[inline(always)]
     fn get_head_offset(&self, head: usize) -> usize {
-        head * PAGE_TOKEN_COUNT * (SCALE_PAIR_BYTE_COUNT + self.get_record_byte_count() + CHECKSUM_BYTE_COUNT)
+        head * self.record_count * (SCALE_PAIR_BYTE_COUNT + self.get_record_byte_count() + CHECKSUM_BYTE_COUNT)
     }
 
     /// Returns the offsets of the scales, the record and the checksum of `token`.
     #[inline(always)]
     pub(super) fn locate_token(&self, head: usize, token: usize) -> [usize; 3] {
         let start = self.get_head_offset(head);
-        let first_record = start + PAGE_TOKEN_COUNT * SCALE_PAIR_BYTE_COUNT;
+        let first_record = start + self.record_count * SCALE_PAIR_BYTE_COUNT;
         let get_record = |token: usize| first_record + token * self.get_record_byte_count();
         [
             start + token * SCALE_PAIR_BYTE_COUNT,
             get_record(token),
-            get_record(PAGE_TOKEN_COUNT) + token * CHECKSUM_BYTE_COUNT,
+            get_record(self.record_count) + token * CHECKSUM_BYTE_COUNT,
         ]
     }
 
@@ -129,12 +140,14 @@ impl PageLayout {
     /// Returns the bytes from which the keys of the pools with `tokens` are computed. It is empty without pools.
     #[inline(always)]
     pub(super) fn locate_pool_slots(&self, tokens: Range<usize>) -> Range<usize> {
-        let TokenMajorShape { head_count, index_key_size, index_pool_size, .. } = self.shape;
-        let (start, byte_count) = (
-            self.get_head_offset(head_count),
-            if index_pool_size > 1 { get_slot_byte_count(index_key_size) } else { 0 },
-        );
-        start + tokens.start * byte_count..start + tokens.end * byte_count
+        let TokenMajorShape { head_count, value_size, index_key_size, index_pool_size, .. } = self.shape;
+        let count_slot_bytes = |token: usize| match (self.has_pooled_entries, index_pool_size) {
+            (_, 1) => 0,
+            (false, _) => token * get_slot_byte_count(index_key_size),
+            (true, _) => (token - (token >> index_pool_size.trailing_zeros())) * get_slot_byte_count(value_size),
+        };
+        let start = self.get_head_offset(head_count);
+        start + count_slot_bytes(tokens.start)..start + count_slot_bytes(tokens.end)
     }
 
     /// Returns the bytes of the index scales and keys.
@@ -154,14 +167,14 @@ impl PageLayout {
     #[inline(always)]
     pub(in super::super) fn compute_checksums<S: Simd>(&self, simd: S, page: &[u8], mut visit: impl FnMut(usize, u32)) {
         for head in 0..self.shape.head_count {
-            for token in 0..PAGE_TOKEN_COUNT {
+            for token in 0..self.record_count {
                 let [scales, record, checksum] = self.locate_token(head, token);
                 let record = &page[record..][..self.get_record_byte_count()];
                 visit(checksum, sum_bytes(simd, record).wrapping_add(sum_scales(&page[scales..])));
             }
         }
-        for token in (0..PAGE_TOKEN_COUNT).filter(|_| self.shape.index_pool_size > 1) {
-            let Range { start, end } = self.locate_pool_slots(token..token + 1);
+        let slots = (0..PAGE_TOKEN_COUNT).map(|token| self.locate_pool_slots(token..token + 1));
+        for Range { start, end } in slots.filter(|slot| !slot.is_empty()) {
             visit(end - CHECKSUM_BYTE_COUNT, sum_bytes(simd, &page[start..end - CHECKSUM_BYTE_COUNT]));
         }
         let index_range = self.get_index_range();
@@ -205,8 +218,9 @@ impl PageLayout {
 
     /// Overwrites the tokens of `page` from `first_token` on.
     pub(in super::super) fn erase_tokens(&self, page: &mut [u8], first_token: usize) {
+        let first_record = first_token * self.record_count / PAGE_TOKEN_COUNT;
         for head in 0..self.shape.head_count {
-            let (starts, ends) = (self.locate_token(head, first_token), self.locate_token(head, PAGE_TOKEN_COUNT));
+            let (starts, ends) = (self.locate_token(head, first_record), self.locate_token(head, self.record_count));
             // The checksum of zeros is zero.
             std::iter::zip(starts, ends).for_each(|(start, end)| page[start..end].fill(0));
         }

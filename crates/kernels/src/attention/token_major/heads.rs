@@ -44,11 +44,18 @@ pub struct RopeTable {
     rotations: Vec<[f32; 2]>,
     /// One for each row.
     checksums: Vec<u32>,
+    /// Whether it rotates the last channels of a head instead of the first.
+    is_trailing: bool,
 }
 
 impl RopeTable {
     pub fn new(rope: Rope) -> Self {
-        Self { rope, rotations: Vec::new(), checksums: Vec::new() }
+        Self { rope, rotations: Vec::new(), checksums: Vec::new(), is_trailing: false }
+    }
+
+    /// Returns a table that rotates the last channels of heads whose size is a multiple of 32.
+    pub fn for_last_channels(rope: Rope) -> Self {
+        Self { is_trailing: true, ..Self::new(rope) }
     }
 
     /// Replaces the table with one row for each of `positions`.
@@ -77,10 +84,13 @@ impl RopeTable {
     }
 
     #[inline(always)]
-    fn rotate_channels(&self, row: usize, layout: RopeLayout, channels: &mut [f32]) {
+    pub(super) fn rotate_channels<const IS_INVERSE: bool>(&self, row: usize, layout: RopeLayout, channels: &mut [f32]) {
         let pair_count = self.rope.frequencies.len();
+        let first_channel = if self.is_trailing { channels.len() - 2 * pair_count } else { 0 };
+        let channels = &mut channels[first_channel..];
         let rotations = self.get_rotations(row);
         let rotate = |first: f32, second: f32, [sine, cosine]: [f32; 2]| {
+            let sine = if IS_INVERSE { -sine } else { sine };
             [first * cosine - second * sine, second * cosine + first * sine]
         };
         if layout == RopeLayout::Interleaved {
@@ -105,7 +115,7 @@ pub struct HeadSource<'a> {
     pub head_stride: usize,
     pub size: usize,
     pub norm: Option<Norm<'a>>,
-    /// Applies to the leading channels, after the norm.
+    /// Applies after the norm.
     pub rope: Option<(&'a RopeTable, RopeLayout)>,
 }
 
@@ -134,7 +144,7 @@ impl<'a> HeadSource<'a> {
             apply_norm(simd, norm, lines, self.size);
         }
         if let Some((table, layout)) = self.rope {
-            table.rotate_channels(row, layout, bytemuck::cast_slice_mut(lines));
+            table.rotate_channels::<false>(row, layout, bytemuck::cast_slice_mut(lines));
         }
         lines
     }
@@ -242,6 +252,8 @@ pub enum HeadLayout {
     Columns,
     /// Head `h` of row `r` is row `r * head_count + h`.
     Rows { head_count: usize },
+    /// Group `g` of row `r` is row `r * group_count + g`, with its heads one after the other.
+    Groups { group_count: usize, group_head_count: usize },
 }
 
 impl HeadLayout {
@@ -253,6 +265,10 @@ impl HeadLayout {
             Self::Rows { head_count } => {
                 assert!(head < head_count, "head {head} is not below head_count {head_count}");
                 (row * head_count + head, 0)
+            }
+            Self::Groups { group_count, group_head_count } => {
+                assert!(head / group_head_count < group_count, "head {head} is outside {self:?}");
+                (row * group_count + head / group_head_count, head % group_head_count * block_count)
             }
         }
     }

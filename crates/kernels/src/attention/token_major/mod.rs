@@ -37,7 +37,10 @@
 #[allow(unsafe_code)]
 mod attend;
 mod batch;
+mod candidates;
 mod copy;
+#[allow(unsafe_code)]
+mod entries;
 mod format;
 mod heads;
 mod pool;
@@ -56,6 +59,7 @@ use caldera_system::ThreadPool;
 
 pub use attend::{AttendedTokens, TokenQueries};
 pub use batch::{TokenBatch, TokenSequence};
+pub use candidates::{CandidateBlocks, CandidateUse};
 pub(super) use format::PageLayout;
 pub use format::TokenMajorShape;
 pub use heads::{HeadLayout, HeadSource, Norm, RopeTable};

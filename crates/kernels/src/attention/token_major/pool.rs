@@ -4,7 +4,6 @@
 //! computes the pool's key from those slots, whichever calls wrote them.
 
 use super::super::{Line, grow_lines};
-use super::format::PageLayout;
 use super::heads::{HeadSource, WideLine, dequantize_line, quantize_lines};
 use crate::checksum::{CHECKSUM_BYTE_COUNT, read_word, replace_word, sum_bytes};
 use crate::simd::{LANE_COUNT, Simd};
@@ -26,15 +25,15 @@ pub(super) fn get_slot_byte_count(key_size: usize) -> usize {
     2 * (key_size * size_of::<i16>() + size_of::<f32>()) + CHECKSUM_BYTE_COUNT
 }
 
-/// Writes the slot of `token` from the key and the gates in `sources`.
+/// Writes `slot` from the key and the gates in `sources`.
 #[inline(always)]
 pub(super) fn store_slot<S: Simd>(
     simd: S,
-    (layout, page, token): (&PageLayout, &mut [u8], usize),
+    slot: &mut [u8],
     (sources, [row, head]): ([&HeadSource; 2], [usize; 2]),
     lines: &mut Vec<Line>,
 ) {
-    let (slot, line_count) = (&mut page[layout.locate_pool_slots(token..token + 1)], sources[0].size / LANE_COUNT);
+    let line_count = sources[0].size / LANE_COUNT;
     let (contents, checksum) = slot.split_at_mut(slot.len() - CHECKSUM_BYTE_COUNT);
     let (integers, scales) = contents.split_at_mut(2 * line_count * size_of::<WideLine>());
     for (index, targets) in bytemuck::cast_slice_mut(integers).chunks_exact_mut(line_count).enumerate() {
@@ -45,17 +44,15 @@ pub(super) fn store_slot<S: Simd>(
     replace_word(checksum, sum_bytes(simd, contents));
 }
 
-/// Writes the key of pool `pool_index` of `page` to the start of `key`. Returns whether its slots match their checksums.
+/// Writes the key of a pool, which has `size` channels, to the start of `key`. Returns whether its `slots` match their checksums.
 #[inline(always)]
-pub(super) fn compute_pool_key<S: Simd>(
+pub(super) fn compute_pool_key<'a, S: Simd>(
     simd: S,
-    (layout, page, pool_index): (&PageLayout, &[u8], usize),
-    biases: &[f32],
+    (slots, size): (impl Iterator<Item = &'a [u8]> + Clone, usize),
+    biases: Option<&[f32]>,
     key: &mut Vec<Line>,
 ) -> bool {
-    let (size, pool_size) = (layout.shape.index_key_size, layout.shape.index_pool_size);
-    let slots = &page[layout.locate_pool_slots(pool_index * pool_size..(pool_index + 1) * pool_size)];
-    let (slots, line_count) = (slots.chunks_exact(get_slot_byte_count(size)), size / LANE_COUNT);
+    let (pool_size, line_count) = (slots.clone().count(), size / LANE_COUNT);
     grow_lines(key, line_count);
     for (line_index, line) in key[..line_count].iter_mut().enumerate() {
         let zero = simd.splat_f32(0.0);
@@ -68,7 +65,9 @@ pub(super) fn compute_pool_key<S: Simd>(
                     dequantize_line(simd, &bytemuck::cast_slice(integers)[index * line_count + line_index], scale);
             }
             let logits = &mut tokens[token][1];
-            *logits = simd.add_f32(*logits, simd.load_f32(&biases[token * size + line_index * LANE_COUNT..]));
+            if let Some(biases) = biases {
+                *logits = simd.add_f32(*logits, simd.load_f32(&biases[token * size + line_index * LANE_COUNT..]));
+            }
             max = simd.max_f32(*logits, max);
         }
         let (mut sum, mut weight_sum) = (zero, zero);

@@ -8,6 +8,7 @@ use caldera_system::{SharedSlice, ThreadPool};
 use super::super::cache::PageMap;
 use super::super::{KvCache, Line, PAGE_TOKEN_COUNT};
 use super::batch::{TokenBatch, TokenSequence};
+use super::candidates::{CandidateBlocks, CandidateUse};
 use super::format::{PageLayout, UNIT_BYTE_COUNT};
 use super::heads::{HeadSource, Integers};
 use super::run_jobs;
@@ -68,6 +69,15 @@ impl TokenSelections {
         Self { top_k, pool_shift: pool_size.ilog2(), positions: Vec::new() }
     }
 
+    pub fn get_top_k(&self) -> usize {
+        self.top_k
+    }
+
+    /// Invalidates the selections if the size differs from the previous one.
+    pub fn set_pool_size(&mut self, pool_size: usize) {
+        self.pool_shift = pool_size.ilog2();
+    }
+
     #[inline(always)]
     pub(super) fn select_row(&self, row: usize, position: usize) -> RowSelection<'_> {
         RowSelection { pools: self.get_row(row), pool_shift: self.pool_shift, context_length: position + 1 }
@@ -124,6 +134,8 @@ struct SelectScratch {
     units: Vec<i32>,
     candidates: Vec<u64>,
     partitioned: Vec<u64>,
+    /// The scores of a row's blocks, or those of its candidates.
+    scores: Vec<f32>,
 }
 
 #[derive(Default)]
@@ -145,6 +157,23 @@ impl Kernels {
         input: IndexQueries,
         selections: &mut TokenSelections,
     ) {
+        self.select_with_candidates(pool, batch, (cache, layer_index), input, (selections, CandidateUse::None));
+    }
+
+    /// Like `select_tokens`, in two levels.
+    pub fn select_with_candidates(
+        self,
+        pool: &ThreadPool,
+        batch: &mut TokenBatch,
+        (cache, layer_index): (&KvCache, usize),
+        input: IndexQueries,
+        (selections, candidates): (&mut TokenSelections, CandidateUse),
+    ) {
+        let (mut chosen_blocks, restriction) = match candidates {
+            CandidateUse::None => (None, None),
+            CandidateUse::Choose(blocks) => (Some(blocks), None),
+            CandidateUse::Restrict(blocks) => (None, Some(blocks)),
+        };
         assert!(input.rows.is_sorted_by(|left, right| left < right), "rows must ascend");
         let pass = Pass {
             kernels: self,
@@ -154,6 +183,7 @@ impl Kernels {
             cache: cache.get_bytes(),
             mismatch_flag: cache.get_mismatch_flag(),
             input,
+            restriction,
         };
         assert_eq!(1 << selections.pool_shift, pass.layout.shape.index_pool_size, "the pool sizes differ");
         let (mut rows, mut line_count) = (Vec::new(), 0);
@@ -167,7 +197,7 @@ impl Kernels {
             if line_count * LANE_COUNT >= PASS_SCORE_COUNT || index + 1 == input.rows.len() {
                 super::super::grow_lines(&mut batch.select_buffers.scores, line_count);
                 pass.score_rows(pool, &rows, &mut batch.select_buffers);
-                pass.select_rows(pool, &rows, &mut batch.select_buffers, selections);
+                pass.select_rows(pool, &rows, &mut batch.select_buffers, selections, chosen_blocks.as_deref_mut());
                 rows.clear();
                 line_count = 0;
             }
@@ -183,6 +213,7 @@ struct Pass<'a> {
     cache: &'a [u8],
     mismatch_flag: &'a MismatchFlag,
     input: IndexQueries<'a>,
+    restriction: Option<&'a CandidateBlocks>,
 }
 
 impl Pass<'_> {
@@ -219,7 +250,16 @@ impl Pass<'_> {
                 let mut next_keys = pages.get(page_index + 1).map_or(&[][..], |&page| get_keys(page));
                 let checksum = &self.cache[self.page_map.get_range(0, page)][self.layout.get_index_range().end..];
                 caldera_system::prefetch_into_l1(checksum);
-                for index in indexes.clone().filter(|&index| page_index * page_key_count < rows[index].key_count) {
+                let key_indexes = page_index * page_key_count..(page_index + 1) * page_key_count;
+                let is_needed = |&index: &usize| {
+                    let ScoredRow { row, key_count, .. } = rows[index];
+                    let candidates = self.restriction.and_then(|blocks| blocks.select_row(row, key_count));
+                    key_indexes.start < key_count
+                        && candidates.is_none_or(|candidates| candidates.overlaps_keys(key_indexes.clone()))
+                };
+                let mut is_read = self.restriction.is_none();
+                for index in indexes.clone().filter(is_needed) {
+                    is_read = true;
                     let first_line = rows[index].first_line + page_index * page_line_count;
                     // SAFETY: each row has its own lines, and each of its pages belongs to one job.
                     let target = unsafe { scores.get_mut(first_line..first_line + page_line_count) };
@@ -229,7 +269,8 @@ impl Pass<'_> {
                         false => dispatch!(self.kernels, |simd| score_page::<_, false>(simd, queries, keys, target)),
                     }
                 }
-                self.mismatch_flag.record_check(self.kernels.compute_checksum(get_keys(page)) == read_word(checksum));
+                self.mismatch_flag
+                    .record_check(!is_read || self.kernels.compute_checksum(get_keys(page)) == read_word(checksum));
             }
         });
     }
@@ -263,15 +304,38 @@ impl Pass<'_> {
         rows: &[ScoredRow],
         buffers: &mut SelectBuffers,
         selections: &mut TokenSelections,
+        chosen_blocks: Option<&mut CandidateBlocks>,
     ) {
         let (top_k, scores) = (selections.top_k, &buffers.scores);
+        let chosen_blocks = chosen_blocks.map(|CandidateBlocks { shape, blocks }| {
+            let ends =
+                rows.iter().filter_map(|row| shape.locate_row(row.row, row.key_count)).map(|indexes| indexes.end);
+            blocks.resize(ends.fold(blocks.len(), usize::max), 0);
+            (*shape, SharedSlice::new(blocks))
+        });
+        // Choosing the blocks of a row is a job of its own.
+        let row_job_count = 1 + usize::from(chosen_blocks.is_some());
         selections.get_row_mut(rows[rows.len() - 1].row);
         let positions = SharedSlice::new(&mut selections.positions);
-        run_jobs(pool, &mut buffers.scratches, rows.len(), |scratch, index| {
-            let ScoredRow { row, key_count, first_line, .. } = rows[index];
+        run_jobs(pool, &mut buffers.scratches, rows.len() * row_job_count, |scratch, job_index| {
+            let ScoredRow { row, key_count, first_line, .. } = rows[job_index / row_job_count];
+            let SelectScratch { candidates, partitioned, scores: other_scores, .. } = scratch;
+            let (scores, buffers) =
+                (&bytemuck::cast_slice(&scores[first_line..])[..key_count], [candidates, partitioned]);
+            if let Some((shape, blocks)) = chosen_blocks.as_ref().filter(|_| job_index % row_job_count == 1) {
+                let Some(indexes) = shape.locate_row(row, key_count) else { return };
+                shape.score_blocks(scores, other_scores);
+                // SAFETY: the rows are distinct.
+                return select_top_positions(other_scores, buffers, unsafe { blocks.get_mut(indexes) });
+            }
             // SAFETY: the rows are distinct.
             let target = unsafe { positions.get_mut(row * top_k..(row + 1) * top_k) };
-            select_top_positions(&bytemuck::cast_slice(&scores[first_line..])[..key_count], scratch, target);
+            let Some(candidates) = self.restriction.and_then(|blocks| blocks.select_row(row, key_count)) else {
+                return select_top_positions(scores, buffers, target);
+            };
+            candidates.gather_scores(scores, other_scores);
+            select_top_positions(other_scores, buffers, target);
+            target.iter_mut().for_each(|index| *index = candidates.get_key_index(*index));
         });
     }
 }
@@ -286,6 +350,9 @@ fn score_page<S: Simd, const IS_WIDE: bool>(
 ) {
     if const { S::REGISTER_COUNT >= 32 } && target.len() == PAGE_LINE_COUNT {
         return score_lines::<S, IS_WIDE, PAGE_LINE_COUNT>(simd, queries, [keys, next_keys], 0, target);
+    }
+    if const { S::REGISTER_COUNT >= 32 } && target.len() == 2 {
+        return score_lines::<S, IS_WIDE, 2>(simd, queries, [keys, next_keys], 0, target);
     }
     for line_index in 0..target.len() {
         let next_keys = if line_index == 0 { next_keys } else { &[] };
@@ -351,11 +418,7 @@ fn compute_rank_key(score: f32, position: usize) -> u64 {
 }
 
 /// Fills `target` with the positions of the greatest `scores`, in ascending order.
-fn select_top_positions(
-    scores: &[f32],
-    SelectScratch { candidates, partitioned, .. }: &mut SelectScratch,
-    target: &mut [u32],
-) {
+fn select_top_positions(scores: &[f32], [candidates, partitioned]: [&mut Vec<u64>; 2], target: &mut [u32]) {
     let find_nth_greatest = |keys: &mut [u64], index: usize| *keys.select_nth_unstable(keys.len() - 1 - index).1;
     // About 4 standard deviations more samples than the selection is expected to contain.
     let expected_count = target.len() / SAMPLE_STRIDE;
