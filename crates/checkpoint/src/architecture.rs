@@ -21,6 +21,7 @@ pub enum Architecture {
     Deepseek32,
     GlmDsa,
     Mimo2,
+    Deepseek41,
     Glm5Next,
 }
 
@@ -54,6 +55,7 @@ pub(crate) struct Description {
 pub(crate) enum AttentionFamily {
     Grouped,
     Windowed,
+    Compressed,
     /// The layout is that of the indexer's RoPE, in both file formats.
     Latent {
         indexer: Option<RopeLayout>,
@@ -132,9 +134,17 @@ const MIMO2: Description = Description {
     ..LLAMA
 };
 const GLM5_NEXT: Description = Description { gguf_name: "glm5_next", model_type: "glm5_next", ..GLM_DSA };
+const DEEPSEEK41: Description = Description {
+    gguf_name: "deepseek41",
+    model_type: "deepseek_v41",
+    qkv_bias: Presence::Absent,
+    scoring: Some(Scoring::SqrtSoftplus),
+    attention: AttentionFamily::Compressed,
+    ..LLAMA
+};
 
 impl Architecture {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Llama,
         Self::Qwen2,
         Self::Qwen3,
@@ -146,6 +156,7 @@ impl Architecture {
         Self::Deepseek32,
         Self::GlmDsa,
         Self::Mimo2,
+        Self::Deepseek41,
         Self::Glm5Next,
     ];
 
@@ -162,6 +173,7 @@ impl Architecture {
             Self::Deepseek32 => &DEEPSEEK32,
             Self::GlmDsa => &GLM_DSA,
             Self::Mimo2 => &MIMO2,
+            Self::Deepseek41 => &DEEPSEEK41,
             Self::Glm5Next => &GLM5_NEXT,
         }
     }

@@ -3,23 +3,28 @@
 use caldera_kernels::{BLOCK_WIDTH, INDEX_POOL_SIZES, MAX_TOKEN_MAJOR_SIZE, Rope, RopeLayout};
 
 use crate::architecture::Architecture;
+use crate::compressed::CompressedConfig;
 use crate::config::{ModelConfig, validate_dimension, validate_factor};
 use crate::delta::DeltaConfig;
 use crate::error::{Result, ensure};
 use crate::mixer_tensors::MixerKind;
+use crate::ngrams::NgramConfig;
 use crate::rope::RopeParameters;
 
 /// The ranks exchange selections, which must fit in one collective for the largest step.
-const MAX_TOP_K: usize = 8192;
+pub(crate) const MAX_TOP_K: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum AttentionKind {
     /// Groups of query heads share a key head and a value head.
-    Grouped { layers_without_rope: Vec<usize> },
+    Grouped {
+        layers_without_rope: Vec<usize>,
+    },
     /// Like `Grouped`, but some layers attend only to the latest tokens, and values may be smaller than keys.
     Windowed(WindowConfig),
     /// All heads read one latent vector for each token, which each head projects to its key and its value.
     Latent(LatentConfig),
+    Compressed(CompressedConfig),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -96,12 +101,30 @@ impl ModelConfig {
             AttentionKind::Windowed(_) => MixerKind::Windowed,
             AttentionKind::Latent(LatentConfig { indexer: None, .. }) => MixerKind::Latent,
             AttentionKind::Latent(_) => MixerKind::Sparse,
+            AttentionKind::Compressed(_) => MixerKind::Compressed,
         };
         (0..self.layer_count).map(move |index| self.get_layer_delta(index).map_or(kind, |_| MixerKind::Delta))
     }
 
     pub fn get_latent(&self) -> Option<&LatentConfig> {
         if let AttentionKind::Latent(latent) = &self.attention { Some(latent) } else { None }
+    }
+
+    pub fn get_compressed(&self) -> Option<&CompressedConfig> {
+        if let AttentionKind::Compressed(config) = &self.attention { Some(config) } else { None }
+    }
+
+    pub fn get_ngrams(&self) -> Option<&NgramConfig> {
+        self.get_compressed()?.ngrams.as_ref()
+    }
+
+    pub(crate) fn get_ngrams_mut(&mut self) -> Option<&mut NgramConfig> {
+        if let AttentionKind::Compressed(config) = &mut self.attention { config.ngrams.as_mut() } else { None }
+    }
+
+    /// Returns `CompressedConfig::image_token_id`.
+    pub fn get_image_token_id(&self) -> Option<u32> {
+        self.get_compressed()?.image_token_id
     }
 
     /// Returns the epsilon of the norms of the query's and the key's latent vectors (journal/bug-latent-norm-epsilon.md).
@@ -123,6 +146,9 @@ impl ModelConfig {
     pub fn get_attended_token_limit(&self, layer_index: usize) -> Option<usize> {
         match &self.attention {
             AttentionKind::Grouped { .. } => None,
+            AttentionKind::Compressed(config) => {
+                Some(config.window_length + config.top_k * config.layers[layer_index].ratio.min(1))
+            }
             AttentionKind::Windowed(window) => window.is_windowed[layer_index].then_some(window.window_length),
             AttentionKind::Latent(latent) => latent.indexer.as_ref().map(|indexer| indexer.top_k),
         }
@@ -140,6 +166,7 @@ impl ModelConfig {
         validate_size("value size", self.value_size)?;
         match &self.attention {
             AttentionKind::Grouped { .. } => Ok(()),
+            AttentionKind::Compressed(config) => config.validate(),
             AttentionKind::Windowed(window) => {
                 validate_layer_count("the attention types", window.is_windowed.len())?;
                 validate_dimension("sliding window", window.window_length, 1)?;

@@ -327,6 +327,10 @@ impl Checkpoint {
         if self.model.differs_from_release_0_5() {
             hasher.update(b"interpretation 3");
         }
+        // The classes depend on the tokenizer, and on the version of Unicode.
+        if let Some(ngrams) = self.model.config.get_ngrams() {
+            hasher.update(&Vec::from_iter(ngrams.token_classes.iter().flat_map(|class| class.to_le_bytes())));
+        }
         Ok(content_hash.insert((hasher.finalize().into(), digests)).clone())
     }
 

@@ -67,6 +67,7 @@ pub struct ExpertConfig {
 pub enum Scoring {
     Softmax,
     Sigmoid,
+    SqrtSoftplus,
 }
 
 impl ModelConfig {
@@ -77,7 +78,9 @@ impl ModelConfig {
 
     /// Returns whether all RoPE frequencies match their checksums.
     pub fn is_rope_intact(&self) -> bool {
-        self.rope.is_intact() && !matches!(&self.attention, AttentionKind::Windowed(window) if !window.rope.is_intact())
+        self.rope.is_intact()
+            && self.get_compressed().is_none_or(|config| config.rope.is_intact())
+            && !matches!(&self.attention, AttentionKind::Windowed(window) if !window.rope.is_intact())
     }
 
     /// Returns the width of the dense MLP or shared expert of layer `layer_index`, or 0 if it has neither.
@@ -92,7 +95,10 @@ impl ModelConfig {
         validate_dimension("KV head count", self.kv_head_count, 1)?;
         validate_dimension("vocabulary size", self.vocabulary_size, 1)?;
         validate_dimension("context length", self.context_length, 1)?;
-        validate_head_size(self.head_size)?;
+        match self.attention {
+            AttentionKind::Compressed(_) => validate_dimension("query size of a group", self.head_size, 1)?,
+            _ => validate_head_size(self.head_size)?,
+        }
         ensure!(
             self.head_count.is_multiple_of(self.kv_head_count),
             "head count {} is not a multiple of KV head count {}",

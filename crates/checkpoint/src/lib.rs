@@ -8,6 +8,7 @@ mod attention;
 mod binding;
 mod block_checksums;
 mod checkpoint;
+mod compressed;
 mod config;
 mod delta;
 mod disk_file;
@@ -21,6 +22,7 @@ mod hash;
 mod image_encoder;
 mod manifest;
 mod mixer_tensors;
+mod ngrams;
 mod parallel;
 mod part;
 mod placeholders;
@@ -39,17 +41,21 @@ pub use architecture::Architecture;
 pub use attention::{AttentionKind, IndexerConfig, LatentConfig, WindowConfig};
 pub use caldera_kernels::WeightType;
 pub use checkpoint::{Checkpoint, OpenOptions, TokenizerSource};
+pub use compressed::{
+    CompressedConfig, CompressedLayer, CompressedTensors, CompressorTensors, EntryOrigin, IndexerScope,
+};
 pub use config::{ExpertConfig, ModelConfig, Scoring};
 pub use delta::{DeltaConfig, DeltaTensors};
 pub use error::CheckpointError;
 pub use generate::{
-    GeneratedAttention, GeneratedModel, GeneratedShape, WeightTypeMix, generate_model, is_generated_model,
-    list_router_gains,
+    GeneratedAttention, GeneratedModel, GeneratedNgrams, GeneratedShape, WeightTypeMix, generate_model,
+    is_generated_model, list_router_gains,
 };
 pub use gguf::{Metadata, MetadataValue};
 pub use image_encoder::{AffineTensors, EncoderConfig, EncoderLayerTensors, EncoderModel, Tiling};
 pub use manifest::Manifest;
 pub use mixer_tensors::*;
+pub use ngrams::{MAX_NGRAM_LENGTH, NgramConfig, NgramTable, NgramTensors};
 pub use parallel::run_in_parallel;
 pub use part::ModelPart;
 pub use roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};

@@ -1,5 +1,6 @@
 //! The tensors of each kind of token mixer, which is the part of a layer that reads other tokens.
 
+use crate::compressed::{CompressedTensors, list_compressed_tensors};
 use crate::delta::DeltaTensors;
 use crate::tensor::Tensor;
 
@@ -9,6 +10,7 @@ pub enum MixerKind {
     Windowed,
     Latent,
     Sparse,
+    Compressed,
     Delta,
 }
 
@@ -18,6 +20,7 @@ pub enum MixerTensors {
     Windowed(Box<WindowedTensors>),
     Latent(Box<LatentTensors>),
     Sparse(Box<SparseTensors>),
+    Compressed(Box<CompressedTensors>),
     Delta(Box<DeltaTensors>),
 }
 
@@ -109,6 +112,10 @@ macro_rules! list_matrices {
             MixerTensors::Grouped(tensors) => list_qkv(& $($mutability)? tensors.qkv),
             MixerTensors::Windowed(tensors) => list_qkv(& $($mutability)? tensors.qkv),
             MixerTensors::Latent(tensors) => list_latent(tensors),
+            MixerTensors::Compressed(tensors) => {
+                let tensors = list_compressed_tensors!(& $($mutability)? **tensors).into_iter();
+                tensors.filter_map(|(role, tensor)| Some((role?, tensor))).collect()
+            }
             MixerTensors::Sparse(tensors) => {
                 let mut matrices = list_latent(& $($mutability)? tensors.latent);
                 if let Some(IndexerTensors { query, key, pool, .. }) = & $($mutability)? tensors.indexer {
@@ -140,6 +147,10 @@ impl MixerTensors {
     pub(crate) fn list_head_norms(&self) -> &[Tensor] {
         let Self::Grouped(tensors) = self else { return &[] };
         tensors.query_key_norm.as_slice().as_flattened()
+    }
+
+    pub(crate) fn get_ngram_table(&self) -> Option<&Tensor> {
+        if let Self::Compressed(tensors) = self { Some(&tensors.ngrams.as_ref()?.table) } else { None }
     }
 
     pub fn get_indexer(&self) -> Option<&IndexerTensors> {

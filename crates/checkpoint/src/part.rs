@@ -23,7 +23,7 @@ impl ModelPart {
     pub(crate) fn select_model(self, config: &ModelConfig, tensors: &ModelTensors) -> BoundModel {
         let layers = if let Self::Layer(index) = self { index..index + 1 } else { 0..0 };
         let select_rows = |tensor: &Tensor, part| if self == part { tensor.clone() } else { tensor.select_rows(0..1) };
-        let tensors = ModelTensors {
+        let mut part_tensors = ModelTensors {
             embedding: select_rows(&tensors.embedding, Self::Embedding),
             prediction: None,
             layers: tensors.layers[layers.clone()].to_vec(),
@@ -41,6 +41,7 @@ impl ModelPart {
                 layers_without_rope.iter_mut().for_each(|index| *index -= layers.start);
             }
             AttentionKind::Windowed(window) => window.is_windowed = window.is_windowed[layers].to_vec(),
+            AttentionKind::Compressed(config) => config.select_part(layers, &tensors.layers, &mut part_tensors.layers),
             AttentionKind::Latent(latent) => {
                 if let Some(indexer) = &mut latent.indexer {
                     indexer.has_indexer = indexer.has_indexer[layers.clone()].to_vec();
@@ -48,6 +49,6 @@ impl ModelPart {
                 latent.delta.iter_mut().for_each(|delta| delta.is_delta = delta.is_delta[layers.clone()].to_vec());
             }
         }
-        BoundModel { config, tensors }
+        BoundModel { config, tensors: part_tensors }
     }
 }

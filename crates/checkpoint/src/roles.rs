@@ -38,6 +38,8 @@ pub struct LayerTensors {
     pub dense: Option<MlpTensors>,
     pub router: Option<Tensor>,
     pub selection_bias: Option<Tensor>,
+    /// Replaces `selection_bias` for rows with `ModelConfig::get_image_token_id`.
+    pub image_selection_bias: Option<Tensor>,
     pub experts: Vec<MlpTensors>,
     /// Of the attention stage and of the MLP stage.
     pub streams: Option<[StreamTensors; 2]>,

@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::ops::Range;
 
+use crate::compressed::list_compressed_tensors;
 use crate::error::CheckpointError;
 use crate::mixer_tensors::{GroupedTensors, IndexerTensors, LatentTensors, MixerTensors, PoolTensors, WindowedTensors};
 use crate::roles::{LayerTensors, MlpTensors, ModelTensors, PredictionTensors};
@@ -43,12 +44,13 @@ impl ModelTensors {
                 dense,
                 router,
                 selection_bias,
+                image_selection_bias,
                 experts,
                 streams,
             } = layer;
             add_mixer_tensors(mixer, &mut tensors);
             tensors.extend([attention_norm, output, ffn_norm]);
-            tensors.extend([output_bias, router, selection_bias].into_iter().flatten());
+            tensors.extend([output_bias, router, selection_bias, image_selection_bias].into_iter().flatten());
             tensors.extend(dense.iter_mut().chain(experts).flat_map(|MlpTensors { gate, up, down }| [gate, up, down]));
             let streams = streams.iter_mut().flatten();
             tensors.extend(streams.flat_map(|StreamTensors { matrix, scales, biases }| [matrix, scales, biases]));
@@ -68,6 +70,9 @@ fn add_mixer_tensors<'a>(mixer: &'a mut MixerTensors, tensors: &mut Vec<&'a mut 
         MixerTensors::Windowed(windowed) => {
             let WindowedTensors { qkv, sinks } = &mut **windowed;
             tensors.extend(qkv.iter_mut().chain(sinks));
+        }
+        MixerTensors::Compressed(compressed) => {
+            tensors.extend(list_compressed_tensors!(&mut **compressed).into_iter().map(|(_, tensor)| tensor));
         }
         MixerTensors::Latent(latent) => add_latent_tensors(latent, tensors),
         MixerTensors::Sparse(sparse) => {

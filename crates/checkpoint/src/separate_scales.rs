@@ -19,7 +19,7 @@ pub(crate) enum Quantization {
     #[default]
     None,
     /// `block_shape` has the rows and columns that share a scale, unless `infer_block_shape` finds others.
-    /// With `has_mxfp4`, tensors of type U8 are MXFP4.
+    /// With `has_mxfp4`, tensors of type U8 are MXFP4. Those of type I8 always are.
     Fp8 { block_shape: [usize; 2], has_mxfp4: bool },
     /// Symmetric integers in the `pack-quantized` format of compressed-tensors.
     Int4 { group_size: usize },
@@ -41,6 +41,18 @@ static FP8_VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
 pub(crate) enum SeparateScales {
     Fp8(Fp8Scales),
     Nibbles(NibbleScales),
+    /// The tensor itself consists of scales, each the biased exponent of a power of two in one byte.
+    Exponents,
+}
+
+/// Replaces each exponent byte with the four bytes of its F32 value. 255 stands for NaN.
+pub(crate) fn expand_exponents(bytes: &mut Vec<u8>) {
+    let decode_exponent = |&exponent: &u8| match exponent {
+        0 => f32::MIN_POSITIVE / 2.0,
+        u8::MAX => f32::NAN,
+        _ => f32::from_bits(u32::from(exponent) << 23),
+    };
+    *bytes = bytes.iter().map(decode_exponent).flat_map(f32::to_le_bytes).collect();
 }
 
 #[derive(Debug)]

@@ -11,13 +11,16 @@ use crate::file::SourceFile;
 use crate::fp8_layout::infer_block_shape;
 use crate::quantize::quantize_row;
 use crate::row_source::{RowSource, TensorArea};
-use crate::separate_scales::{Fp8Scales, NibbleScales, Quantization, SeparateScales};
+use crate::separate_scales::{Fp8Scales, NibbleScales, Quantization, SeparateScales, expand_exponents};
 
 /// The safetensors types whose elements are not weights by themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RawType {
     Fp8,
     U8,
+    I8,
+    /// E8M0.
+    Exponent,
     I32,
     I64,
 }
@@ -25,7 +28,7 @@ pub enum RawType {
 impl RawType {
     fn get_byte_count(self) -> usize {
         match self {
-            Self::Fp8 | Self::U8 => 1,
+            Self::Fp8 | Self::U8 | Self::I8 | Self::Exponent => 1,
             Self::I32 => 4,
             Self::I64 => 8,
         }
@@ -99,6 +102,11 @@ const SCALE_SUFFIX: &str = "_scale";
 const INT4_SUFFIX: &str = "_packed";
 const INT4_SHAPE_SUFFIX: &str = "_shape";
 
+/// Returns the name that DeepSeek gives to the E8M0 scales of the matrix `name`.
+fn get_exponent_name(name: &str) -> String {
+    format!("{}.scale", name.strip_suffix(".weight").unwrap_or(name))
+}
+
 impl TensorTable {
     pub fn insert(&mut self, entry: TensorEntry, file: &Arc<SourceFile>) -> Result<()> {
         match self.entries.insert(entry.name.clone(), (entry, file.clone())) {
@@ -141,7 +149,8 @@ impl TensorTable {
         let raw_type = self.entries.get(stored_name).and_then(|(entry, _)| entry.raw_type);
         let (nibble_type, weights_per_element, group_size) = match (raw_type, self.quantization, stored_name == name) {
             (None, _, true) | (Some(RawType::Fp8), Quantization::Fp8 { .. }, true) => (None, 1, 1),
-            (Some(RawType::U8), Quantization::Fp8 { has_mxfp4: true, .. }, true) => (Some(WeightType::MXFP4), 2, 32),
+            (Some(RawType::U8), Quantization::Fp8 { has_mxfp4: true, .. }, true)
+            | (Some(RawType::I8), Quantization::Fp8 { .. }, true) => (Some(WeightType::MXFP4), 2, 32),
             (Some(RawType::I32), Quantization::Int4 { group_size }, false) => (Some(WeightType::Q4_0), 8, group_size),
             _ => return Err(refusal!("the type of tensor {stored_name:?} does not match quantization_config")),
         };
@@ -156,21 +165,7 @@ impl TensorTable {
             "tensor {name:?} must be FP8 as published, because the order of its rows is otherwise unknown"
         );
         let stored_type = nibble_type.unwrap_or(entry.stored_type);
-        let mut tensor = Tensor {
-            weight_type: stored_type,
-            row_count: outer_shape.iter().product(),
-            column_count,
-            stored_type,
-            offset: entry.offset,
-            transposition: None,
-            scales: None,
-            parts: Vec::new(),
-            name: entry.name.into(),
-            file,
-            index: 0,
-            first_row: 0,
-            row_source: None,
-        };
+        let mut tensor = Tensor::new(TensorEntry { stored_type, shape: shape.to_vec(), ..entry }, file);
         if nibble_type.is_some() {
             let scales = self.take_nibble_scales(name, &tensor, outer_shape, group_size)?;
             tensor.scales = Some(Arc::new(SeparateScales::Nibbles(scales)));
@@ -201,9 +196,16 @@ impl TensorTable {
         let get_grid = |[height, width]: [usize; 2]| {
             [stack_shape, &[chunk_count * chunk_row_count.div_ceil(height), column_count.div_ceil(width)]].concat()
         };
-        // Under either name, a scale multiplies the stored value.
-        let scale_names = [FP8_SCALE_SUFFIX, SCALE_SUFFIX].map(|suffix| format!("{name}{suffix}"));
+        // Under each name, a scale multiplies the stored value.
+        let scale_names =
+            [format!("{name}{FP8_SCALE_SUFFIX}"), format!("{name}{SCALE_SUFFIX}"), get_exponent_name(name)];
         let scale_name = scale_names.iter().find(|&name| self.entries.contains_key(name)).unwrap_or(&scale_names[0]);
+        let exponents = self.entries.get(scale_name).filter(|(entry, _)| entry.raw_type == Some(RawType::Exponent));
+        let has_exponents = exponents.is_some();
+        // Each row of an n-gram table has its own scales.
+        if exponents.is_some_and(|(entry, _)| entry.shape == get_grid([1, block_shape[1]])) {
+            block_shape[0] = 1;
+        }
         if let Some((entry, _)) = self.entries.get_mut(scale_name)
             && chunk_count == 1
             && entry.shape != get_grid(block_shape)
@@ -212,8 +214,14 @@ impl TensorTable {
         {
             (block_shape, entry.shape) = (inferred_shape, get_grid(inferred_shape));
         }
-        let scales = self.take(scale_name, &get_grid(block_shape))?;
-        ensure!(scales.scales.is_none(), "the scales of tensor {name:?} must be F32, F16 or BF16");
+        let scales = if has_exponents {
+            let (entry, file) = self.remove_entry(scale_name, &get_grid(block_shape))?;
+            Tensor { scales: Some(Arc::new(SeparateScales::Exponents)), ..Tensor::new(entry, file) }
+        } else {
+            let scales = self.take(scale_name, &get_grid(block_shape))?;
+            ensure!(scales.scales.is_none(), "the scales of tensor {name:?} must be F32, F16, BF16 or F8_E8M0");
+            scales
+        };
         Ok(Fp8Scales {
             scales,
             block_shape,
@@ -231,9 +239,13 @@ impl TensorTable {
         group_size: usize,
     ) -> Result<NibbleScales> {
         let shape = [outer_shape, &[tensor.column_count / group_size]].concat();
-        let (entry, file) = self.remove_entry(&format!("{name}{SCALE_SUFFIX}"), &shape)?;
+        let exponent_name = Some(get_exponent_name(name)).filter(|name| self.entries.contains_key(name));
+        let (entry, file) =
+            self.remove_entry(&exponent_name.unwrap_or_else(|| format!("{name}{SCALE_SUFFIX}")), &shape)?;
         let is_mxfp4 = tensor.stored_type == WeightType::MXFP4;
-        ensure!(entry.raw_type == is_mxfp4.then_some(RawType::U8), "the scales of tensor {name:?} have the wrong type");
+        let raw_type =
+            entry.raw_type.map(|raw_type| if raw_type == RawType::Exponent { RawType::U8 } else { raw_type });
+        ensure!(raw_type == is_mxfp4.then_some(RawType::U8), "the scales of tensor {name:?} have the wrong type");
         self.entries.remove(&format!("{name}{INT4_SHAPE_SUFFIX}"));
         let float_type = (!is_mxfp4).then_some(entry.stored_type);
         Ok(NibbleScales { file, offset: entry.offset, float_type, group_size, matrix_offset: tensor.offset })
@@ -289,6 +301,25 @@ pub struct ReadBuffers {
 }
 
 impl Tensor {
+    fn new(TensorEntry { name, stored_type, shape, offset, .. }: TensorEntry, file: Arc<SourceFile>) -> Self {
+        let (&column_count, outer_shape) = shape.split_last().expect("every role has at least one dimension");
+        Self {
+            weight_type: stored_type,
+            row_count: outer_shape.iter().product(),
+            column_count,
+            stored_type,
+            offset,
+            transposition: None,
+            scales: None,
+            parts: Vec::new(),
+            name: name.into(),
+            file,
+            index: 0,
+            first_row: 0,
+            row_source: None,
+        }
+    }
+
     /// Returns the size of one row of `weight_type`.
     pub fn get_row_byte_count(&self) -> usize {
         self.weight_type.get_row_byte_count(self.column_count)
@@ -301,7 +332,7 @@ impl Tensor {
     fn count_stored_bytes(&self, weight_count: usize) -> usize {
         match self.scales.as_deref() {
             None => self.stored_type.get_row_byte_count(weight_count),
-            Some(SeparateScales::Fp8(_)) => weight_count,
+            Some(SeparateScales::Fp8(_) | SeparateScales::Exponents) => weight_count,
             Some(SeparateScales::Nibbles(_)) => weight_count / 2,
         }
     }
@@ -420,6 +451,10 @@ impl Tensor {
         self.file.read_range(self.offset, self.count_stored_bytes(row_count * self.column_count), bytes)?;
         match self.scales.as_deref() {
             Some(SeparateScales::Nibbles(scales)) => scales.convert_rows(bytes, self.offset),
+            Some(SeparateScales::Exponents) => {
+                expand_exponents(bytes);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

@@ -50,6 +50,7 @@ pub(crate) fn verify_file_tails(checkpoint: &Checkpoint) -> Result<()> {
         let norms = [&layer.attention_norm, &layer.ffn_norm].into_iter().chain(layer.mixer.list_head_norms());
         let matrices = layer.list_attention_matrices().into_iter().filter(|tensor| tensor.transposition.is_none());
         norms.chain(matrices).chain(&layer.router).for_each(|tensor| add_tensor(tensor, Padding::None));
+        layer.mixer.get_ngram_table().into_iter().for_each(|table| add_tensor(table, Padding::UnusedChannels(table)));
         for mlp in layer.dense.iter().chain(&layer.experts) {
             add_tensor(&mlp.gate, Padding::UnusedChannels(&mlp.up));
             add_tensor(&mlp.up, Padding::UnusedChannels(&mlp.gate));

@@ -116,6 +116,7 @@ impl Numerics {
         match (self.kv_type, &config.attention) {
             (KvType::All8, AttentionKind::Windowed(_)) => Err(ModelError::UnsupportedKvType { kind: "windowed" }),
             (KvType::All8, AttentionKind::Latent(_)) => Err(ModelError::UnsupportedKvType { kind: "latent" }),
+            (KvType::All8, AttentionKind::Compressed(_)) => Err(ModelError::UnsupportedKvType { kind: "compressed" }),
             _ => Ok(()),
         }
     }

@@ -80,8 +80,12 @@ impl MirrorPairing {
 /// Returns why a group whose replica sets have `set_size` ranks cannot have subgroups.
 pub(crate) fn find_subgroup_obstacle(config: &ModelConfig, rank_count: usize, set_size: usize) -> Option<String> {
     // A mirror receives only the KV slots of the new rows.
-    let has_only_token_slots =
-        |kind| matches!(kind, MixerKind::Grouped | MixerKind::Windowed | MixerKind::Latent | MixerKind::Sparse);
+    let has_only_token_slots = |kind| {
+        matches!(
+            kind,
+            MixerKind::Grouped | MixerKind::Windowed | MixerKind::Latent | MixerKind::Sparse | MixerKind::Compressed
+        )
+    };
     if rank_count < MIN_RANK_COUNT || !rank_count.is_multiple_of(2) {
         Some(format!("they need an even rank count of at least {MIN_RANK_COUNT}"))
     } else if !config.list_mixer_kinds().all(has_only_token_slots) {

@@ -23,6 +23,9 @@ impl LayerBinder<'_> {
             [config.head_count * config.head_size, kv_head_count * config.head_size, kv_head_count * config.value_size];
         Ok(match &config.attention {
             AttentionKind::Grouped { .. } => MixerTensors::Grouped(self.take_grouped(schema, qkv_sizes)?.into()),
+            AttentionKind::Compressed(config) => {
+                MixerTensors::Compressed(self.take_compressed(layer_index, config)?.into())
+            }
             AttentionKind::Windowed(window) => {
                 MixerTensors::Windowed(self.take_windowed(names, qkv_sizes, window.is_windowed[layer_index])?.into())
             }

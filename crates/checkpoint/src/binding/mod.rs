@@ -1,5 +1,6 @@
 //! Binds the tensors of a file to their roles in the forward pass, and checks their shapes.
 
+mod compressed;
 mod mixers;
 
 use crate::architecture::Presence;
@@ -147,6 +148,7 @@ fn bind_prediction_model(
     }
     match &mut config.attention {
         AttentionKind::Grouped { layers_without_rope } => layers_without_rope.clear(),
+        AttentionKind::Compressed(_) => return Ok(None),
         AttentionKind::Windowed(window) => {
             window.is_windowed = vec![names.sinks.iter().any(|name| binder.has_tensor(name, ""))]
         }
@@ -283,6 +285,7 @@ impl LayerBinder<'_> {
             dense: (dense_width > 0).then(|| self.take_mlp(dense_names, &[], dense_width)).transpose()?,
             router: None,
             selection_bias: None,
+            image_selection_bias: None,
             experts: Vec::new(),
             streams: config
                 .streams
@@ -292,6 +295,9 @@ impl LayerBinder<'_> {
         if let Some(experts) = experts {
             let bias = self.take_vectors(Presence::Optional, [names.selection_bias], "", [experts.expert_count])?;
             layer.selection_bias = bias.map(|[bias]| bias);
+            let presence = if config.get_compressed().is_some() { Presence::Optional } else { Presence::Absent };
+            let bias = self.take_vectors(presence, [names.selection_bias], "_vl", [experts.expert_count])?;
+            layer.image_selection_bias = bias.map(|[bias]| bias);
             layer.router = Some(self.take_weight(names.router, &[experts.expert_count, hidden_size])?);
             layer.experts = self.take_experts(&names.experts, experts)?;
         }

@@ -58,7 +58,7 @@ impl GeneratedShape {
 }
 
 impl TensorList<'_> {
-    fn add_uniform_values(&mut self, name: &str, shape: &[usize], mean: f32, radius: f32) {
+    pub(super) fn add_uniform_values(&mut self, name: &str, shape: &[usize], mean: f32, radius: f32) {
         self.add_tensor(name, shape, WeightType::F32, Distribution::Uniform { mean, radius });
     }
 

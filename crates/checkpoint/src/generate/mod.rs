@@ -1,5 +1,6 @@
 //! Seeded random-weight GGUF models. Equal arguments give identical bytes for any thread count.
 
+pub(crate) mod deepseek_v41;
 mod glm5_next;
 mod name;
 mod shape;
@@ -15,6 +16,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
 
+pub use deepseek_v41::GeneratedNgrams;
 pub use name::{GeneratedModel, is_generated_model};
 pub use shape::{GeneratedAttention, GeneratedShape, WeightTypeMix};
 use source::GeneratedSource;

@@ -2,6 +2,7 @@
 
 use caldera_kernels::WeightType;
 
+use super::deepseek_v41::{self, GeneratedNgrams};
 use crate::architecture::{Architecture, AttentionFamily};
 use crate::config::Scoring;
 use crate::error::{Result, ensure, refusal};
@@ -43,6 +44,8 @@ pub struct GeneratedShape {
     pub has_leading_dense_layer: bool,
     pub has_prediction_layer: bool,
     pub attention: GeneratedAttention,
+    /// Ignored unless the architecture has n-gram tables.
+    pub ngrams: GeneratedNgrams,
 }
 
 /// The sizes that only latent, sparse and windowed attention have.
@@ -63,7 +66,7 @@ pub struct GeneratedAttention {
 }
 
 impl GeneratedShape {
-    pub const PRESET_NAMES: [&str; 15] = [
+    pub const PRESET_NAMES: [&str; 17] = [
         "narrow-96",
         "wide-moe",
         "full-width",
@@ -73,11 +76,13 @@ impl GeneratedShape {
         "glm-53-flash",
         "mimo-pro",
         "kimi-k2",
+        "deepseek-v41-flash",
         "tiny",
         "tiny-moe",
         "tiny-mtp",
         "tiny-sparse",
         "tiny-windowed",
+        "tiny-compressed",
         "tiny-delta",
     ];
 
@@ -86,7 +91,8 @@ impl GeneratedShape {
     /// `full-width-draft` (26 MB) is its draft model. `rank-pair` (12 GB) is the part of 8 such layers that 2 of 8 ranks
     /// own. `glm-5`, `glm-53-flash`, `mimo-pro` and `kimi-k2` have the sizes of GLM-5.2, GLM-5.3-Flash,
     /// MiMo-V2.5-Pro and Kimi K2, with experts in every
-    /// layer. Those that start with `tiny` (under 3 MB) are for tests.
+    /// layer. `deepseek-v41-flash` has the sizes of that model, with its two n-gram tables from 40 layers on, and one from 20.
+    /// Those that start with `tiny` (under 3 MB) are for tests.
     pub fn from_name(name: &str) -> Result<Self> {
         let narrow = Self {
             name: name.to_owned(),
@@ -118,6 +124,7 @@ impl GeneratedShape {
                 layer_interval: 2,
                 window_kv_head_count: 8,
             },
+            ngrams: GeneratedNgrams { layers_per_table: 2, head_count: 2, row_size: 32, min_column_row_count: 100 },
         };
         let wide_moe = Self {
             architecture: Architecture::Qwen3Moe,
@@ -194,7 +201,33 @@ impl GeneratedShape {
                 attention: large_attention,
                 ..large
             }),
+            "deepseek-v41-flash" => Ok(Self {
+                architecture: Architecture::Deepseek41,
+                layer_count: 40,
+                hidden_size: 5120,
+                kv_head_count: 8,
+                ffn_size: 2304,
+                active_expert_count: 6,
+                vocabulary_size: 129_280,
+                weight_types: WeightTypeMix::Uniform(WeightType::MXFP4),
+                attention: GeneratedAttention {
+                    value_size: 1024,
+                    query_rank: 1280,
+                    attended_token_count: 512,
+                    ..large_attention
+                },
+                ngrams: GeneratedNgrams {
+                    layers_per_table: 20,
+                    head_count: 8,
+                    row_size: 256,
+                    min_column_row_count: 16_000_000,
+                },
+                ..large
+            }),
             "tiny" => Ok(tiny),
+            "tiny-compressed" => {
+                Ok(Self { architecture: Architecture::Deepseek41, layer_count: 5, ffn_size: 96, ..tiny })
+            }
             "tiny-mtp" => Ok(Self { architecture: Architecture::Glm4Moe, has_prediction_layer: true, ..tiny }),
             "tiny-sparse" => Ok(Self { architecture: Architecture::GlmDsa, layer_count: 3, head_size: 48, ..tiny }),
             "tiny-windowed" => Ok(Self { architecture: Architecture::Mimo2, layer_count: 3, ..tiny }),
@@ -261,7 +294,7 @@ impl GeneratedShape {
         let get_key = |key: &str| format!("{}.{key}", self.architecture);
         let mut counts = vec![("rope.dimension_count", sizes.rope_size)];
         match family {
-            AttentionFamily::Grouped => return,
+            AttentionFamily::Grouped | AttentionFamily::Compressed => return,
             AttentionFamily::Windowed => {
                 let list_values = |get_value: &dyn Fn(usize) -> usize| {
                     Vec::from_iter((0..self.count_blocks()).map(|index| get_value(index) as u32))
@@ -345,6 +378,10 @@ impl GeneratedShape {
         metadata.insert("general.architecture", self.architecture.get_name());
         metadata.insert("general.name", self.name.as_str());
         metadata.insert("general.quantization_version", 2u32);
+        if self.architecture == Architecture::Deepseek41 {
+            metadata.insert(CONFIG_JSON_KEY, deepseek_v41::build_config(self).to_string().as_str());
+            return metadata;
+        }
         if self.architecture == Architecture::Glm5Next {
             metadata.insert(CONFIG_JSON_KEY, self.build_glm5_next_config().to_string().as_str());
             return metadata;

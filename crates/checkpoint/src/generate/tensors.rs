@@ -13,9 +13,9 @@ use crate::tensor::TensorEntry;
 
 // Each gain is the RMS of a matrix's output for an input of RMS 1.
 /// Attention scores have standard deviation `QUERY_KEY_GAIN` squared.
-const QUERY_KEY_GAIN: f32 = 1.7;
-const ATTENTION_OUTPUT_GAIN: f32 = 0.1;
-const FFN_OUTPUT_GAIN: f32 = 0.2;
+pub(super) const QUERY_KEY_GAIN: f32 = 1.7;
+pub(super) const ATTENTION_OUTPUT_GAIN: f32 = 0.1;
+pub(super) const FFN_OUTPUT_GAIN: f32 = 0.2;
 const LOGIT_GAIN: f32 = 4.0;
 
 pub(super) struct TensorList<'a> {
@@ -64,7 +64,7 @@ impl TensorList<'_> {
         }
     }
 
-    fn add_mlp(&mut self, [gate, up, down]: [&str; 3], outer_shape: &[usize], output_gain: f32) {
+    pub fn add_mlp(&mut self, [gate, up, down]: [&str; 3], outer_shape: &[usize], output_gain: f32) {
         let (hidden_size, ffn_size) = (self.shape.hidden_size, self.shape.ffn_size);
         let distribute = if outer_shape.is_empty() { Distribution::Normal } else { Distribution::RandomBlocks };
         self.add_matrix(gate, &[outer_shape, &[ffn_size, hidden_size]].concat(), distribute(1.0));
@@ -144,6 +144,9 @@ impl TensorList<'_> {
         // With fewer layers, each contributes more to the residual.
         let output_scale = (96.0 / shape.layer_count as f32).sqrt();
         self.prefix = format!("{}{layer_index}.", names.layer_prefix);
+        if shape.architecture == Architecture::Deepseek41 {
+            return self.add_deepseek_v41_layer(layer_index, output_scale);
+        }
         if layer_index == shape.layer_count {
             let [embedding_norm, hidden_norm, projection] = names.prediction.input;
             for name in [embedding_norm, hidden_norm, names.prediction.output_norms[0]] {

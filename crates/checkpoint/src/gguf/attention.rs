@@ -38,6 +38,7 @@ pub(super) fn read_attention(
     match keys.architecture.get_description().attention {
         AttentionFamily::Windowed => read_windowed(keys, layer_count, grouped),
         AttentionFamily::Latent { indexer } => read_latent(keys, layer_count, indexer, grouped, table),
+        AttentionFamily::Compressed => unreachable!("{} has its own reader", keys.architecture),
         AttentionFamily::Grouped => {
             let context_length = grouped.rope.extend_context_length(keys.require_count("context_length")?);
             keys.restrict_count("attention.value_length", |size| size == head_size)?;

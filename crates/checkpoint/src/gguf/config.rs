@@ -16,6 +16,9 @@ use crate::tensor::TensorTable;
 const IGNORED_KEYS: [&str; 3] = ["vocab_size", "rope.scaling.finetuned", "expert_group_used_count"];
 
 pub(crate) fn get_tensor_names(architecture: Architecture) -> TensorNames {
+    if architecture == Architecture::Deepseek41 {
+        return crate::generate::deepseek_v41::NAMES;
+    }
     TensorNames {
         embedding: "token_embd",
         output_norm: "output_norm",
@@ -117,12 +120,15 @@ pub(super) fn read_config(metadata: &Metadata, table: &mut TensorTable) -> Resul
         name.ok_or_else(|| refusal!("metadata key \"general.architecture\" is missing"))?.parse()?;
     if let Some(text) = metadata.get_string(CONFIG_JSON_KEY)? {
         let json = serde_json::from_str(text).map_err(|error| refusal!("{CONFIG_JSON_KEY}: {error}"))?;
-        let (config, schema, _) = crate::transformers::read_config(&json)?;
+        let (mut config, schema, _) = crate::transformers::read_config(&json)?;
+        // Each token of a generated model has its own class.
+        let token_ids = 0..config.vocabulary_size as u32;
+        config.get_ngrams_mut().into_iter().for_each(|ngrams| ngrams.token_classes = token_ids.clone().collect());
         let names = get_tensor_names(config.architecture);
         return Ok((config, TensorSchema { names, can_tie_output: true, ..schema }));
     }
     ensure!(
-        architecture != Architecture::Glm5Next,
+        !matches!(architecture, Architecture::Glm5Next | Architecture::Deepseek41),
         "architecture \"{architecture}\" is not supported in GGUF files: use its safetensors files"
     );
     let description = architecture.get_description();

@@ -28,6 +28,7 @@ pub(super) fn read_attention(
         }
         AttentionFamily::Windowed => return read_windowed(fields, layer_count),
         AttentionFamily::Latent { indexer } => return read_latent(fields, architecture, layer_count, indexer),
+        AttentionFamily::Compressed => unreachable!("{architecture} has its own reader"),
         AttentionFamily::Grouped => {}
     }
     fields.restrict("layer_types", |types: Vec<String>| types.iter().all(|name| name == "full_attention"))?;

@@ -7,7 +7,7 @@ use serde_json::{Map, Value};
 use super::attention::read_attention;
 use super::names::{MULTIMODAL_TENSOR_NAMES, TENSOR_NAMES};
 use super::precedence::remove_unused_members;
-use super::{glm5_next, idefics, mimo};
+use super::{deepseek_v41, glm5_next, idefics, mimo};
 use crate::architecture::{Architecture, AttentionFamily, Presence};
 use crate::binding::{TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};
@@ -69,6 +69,9 @@ pub(crate) fn read_config(json: &Map<String, Value>) -> Result<(ModelConfig, Ten
         return Ok((config, TensorSchema { names, ignored_prefixes: mimo::IGNORED_PREFIXES, ..schema }, false));
     }
     let architecture = Architecture::from_model_type(&model_type)?;
+    if architecture == Architecture::Deepseek41 {
+        return deepseek_v41::read_config(json).map(|(config, schema)| (config, schema, false));
+    }
     let (config, schema) = read_members(&remove_unused_members(json, architecture), architecture)?;
     let has_conflict = read_members(json, architecture).is_ok_and(|(other_config, _)| other_config != config);
     Ok((config, schema, has_conflict))

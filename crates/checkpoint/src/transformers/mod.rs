@@ -2,6 +2,7 @@
 
 mod attention;
 mod config;
+pub(crate) mod deepseek_v41;
 mod glm5_next;
 mod idefics;
 mod mimo;
@@ -24,6 +25,7 @@ use crate::checkpoint::{ModelFiles, TokenizerSource};
 use crate::error::{CheckpointError, Result, ensure, refusal};
 use crate::file::{SourceFile, WeightContent};
 use crate::fp8_layout::is_activation_scale;
+use crate::ngrams::read_token_classes;
 use crate::separate_scales::Quantization;
 use crate::tensor::TensorTable;
 use crate::text_files::{PROCESSOR_FILE_NAMES, TextFiles};
@@ -46,7 +48,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
     let config_file = SourceFile::open(&directory.join("config.json"), content)?;
     let json = read_json(&config_file, 0, config_file.source.get_byte_count())?;
     let add_path = |error: CheckpointError| error.add_path(&config_file.path);
-    let (config, mut schema, is_reinterpreted) = config::read_config(&json).map_err(add_path)?;
+    let (mut config, mut schema, is_reinterpreted) = config::read_config(&json).map_err(add_path)?;
     let weight_file_name = config::get_weight_file_name(&json).map_err(add_path)?;
 
     let mut table = TensorTable::default();
@@ -76,6 +78,10 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
     let image_encoder =
         idefics::is_idefics(&json).then(|| idefics::bind_encoder(&json, &config, &text_files, &mut table));
     let image_encoder = image_encoder.transpose().map_err(|error| error.add_path(directory))?;
+    let vocabulary_size = config.vocabulary_size;
+    if let Some(ngrams) = config.get_ngrams_mut().filter(|_| !matches!(content, WeightContent::Headers)) {
+        ngrams.token_classes = read_token_classes(&text_files, ngrams, vocabulary_size)?;
+    }
     names::detect_expert_names(&table, &mut schema.names);
     let (tensors, prediction_model) =
         bind_tensors(table, &config, &schema).map_err(|error| error.add_path(directory))?;

@@ -41,6 +41,8 @@ fn convert_member(name: String, member: Value, data_offset: u64, file_byte_count
         "BF16" => (WeightType::BF16, None),
         "F8_E4M3" => (WeightType::F32, Some(RawType::Fp8)),
         "U8" => (WeightType::F32, Some(RawType::U8)),
+        "I8" => (WeightType::F32, Some(RawType::I8)),
+        "F8_E8M0" => (WeightType::F32, Some(RawType::Exponent)),
         "I32" => (WeightType::F32, Some(RawType::I32)),
         "I64" => (WeightType::F32, Some(RawType::I64)),
         _ => return Err(refusal!("tensor {name:?} has unsupported type {dtype} (supported: F32, F16, BF16, F8_E4M3)")),

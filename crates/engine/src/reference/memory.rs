@@ -98,7 +98,8 @@ impl<'a> ReferenceMemory<'a> {
     /// Returns the KV and the buffers with which `model` runs `generation`.
     fn predict_session_byte_count(&self, model: &ModelSize, generation: &Generation, logit_row_count: usize) -> usize {
         let (config, token_count) = (self.config, generation.get_kv_length_limit(self.config.context_length));
-        let score_count = config.get_latent().and_then(|latent| latent.indexer.as_ref()).map_or(0, |_| token_count);
+        let has_indexer = config.get_latent().is_some_and(|latent| latent.indexer.is_some());
+        let score_count = if has_indexer || config.get_compressed().is_some() { token_count } else { 0 };
         // Queries, keys, values, the packed queries and the partial results of attention.
         let head_value_count = 3 * config.head_count * (config.head_size + config.value_size);
         let row_byte_count = ACTIVATION_BYTE_COUNT * self.list_input_widths().iter().sum::<usize>()

@@ -92,7 +92,7 @@ fn load_group(model: &TestModel, topology: Topology, stall_limits: Option<StallL
 #[test]
 fn streams_finish_while_any_follower_is_silent() {
     for (model, topology) in
-        MODEL_NAMES.map(TestModel::generate).iter().zip([Topology::mesh, Topology::cliques].repeat(2))
+        MODEL_NAMES.map(TestModel::generate).iter().zip([Topology::mesh, Topology::cliques].repeat(3))
     {
         let mut group = load_group(model, topology(8).unwrap(), None);
         for node in [1, 4, 7] {
@@ -118,7 +118,7 @@ fn streams_finish_while_any_follower_is_silent() {
 
 #[test]
 fn stalling_ranks_leave_and_return_without_a_change_of_any_token() {
-    for (model, topology) in MODEL_NAMES.map(TestModel::generate).iter().zip([Topology::mesh, Topology::ring].repeat(2))
+    for (model, topology) in MODEL_NAMES.map(TestModel::generate).iter().zip([Topology::mesh, Topology::ring].repeat(3))
     {
         let mut group = load_group(model, topology(3).unwrap(), Some(STRICT_STALL_LIMITS));
         let generations = [(1, 70), (2, 400)].map(|(id, length)| create_generation(id, length, 200));

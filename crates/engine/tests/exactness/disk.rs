@@ -68,7 +68,7 @@ fn create_saved_document(model: &TestModel, rank_count: usize) -> Group {
 /// With 4 ranks a KV head has one holder in memory, so its second file is a backup.
 #[test]
 fn document_survives_a_restart_with_any_one_disk_lost_and_regains_its_second_copy() {
-    for (model, rank_count) in MODEL_NAMES.map(TestModel::generate).iter().zip([4, 8, 3, 4]) {
+    for (model, rank_count) in MODEL_NAMES.map(TestModel::generate).iter().zip([4, 8, 3, 4, 5]) {
         let mut group = create_saved_document(model, rank_count);
         let directories = group.list_directories();
         for rank in 0..rank_count {

@@ -153,7 +153,7 @@ fn a_tie_across_vocabulary_shards_goes_to_the_lowest_token_id() {
 #[test]
 fn a_nan_fails_only_its_own_request() {
     for name in MODEL_NAMES {
-        let model = TestModel::generate_overflowing(name, "token_embd.weight");
+        let model = TestModel::generate_overflowing_embedding(name);
         let mut failing = [10, 11].map(|id| create_generation(id, 90, 5));
         failing[0].prompt = [&failing[0].prompt[..70], &[0], &failing[0].prompt[70..]].concat().into();
         failing[1].sampling.logit_bias = vec![(0, 1000.0)];

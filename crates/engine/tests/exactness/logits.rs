@@ -25,12 +25,14 @@ const GOLDEN_HASHES: [[&str; MODEL_NAMES.len()]; 2] = [
         "8318601d92b8057673e07695d1ccb18ca601b0aaf699a2bdf133afc0d4ffe20c",
         "677a44bfcf26d50f9f930f7271900569706272973a1e86b09f1b6ad099cb8724",
         "b2a96759ab75df95b9bf1da5cf4ebe49a6c79fc3d6aa10de4272246df60c22ee",
+        "40f32db839f2b0972cf36db42096d829d12e37f5e8072da2b3d7b147246cd484",
     ],
     [
         "94a9c655e33ff286df234ddc1df84b68ab1a11d99d21922d5c82dda08575783e",
         "80e14406cc0d0a091816b9c521125a4b10a1f87ce529d4cf4009085f7d0cd613",
         "580dd559af695b30e2badaef69d4e240a433e1a0eb68b22b86d6047e8bdf0c92",
         "99e4a0d95b84bbd956e37fa60fb534e2c1bd80b8886909cf524cc326491337dc",
+        "7b5b33190ec5d427947b73d2006dd8cbf88403c7264c2ea570f27b1312cf47c4",
     ],
 ];
 /// The hashes of `tiny-sparse` as `Architecture::Deepseek32`, whose latent norms have another epsilon, for `Precision::ALL`.

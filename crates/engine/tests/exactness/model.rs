@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::NamedTempFile;
 
-pub const MODEL_NAMES: [&str; 4] = ["tiny", "tiny-moe", "tiny-sparse", "tiny-windowed"];
+pub const MODEL_NAMES: [&str; 5] = ["tiny", "tiny-moe", "tiny-sparse", "tiny-windowed", "tiny-compressed"];
 pub const VOCABULARY_SIZE: usize = 2048;
 
 pub type Token = (u32, Option<TokenLogprobs>);
@@ -55,6 +55,12 @@ impl TestModel {
         Self::edit_tensor(file, tensor_name, |rows| {
             rows[0].last_chunk_mut::<128>().unwrap().as_chunks_mut().0.fill(f32::MAX.to_le_bytes());
         })
+    }
+
+    /// Generates a model of F32 matrices in which the embedding of token 0 overflows.
+    pub fn generate_overflowing_embedding(preset_name: &str) -> Self {
+        let tensor_name = if preset_name == "tiny-compressed" { "embed.weight" } else { "token_embd.weight" };
+        Self::generate_overflowing(preset_name, tensor_name)
     }
 
     fn edit_tensor(file: NamedTempFile, tensor_name: &str, edit_rows: impl FnOnce(&mut [&mut [u8]])) -> Self {

@@ -119,7 +119,8 @@ fn a_reduced_group_is_refused_unless_every_member_has_standby_copies() {
 #[test]
 fn everything_is_recomputed_after_all_replicas_of_a_kv_head_are_lost() {
     for model in MODEL_NAMES.map(TestModel::generate) {
-        let ranks = if model.checkpoint.get_config().get_latent().is_some() { 0..8 } else { 2..4 };
+        let config = model.checkpoint.get_config();
+        let ranks = if config.get_latent().is_some() || config.get_compressed().is_some() { 0..8 } else { 2..4 };
         assert_eq!(resume_after_replacing(&model, &Vec::from_iter(ranks)), (0, list_context_lengths().sum()));
     }
 }

@@ -17,7 +17,9 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
     let pool = ThreadPool::new(&PoolOptions { thread_count: 2, wait_policy: WaitPolicy::Park, cores: Vec::new() });
     for model in MODEL_NAMES.map(TestModel::generate) {
         let config = model.checkpoint.get_config().clone();
-        let share = Partition::new(&config, 8).unwrap().get_share(0).clone();
+        // The rows of n-gram tables fail their checksums without the columns of the other ranks.
+        let rank_count = if config.get_ngrams().is_some() { 1 } else { 8 };
+        let share = Partition::new(&config, rank_count).unwrap().get_share(0).clone();
         let options = LoadOptions { cache_directory: None, thread_count: 1, progress: &|_, _| {} };
         let weights = RankWeights::load(&model.checkpoint, &share, options).unwrap();
         let shard = ModelShard::new(&model.checkpoint, share, weights, Kernels::detect(), Numerics::default()).unwrap();
@@ -38,7 +40,9 @@ fn a_layer_takes_two_all_reduces_for_one_session_and_for_sixteen() {
             let on_progress = &|| collective_count.update(|count| count + 1);
             let mut executor = Executor { on_progress, ..Executor::with_single_rank(&shard, &pool, states, timer) };
             executor.run_step(&mut BatchState::default(), &segments).unwrap();
-            assert_eq!(collective_count.get(), 2 * shard.config.layer_count, "{session_count} sessions");
+            // One more distributes the rows of all n-gram tables.
+            let expected_count = 2 * config.layer_count + usize::from(config.get_ngrams().is_some());
+            assert_eq!(collective_count.get(), expected_count, "{session_count} sessions");
         }
     }
 }

@@ -115,7 +115,7 @@ fn tentative_runs_end_at_their_limits() {
 #[test]
 fn a_refusal_affects_only_its_record_and_no_earlier_token() {
     for name in MODEL_NAMES {
-        let model = TestModel::generate_overflowing(name, "token_embd.weight");
+        let model = TestModel::generate_overflowing_embedding(name);
         let [mut prompt_failure, mut output_failure, healthy] = [1, 2, 3].map(|id| create_generation(id, 300, 6));
         prompt_failure.prompt = [&[5, 0], &prompt_failure.prompt[..]].concat().into();
         output_failure.sampling.logit_bias = vec![(0, 1000.0)];

@@ -35,8 +35,13 @@ fn create_generations() -> Vec<Generation> {
 #[test]
 fn choices_that_change_in_every_step_give_the_reference_output() {
     use TopologyKind::{Cliques, Mesh, Ring};
-    let groups =
-        [[(Mesh, 8), (Ring, 4)], [(Cliques, 8), (Mesh, 4)], [(Cliques, 8), (Mesh, 6)], [(Mesh, 8), (Cliques, 4)]];
+    let groups = [
+        [(Mesh, 8), (Ring, 4)],
+        [(Cliques, 8), (Mesh, 4)],
+        [(Cliques, 8), (Mesh, 6)],
+        [(Mesh, 8), (Cliques, 4)],
+        [(Cliques, 8), (Mesh, 6)],
+    ];
     for (model, groups) in MODEL_NAMES.map(TestModel::generate).iter().zip(groups) {
         let generations = create_generations();
         let expected_tokens = model.list_expected_tokens(&generations);
@@ -53,7 +58,7 @@ fn choices_that_change_in_every_step_give_the_reference_output() {
 /// The requests of the second epoch read the KV of the first, on the subgroup and with the ranks that the leader then has.
 #[test]
 fn the_kv_of_a_subgroup_survives_the_loss_of_any_of_its_ranks() {
-    for (model, absent_rank) in MODEL_NAMES.map(TestModel::generate).iter().zip([0, 3, 5, 6]) {
+    for (model, absent_rank) in MODEL_NAMES.map(TestModel::generate).iter().zip([0, 3, 5, 6, 1]) {
         let mut group = load_group(model, Topology::cliques(8).unwrap(), |group| {
             force_subgroups(group);
             group.scheduler_options.is_speculation_enabled = false;

@@ -9,7 +9,7 @@ use caldera_system::{ThreadPool, split_evenly};
 
 use super::format::{GroupLayout, KvType};
 use super::token_major::PageLayout;
-use super::{GROUP_TOKEN_COUNT, KvCache, KvLayer};
+use super::{GROUP_TOKEN_COUNT, KvCache, KvLayer, words};
 use crate::checksum::{read_word, update_checksum};
 use crate::kernel_set::Kernels;
 
@@ -37,7 +37,11 @@ impl CopiedPart {
 
 fn list_page_parts(layer: KvLayer, kv_type: KvType, tokens: Range<usize>) -> Vec<CopiedPart> {
     match layer {
-        KvLayer::TokenMajor(shape) => PageLayout::new(kv_type, shape).list_copied_parts(tokens),
+        KvLayer::TokenMajor(_) | KvLayer::PooledEntries(_) => PageLayout::new(kv_type, layer).list_copied_parts(tokens),
+        KvLayer::Words => {
+            let slots = tokens.start * words::SLOT_BYTE_COUNT..tokens.end * words::SLOT_BYTE_COUNT;
+            vec![CopiedPart { ranges: [slots, 0..0, 0..0], checked_bytes: None }]
+        }
         KvLayer::Grouped { head_size } => {
             let layout = GroupLayout::new(kv_type, head_size);
             let describe_group = |group_index: usize| {

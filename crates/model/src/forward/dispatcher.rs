@@ -171,9 +171,14 @@ impl Dispatcher<'_> {
         let Some(communicator) = self.communicator.as_deref_mut() else { return Poll::Ready(Ok(())) };
         let (context @ LayerContext { shard, pool, .. }, stage) = (&self.context, pass.get_target_stage());
         let MicroBatch { residual, input, mixers, mlp, prefetcher, scattered_rows, .. } = &mut *pass.batch;
-        if let Collective::ExchangeSums(layer_index) = collective {
+        let exchanged_sums = match collective {
+            Collective::ExchangeSums(layer_index) => Some(mixers.get_exchange_sums(layer_index)),
+            Collective::ExchangeNgrams => Some(&mut residual.get_ngram_rows().sums[..]),
+            Collective::ReduceSums | Collective::GatherRows => None,
+        };
+        if let Some(sums) = exchanged_sums {
             let wait = if is_interleaved { Wait::None } else { Wait::BLOCKING };
-            let poll = communicator.poll_all_reduce(pool, channel, mixers.get_exchange_sums(layer_index), wait);
+            let poll = communicator.poll_all_reduce(pool, channel, sums, wait);
             context.record_part(|times| &mut times.wait_ns);
             return poll;
         }

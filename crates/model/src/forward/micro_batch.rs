@@ -43,7 +43,7 @@ impl MicroBatch {
         let forms = shard.numerics.precision.extend_forms(input_forms.attention | input_forms.mlp)
             | shard.get_activation_forms();
         Self {
-            residual: Residual::new(hidden_size, row_capacity, shard.config.streams.is_some()),
+            residual: Residual::new(shard, row_capacity),
             input: StageInput {
                 rows: Vec::with_capacity(row_capacity),
                 activations: Activations::new(row_capacity, hidden_size, forms),
@@ -78,6 +78,9 @@ impl MicroBatch {
         self.input.rows.clear();
         self.input.rows.extend(0..rows.len() as u32);
         self.segments.copy_rows(segments, rows);
+        let image_token_id = context.shard.config.get_image_token_id();
+        self.mlp.image_flags.clear();
+        self.mlp.image_flags.extend(self.segments.token_ids.iter().map(|&token_id| image_token_id == Some(token_id)));
         self.failures.clear();
         self.row_checksums = None;
         self.checksum = Checksum::from_weights(&context.shard.weights, &self.segments.token_ids);
@@ -184,6 +187,7 @@ impl MicroBatch {
             self.residual.keep_rows(output_rows);
             for (target, &source) in output_rows.iter().enumerate() {
                 self.input.multipliers[target] = self.input.multipliers[source];
+                self.mlp.image_flags[target] = self.mlp.image_flags[source];
             }
             self.input.rows.truncate(output_rows.len());
         }

@@ -6,7 +6,7 @@ use caldera_kernels::TokenSelections;
 
 use super::streams::get_residual_row_length;
 use super::{BatchLayout, BatchState, Executor, Segment, Stage, count_stages};
-use crate::mixers::predict_selection_byte_count;
+use crate::mixers::{SharedEntries, predict_selection_byte_count};
 
 /// What the rows of a segment pass from one part of the model to the next.
 #[derive(Default)]
@@ -15,6 +15,7 @@ pub struct SegmentState {
     residual: Vec<f32>,
     has_embeddings: bool,
     selections: Option<TokenSelections>,
+    entries: SharedEntries,
     /// The first row in which any part saw a non-finite or out-of-range value.
     pub first_failed_row: Option<usize>,
 }
@@ -41,10 +42,10 @@ impl Executor<'_> {
             state.has_embeddings = true;
             return Ok(());
         }
-        // The other parts have the embedding of token 0 only, which `state` overwrites.
+        // The other parts have one embedding for all tokens, which `state` overwrites.
         let config = &self.shard.config;
         let row_length = if state.has_embeddings { config.hidden_size } else { get_residual_row_length(config) };
-        let token_ids = &vec![0; state.residual.len() / row_length];
+        let token_ids = &segment.token_ids[segment.token_ids.len() - state.residual.len() / row_length..];
         self.begin_batch(
             batch,
             &[Segment { token_ids, image_rows: &[], state_pages: None, ..segment }],
@@ -60,9 +61,9 @@ impl Executor<'_> {
             batch.compute_logits(&self.get_layer_context());
             return Ok(());
         }
-        micro_batch.mixers.swap_selections(self.shard, &mut state.selections);
+        micro_batch.mixers.swap_selections(self.shard, &mut state.selections, &mut state.entries);
         self.run_batches(&mut [(batch, 0..count_stages(1))])?;
-        batch.buffers[0].mixers.swap_selections(self.shard, &mut state.selections);
+        batch.buffers[0].mixers.swap_selections(self.shard, &mut state.selections, &mut state.entries);
         let failed_row = batch.list_row_failures().position(|has_failed| has_failed);
         state.first_failed_row = state.first_failed_row.into_iter().chain(failed_row).min();
         state.residual.clear();

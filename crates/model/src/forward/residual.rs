@@ -14,6 +14,7 @@ use super::segment::SegmentList;
 use super::streams::ResidualStreams;
 use super::sum_sender::SumSender;
 use crate::ModelShard;
+use crate::layers::ngrams::NgramRows;
 use crate::layers::{LayerContext, StageInput, StageOutput};
 
 pub struct Residual {
@@ -45,13 +46,14 @@ pub fn verify_checksum_difference(difference: i64) -> Result<(), CollectiveError
 }
 
 impl Residual {
-    pub fn new(hidden_size: usize, row_capacity: usize, has_streams: bool) -> Self {
+    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
+        let hidden_size = shard.config.hidden_size;
         // Threads write these vectors in every stage, and the spare capacity keeps them on different cache lines.
         let padded_capacity = row_capacity + 128;
         Self {
             hidden_size,
             values: AlignedBuffer::new(row_capacity * hidden_size),
-            streams: has_streams.then(|| ResidualStreams::new(hidden_size, row_capacity)),
+            streams: shard.config.streams.map(|_| ResidualStreams::new(shard, row_capacity)),
             sums: AlignedBuffer::new(row_capacity * hidden_size),
             sum_checksum: None,
             is_row_major: false,
@@ -119,6 +121,15 @@ impl Residual {
         streams.streams.get_rows_mut(0..self.quanta.len()).copy_from_slice(state);
         streams.is_restored = true;
         self.get_values_mut().fill(0.0);
+    }
+
+    /// Panics unless the model has n-gram tables.
+    pub fn get_ngram_rows(&mut self) -> &mut NgramRows {
+        self.streams.as_mut().and_then(|streams| streams.ngrams.as_mut()).expect("the model has n-gram tables")
+    }
+
+    pub fn has_ngram_rows(&self) -> bool {
+        self.streams.as_ref().is_some_and(|streams| streams.ngrams.is_some())
     }
 
     pub fn get_values_mut(&mut self) -> &mut [f32] {
@@ -238,6 +249,11 @@ impl Residual {
             let sums = has_sums.then_some(&mut *self.sums);
             let addends = StreamAddends { values: &mut self.values, sums, quanta: &self.quanta };
             checksum = kernels.add_to_streams(pool, &mut streams.streams, rows.clone(), addends);
+        }
+        if let (Some(ngrams), Stage::Attention(layer_index)) = (&mut streams.ngrams, stage) {
+            // Damaged rows of a table are reported like damaged sums.
+            checksum = checksum
+                .wrapping_add((!ngrams.add_values(context, layer_index, rows.clone(), &mut streams.streams)).into());
         }
         let (quanta, failed) = (&mut self.quanta, &mut self.non_finite_flags);
         let quanta = StreamQuanta { quanta, failed, fraction_bits: numerics.precision.get_fraction_bits() };

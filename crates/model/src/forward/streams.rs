@@ -9,6 +9,7 @@ use caldera_system::AlignedBuffer;
 use super::Stage;
 use crate::ModelShard;
 use crate::layers::LayerContext;
+use crate::layers::ngrams::NgramRows;
 
 /// `Residual::values` then holds only the embeddings, the output of a stage, or the final hidden states.
 pub struct ResidualStreams {
@@ -18,12 +19,15 @@ pub struct ResidualStreams {
     pub inputs: AlignedBuffer<f32>,
     /// Set if the streams already contain the output of the previous stage, which was in another `ModelPart`.
     pub is_restored: bool,
+    pub ngrams: Option<NgramRows>,
 }
 
 impl ResidualStreams {
-    pub fn new(hidden_size: usize, row_capacity: usize) -> Self {
+    pub fn new(shard: &ModelShard, row_capacity: usize) -> Self {
+        let hidden_size = shard.config.hidden_size;
+        let ngrams = shard.config.get_ngrams().map(|config| NgramRows::new(shard, config, row_capacity));
         let inputs = AlignedBuffer::new(row_capacity * hidden_size);
-        Self { streams: Streams::new(row_capacity, hidden_size), inputs, is_restored: false }
+        Self { streams: Streams::new(row_capacity, hidden_size), inputs, is_restored: false, ngrams }
     }
 
     /// Computes the weights of the streams of `rows` in `stage`, and unless that is the output head, their quanta.

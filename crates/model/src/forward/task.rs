@@ -30,6 +30,8 @@ pub enum Task {
 /// A `usize` is the layer index.
 #[derive(Clone, Copy, Debug)]
 pub enum ComputeTask {
+    /// The micro-batches of a batch run their first tasks in row order, so each finds the tokens before it.
+    LookUpNgrams,
     ProjectInput(usize),
     MixTokens(usize),
     FinishExchange(usize),
@@ -55,6 +57,8 @@ pub struct ExpertRun {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Collective {
+    /// Sums `NgramRows::sums`.
+    ExchangeNgrams,
     /// Sums `TokenMixer::get_exchange_sums` of the layer with this index.
     ExchangeSums(usize),
     /// Sums the output of a stage.
@@ -67,7 +71,7 @@ impl Collective {
     pub fn get_successor(self) -> Task {
         Task::Compute(match self {
             Self::ExchangeSums(layer_index) => ComputeTask::FinishExchange(layer_index),
-            Self::ReduceSums => ComputeTask::NormalizeRows,
+            Self::ReduceSums | Self::ExchangeNgrams => ComputeTask::NormalizeRows,
             Self::GatherRows => ComputeTask::FinishInput,
         })
     }
@@ -115,8 +119,10 @@ impl<'a> ForwardPass<'a> {
     pub fn count_turns(&self) -> usize {
         match self.next_task {
             Task::Finished => usize::MAX,
-            Task::Collective(Collective::ReduceSums | Collective::GatherRows)
-            | Task::Compute(ComputeTask::NormalizeRows | ComputeTask::FinishInput) => self.stages.start + 1,
+            Task::Collective(Collective::ReduceSums | Collective::GatherRows | Collective::ExchangeNgrams)
+            | Task::Compute(ComputeTask::NormalizeRows | ComputeTask::FinishInput | ComputeTask::LookUpNgrams) => {
+                self.stages.start + 1
+            }
             _ => self.stages.start,
         }
     }
@@ -127,6 +133,7 @@ impl<'a> ForwardPass<'a> {
             return Task::Finished;
         }
         match self.stages.start.checked_sub(1).map(|index| Stage::from_index(index, self.layer_count)) {
+            None if self.batch.residual.has_ngram_rows() => Task::Compute(ComputeTask::LookUpNgrams),
             None => Task::Compute(ComputeTask::NormalizeRows),
             Some(Stage::Attention(layer_index)) => Task::AwaitTurn(ComputeTask::ProjectInput(layer_index)),
             Some(Stage::Mlp(layer_index)) => Task::AwaitTurn(ComputeTask::RunDense(layer_index)),
@@ -138,6 +145,14 @@ impl<'a> ForwardPass<'a> {
     pub fn run_task(&mut self, task: ComputeTask, resources: TaskResources) -> Result<Task, CollectiveError> {
         let (context, stage, batch) = (resources.context, self.get_target_stage(), &mut *self.batch);
         Ok(match task {
+            ComputeTask::LookUpNgrams => {
+                batch.residual.get_ngram_rows().look_up_rows(
+                    context,
+                    &batch.segments.list_segments(),
+                    resources.states,
+                );
+                Task::Collective(Collective::ExchangeNgrams)
+            }
             ComputeTask::ProjectInput(layer_index) => {
                 context.timer.borrow_mut().record_layer_start(layer_index);
                 if layer_index + 1 == self.layer_count {

@@ -19,6 +19,8 @@ pub struct MlpStage {
     router_logits: Vec<f32>,
     /// The active experts of each row. It is empty in a layer without a router.
     pub routes: Vec<Route>,
+    /// For each row, whether it takes `Router::image_selection_bias`.
+    pub image_flags: Vec<bool>,
 }
 
 /// Returns this rank's parts of the layer's dense MLP or shared expert.
@@ -73,7 +75,7 @@ impl MlpStage {
         // A rank may compute each of its copies for each absent node.
         let part_count = 1 + shard.share.count_standby_copies().pow(2);
         let (dense_channels, channel_rows) = create_channel_buffer(shard, part_count * row_capacity, &dense_sizes);
-        Self { dense_channels, channel_rows, router_logits: Vec::new(), routes: Vec::new() }
+        Self { dense_channels, channel_rows, router_logits: Vec::new(), routes: Vec::new(), image_flags: Vec::new() }
     }
 
     /// Selects the experts of `rows` of `input`, if the layer has a router.
@@ -92,18 +94,23 @@ impl MlpStage {
         let thread_row_count = rows.len().div_ceil(pool.get_thread_count()).max(1);
         let logits = &mut self.router_logits[rows.start * expert_count..rows.end * expert_count];
         let routes = &mut self.routes[rows.start * active_count..rows.end * active_count];
-        let select_rows = |logits: &mut [f32], routes: &mut [Route]| {
-            for (row_logits, row_routes) in logits.chunks_mut(expert_count).zip(routes.chunks_mut(active_count)) {
-                select_experts(*kernels, config, router.selection_bias.as_deref(), row_logits, row_routes);
+        let select_rows = |first_row: usize, logits: &mut [f32], routes: &mut [Route]| {
+            let rows = logits.chunks_mut(expert_count).zip(routes.chunks_mut(active_count));
+            for ((row_logits, row_routes), &is_image) in rows.zip(&self.image_flags[first_row..]) {
+                let bias =
+                    router.image_selection_bias.as_deref().filter(|_| is_image).or(router.selection_bias.as_deref());
+                select_experts(*kernels, config, bias, row_logits, row_routes);
             }
         };
         if rows.len() <= MAX_SERIAL_SELECTION_ROW_COUNT {
-            select_rows(logits, routes);
+            select_rows(rows.start, logits, routes);
         } else {
             let parts = logits
                 .chunks_mut(thread_row_count * expert_count)
                 .zip(routes.chunks_mut(thread_row_count * active_count));
-            pool.run_with(parts, |_, (logits, routes)| select_rows(logits, routes));
+            pool.run_with(parts, |index, (logits, routes)| {
+                select_rows(rows.start + index * thread_row_count, logits, routes)
+            });
         }
         let duration_ns = context.record_part(|times| &mut times.mlp_ns);
         context.timer.borrow_mut().times.router_ns += duration_ns;

@@ -4,6 +4,7 @@
 mod experts;
 mod joint_experts;
 mod mlp;
+pub mod ngrams;
 mod prediction;
 mod routing;
 

@@ -33,6 +33,11 @@ pub fn select_experts(
             logits.iter_mut().for_each(|exponential| *exponential = 1.0 / (1.0 + *exponential));
             1.0
         }
+        Scoring::SqrtSoftplus => {
+            kernels.softplus_in_place(logits);
+            logits.iter_mut().for_each(|softplus| *softplus = softplus.sqrt());
+            1.0
+        }
     };
     // An insertion sort that holds the selection key in `weight`. A row of NaN keeps these initial experts.
     for (expert_index, route) in (0..).zip(routes.iter_mut()) {

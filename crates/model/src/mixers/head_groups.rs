@@ -4,7 +4,10 @@
 use std::ops::Range;
 
 use caldera_checkpoint::{ModelConfig, Tensor};
-use caldera_kernels::{Activations, BLOCK_WIDTH, Matrix, Projection, ReducedProjection, TokenSequence};
+use caldera_kernels::{
+    Activations, BLOCK_WIDTH, HeadLayout, HeadSource, Matrix, Projection, ReducedProjection, TokenSequence,
+};
+use caldera_system::ThreadPool;
 
 use crate::layers::{ALL_PANELS, LayerContext, StageOutput};
 use crate::weights::WeightSink;
@@ -151,6 +154,19 @@ impl HeadGroups {
                 multipliers,
             })
             .collect()
+    }
+
+    /// Fills `attended` from the stored heads of `source`.
+    pub fn write_values(&mut self, shard: &ModelShard, pool: &ThreadPool, source: HeadSource) {
+        for (group, heads) in self.groups.iter().zip(&shard.share.head_groups) {
+            shard.kernels.write_heads(
+                pool,
+                source,
+                (&group.rows, heads.clone()),
+                HeadLayout::Columns,
+                &mut self.attended,
+            );
+        }
     }
 
     pub fn project_output(

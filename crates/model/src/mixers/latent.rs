@@ -328,15 +328,7 @@ impl LatentAttention {
         let (jobs, value_size) = (list_head_jobs(weights, &self.head_rows, 1), shard.config.value_size);
         context.project(&self.attended_latents, &jobs, &mut self.values, value_size);
         let source = HeadSource::new(&self.values, self.head_rows.len() * value_size, value_size);
-        for (group, heads) in self.groups.groups.iter().zip(&shard.share.head_groups) {
-            shard.kernels.write_heads(
-                pool,
-                source,
-                (&group.rows, heads.clone()),
-                HeadLayout::Columns,
-                &mut self.groups.attended,
-            );
-        }
+        self.groups.write_values(shard, pool, source);
         self.groups.project_output(context, &weights.outputs, multipliers, output);
     }
 }

@@ -22,9 +22,11 @@
 //! A recurrent kind keeps a snapshot and a log in the state pages of its segment, as `delta` does. The engine allocates,
 //! caches and transfers those without knowing their contents.
 
+mod compressed;
 mod delta;
 mod grouped;
 mod head_groups;
+mod indexer;
 mod kinds;
 mod latent;
 mod qkv;
@@ -35,6 +37,7 @@ mod windowed;
 use caldera_collective::CollectiveError;
 use caldera_kernels::{Projection, ReducedProjection, TokenSelections};
 
+pub(crate) use self::compressed::SharedEntries;
 pub(crate) use self::head_groups::HeadSplit;
 pub use self::kinds::{MixerWeights, list_layer_states, predict_mixer_row_byte_count};
 pub(crate) use self::kinds::{
@@ -79,6 +82,9 @@ pub trait TokenMixer: Send + Sync {
 
     /// Exchanges `stored` with what a layer leaves for later layers besides the residual, if the kind has any such state.
     fn swap_selections(&mut self, _shard: &ModelShard, _stored: &mut Option<TokenSelections>) {}
+
+    /// Like `swap_selections`, for the entries of compressed attention.
+    fn swap_entries(&mut self, _stored: &mut SharedEntries) {}
 
     /// Returns the jobs of the layer's first and last matrix kernels for `rows`. It serves only the prefetcher.
     fn list_prefetch_jobs<'a>(&'a self, shard: &'a ModelShard, layer_index: usize, rows: &'a [u32])
@@ -125,9 +131,17 @@ impl LayerMixers {
         context.record_part(|times| &mut times.attention_ns);
     }
 
-    /// See `TokenMixer::swap_selections`.
-    pub fn swap_selections(&mut self, shard: &ModelShard, stored: &mut Option<TokenSelections>) {
-        self.mixers.iter_mut().for_each(|mixer| mixer.swap_selections(shard, stored));
+    /// Calls `TokenMixer::swap_selections` and `TokenMixer::swap_entries`.
+    pub fn swap_selections(
+        &mut self,
+        shard: &ModelShard,
+        stored: &mut Option<TokenSelections>,
+        entries: &mut SharedEntries,
+    ) {
+        for mixer in &mut self.mixers {
+            mixer.swap_selections(shard, stored);
+            mixer.swap_entries(entries);
+        }
     }
 
     pub fn get_mixer(&self, layer_index: usize) -> &dyn TokenMixer {

@@ -7,7 +7,7 @@ use caldera_kernels::{
     DeltaShape, KvCache, KvLayer, KvShape, KvType, StateCache, StatePages, StateShape, TokenMajorShape,
 };
 
-use super::list_layer_states;
+use super::kinds::{list_layer_states, list_shared_kv_layers};
 use crate::ModelShard;
 
 /// The layout of what one layer keeps of a sequence.
@@ -32,7 +32,8 @@ const EMPTY_KV_LAYER: KvLayer = KvLayer::TokenMajor(TokenMajorShape {
 /// Returns the shape of a cache that holds the paged state of `kv_head_count` of the model's KV heads.
 pub fn get_kv_shape(config: &ModelConfig, kv_type: KvType, kv_head_count: usize) -> KvShape {
     let get_layer = |state| if let LayerState::Paged(layer) = state { layer } else { EMPTY_KV_LAYER };
-    KvShape { kv_type, kv_head_count, layers: list_layer_states(config).into_iter().map(get_layer).collect() }
+    let layers = list_layer_states(config).into_iter().map(get_layer).chain(list_shared_kv_layers(config));
+    KvShape { kv_type, kv_head_count, layers: layers.collect() }
 }
 
 /// Returns the shape of a cache that holds the recurrent state of `head_count` query heads, if the model has any.

@@ -16,7 +16,7 @@ use super::confirmation::read_until_confirmed;
 use super::integrity::CheckedVector;
 use super::region::{Encoding, Region};
 use super::standby::plan_standby_arena;
-use super::{LayerWeights, Mlp, PredictionWeights, Router, StreamProjection, Vector};
+use super::{LayerWeights, Mlp, PredictionWeights, Router, RowTable, StreamProjection, Vector};
 use crate::mixers::{HeadSplit, MixerWeights};
 use crate::partition::{RankShare, get_slice_width};
 
@@ -25,6 +25,8 @@ pub(crate) trait WeightSink {
     type Error;
 
     fn add_matrix(&mut self, region: Region) -> Self::Matrix;
+    /// Returns `None` in a plan.
+    fn add_table(&mut self, tensor: Tensor) -> Option<RowTable>;
     fn read_values(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, Self::Error>;
     /// `values` derive from those of `read_values`.
     fn store_vector(&mut self, values: Vec<f32>) -> Vector;
@@ -101,6 +103,8 @@ fn split_layer<S: WeightSink>(
     let mixer =
         MixerWeights::split_tensors(sink, &tensors.mixer, &HeadSplit { config, share, output: &tensors.output })?;
     let selection_bias = tensors.selection_bias.as_ref().map(|tensor| sink.add_whole_vector(tensor)).transpose()?;
+    let image_selection_bias =
+        tensors.image_selection_bias.as_ref().map(|tensor| sink.add_whole_vector(tensor)).transpose()?;
     let output_bias =
         tensors.output_bias.as_ref().map(|tensor| sink.read_values(tensor, 0..tensor.column_count)).transpose()?;
     let output_bias = output_bias
@@ -119,6 +123,7 @@ fn split_layer<S: WeightSink>(
         router: tensors.router.as_ref().map(|router| Router {
             matrix: sink.add_replicated_region(Region::new(router.clone(), choose_encoding(router.column_count))),
             selection_bias,
+            image_selection_bias,
         }),
         dense: tensors.dense.as_ref().and_then(|mlp| split_mlp(sink, mlp, share)),
         experts: tensors.experts.iter().filter_map(|mlp| split_mlp(sink, mlp, share)).collect(),
@@ -192,9 +197,11 @@ impl ArenaPlan {
 
     /// Includes the forms that the matrices of `standby` read.
     pub fn get_activation_forms(&self, standby: &Self) -> ActivationForms {
-        let forms = self.regions[1..]
+        let forms = self
+            .regions
             .iter()
             .chain(&standby.regions)
+            .filter(|region| region.encoding != Encoding::Rows)
             .map(|region| region.get_layout().weight_type.get_activation_forms());
         forms.reduce(|left, right| left | right).expect("every rank has an output matrix")
     }
@@ -207,6 +214,11 @@ impl WeightSink for ArenaPlan {
     fn add_matrix(&mut self, region: Region) {
         self.arena_byte_count += region.get_byte_count();
         self.regions.push(region);
+    }
+
+    fn add_table(&mut self, tensor: Tensor) -> Option<RowTable> {
+        self.add_matrix(Region::new(tensor, Encoding::Rows));
+        None
     }
 
     fn add_replicated_region(&mut self, region: Region) {
@@ -246,6 +258,11 @@ impl WeightSink for ArenaViews<'_> {
         self.arena.create_matrix(self.next_region_index - 1, &region)
     }
 
+    fn add_table(&mut self, _: Tensor) -> Option<RowTable> {
+        self.next_region_index += 1;
+        Some(RowTable { arena: self.arena.clone(), region_index: self.next_region_index - 1 })
+    }
+
     fn read_values(&mut self, tensor: &Tensor, elements: Range<usize>) -> Result<Vec<f32>, CheckpointError> {
         Ok(tensor.read_values()?[elements].to_vec())
     }
@@ -270,7 +287,8 @@ pub(super) struct AssembledModel {
 fn compute_replicated_checksum(model: &SplitModel<Matrix>) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for LayerWeights { attention_norm, output_bias, ffn_norm, router, streams, .. } in &model.layers {
-        let selection_bias = router.as_ref().and_then(|router| router.selection_bias.as_ref());
+        let selection_bias =
+            router.iter().flat_map(|router| router.selection_bias.iter().chain(&router.image_selection_bias));
         let streams = streams.iter().flatten();
         let stream_vectors = streams.clone().flat_map(|stream| [&stream.scales, &stream.biases]);
         for vector in

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use caldera_checkpoint::{Checkpoint, run_in_parallel};
-use caldera_kernels::{ActivationForms, Matrix, WeightType, compute_checksum, dequantize_row};
+use caldera_kernels::{ActivationForms, Kernels, Matrix, WeightType, compute_checksum, dequantize_row};
 use caldera_system::HugeBuffer;
 
 use crate::error::ModelError;
@@ -51,7 +51,7 @@ pub struct Embedding {
 impl Embedding {
     /// Decodes the embedding of `token_id`, without the embedding multiplier. `output` has `hidden_size` elements.
     pub fn read_row(&self, token_id: u32, output: &mut [f32]) {
-        let ((layout, bytes), row_index) = (self.arena.get_region(0), token_id as usize);
+        let ((layout, bytes), row_index) = (self.arena.get_region(0), self.get_row_index(token_id));
         let row = &bytes[layout.locate_units(row_index..row_index + 1)];
         dequantize_row(self.weight_type, row, output);
         self.arena.mismatch_flag.record_check(compute_checksum(row) == self.get_row_checksum(token_id));
@@ -59,7 +59,29 @@ impl Embedding {
 
     pub(crate) fn get_row_checksum(&self, token_id: u32) -> u32 {
         let (layout, bytes) = self.arena.get_region(0);
-        layout.read_checksum(bytes, token_id as usize)
+        layout.read_checksum(bytes, self.get_row_index(token_id))
+    }
+
+    /// A `ModelPart` other than the embedding has one row for all tokens.
+    fn get_row_index(&self, token_id: u32) -> usize {
+        if self.arena.get_region(0).0.unit_count == 1 { 0 } else { token_id as usize }
+    }
+}
+
+/// Rows in their GGUF encoding, of which a step reads only a few.
+pub(crate) struct RowTable {
+    arena: Arena,
+    region_index: usize,
+}
+
+impl RowTable {
+    /// Returns a row and the checksum of the bytes as they are. Sets the mismatch flag of the weights if they are damaged.
+    pub fn read_bytes(&self, kernels: Kernels, row_index: usize) -> (&[u8], u32) {
+        let (layout, bytes) = self.arena.get_region(self.region_index);
+        let row = &bytes[layout.locate_units(row_index..row_index + 1)];
+        let checksum = kernels.compute_checksum(row);
+        self.arena.mismatch_flag.record_check(checksum == layout.read_checksum(bytes, row_index));
+        (row, checksum)
     }
 }
 
@@ -74,6 +96,7 @@ pub struct Mlp<M = Matrix> {
 pub struct Router<M = Matrix> {
     pub matrix: M,
     pub selection_bias: Option<Vector>,
+    pub image_selection_bias: Option<Vector>,
 }
 
 /// See `PredictionTensors`.

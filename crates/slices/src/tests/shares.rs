@@ -12,7 +12,7 @@ pub fn open_grid(name: &str) -> (Checkpoint, SliceGrid) {
 
 #[test]
 fn every_slice_is_durable_on_at_least_two_nodes() {
-    for name in ["tiny", "tiny-moe", "tiny-mtp", "tiny-sparse", "tiny-windowed"] {
+    for name in ["tiny", "tiny-moe", "tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed"] {
         let (checkpoint, grid) = open_grid(name);
         for (rank_count, is_draft, max_work_share) in
             (2..=32).flat_map(|count| [(count, false, 1), (count, false, 3), (count, true, 1)])

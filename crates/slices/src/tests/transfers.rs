@@ -28,7 +28,11 @@ fn isolated_node_reads_the_weights_of_the_file_for_each_layer_kind_and_weight_ty
     };
     let weight_types = WeightTypeMix::Uniform(WeightType::F32);
     let several_bands = GeneratedShape { layer_count: 1, weight_types, ..mixed.clone() };
-    for shape in ["tiny-mtp", "tiny-sparse", "tiny-windowed"].map(get_shape).into_iter().chain([mixed, several_bands]) {
+    for shape in ["tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed"]
+        .map(get_shape)
+        .into_iter()
+        .chain([mixed, several_bands])
+    {
         let group = Group::install(&shape, 5);
         (0..5).for_each(|rank| group.stop_node(rank));
         for rank in 0..5 {

@@ -53,7 +53,7 @@ fn every_attention_kind_replays_on_every_topology_with_the_logits_of_one_rank() 
     latent_shape.architecture = Architecture::Deepseek2;
     generate_model(&latent_path, &latent_shape, 1).unwrap();
     let latent_model = Checkpoint::open(latent_path, OpenOptions::default()).unwrap();
-    for checkpoint in ["tiny", "tiny-moe,layers=1", "tiny-mtp", "tiny-sparse", "tiny-windowed"]
+    for checkpoint in ["tiny", "tiny-moe,layers=1", "tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed"]
         .map(open_model)
         .iter()
         .chain([&latent_model])

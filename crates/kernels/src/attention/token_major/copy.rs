@@ -9,7 +9,8 @@ use crate::simd::LANE_COUNT;
 impl PageLayout {
     pub(in super::super) fn list_copied_parts(&self, tokens: Range<usize>) -> Vec<CopiedPart> {
         let describe_head = |head| {
-            let (starts, ends) = (self.locate_token(head, tokens.start), self.locate_token(head, tokens.end));
+            let [starts, ends] =
+                [tokens.start, tokens.end].map(|token| self.locate_token(head, self.count_records(token)));
             CopiedPart { ranges: std::array::from_fn(|index| starts[index]..ends[index]), checked_bytes: None }
         };
         let mut parts: Vec<_> = (0..self.shape.head_count).map(describe_head).collect();

@@ -216,9 +216,14 @@ impl PageLayout {
         update_checksum(&mut page[self.get_index_range().end..], weight_term(difference, token));
     }
 
+    /// Returns the records that the first `token_count` tokens of a page complete.
+    pub(super) fn count_records(&self, token_count: usize) -> usize {
+        token_count * self.record_count / PAGE_TOKEN_COUNT
+    }
+
     /// Overwrites the tokens of `page` from `first_token` on.
     pub(in super::super) fn erase_tokens(&self, page: &mut [u8], first_token: usize) {
-        let first_record = first_token * self.record_count / PAGE_TOKEN_COUNT;
+        let first_record = self.count_records(first_token);
         for head in 0..self.shape.head_count {
             let (starts, ends) = (self.locate_token(head, first_record), self.locate_token(head, self.record_count));
             // The checksum of zeros is zero.

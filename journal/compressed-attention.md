@@ -1,0 +1,21 @@
+# DeepSeek V4.1's attention
+
+**Problem.** A layer attends to a window of 128 tokens and to selected entries, which an earlier layer produces from pools of
+tokens. A segment can end inside a pool, and the bits must not depend on where it ends.
+
+**Unfinished pools.** State for each session would need its own saving, copying and rollback after a rejected draft. Instead, a page
+has a 16-bit slot for each token's value and gate, and the entry is computed from the slots when its last token arrives. All state is
+then in KV pages, so prefix reuse, recovery and drafts work unchanged. The cost is the slots' memory, and a rounding that the
+publisher does not have.
+
+**Candidates.** Later indexers score only the blocks that an earlier one selected. The rank that scores a row keeps its candidates,
+so they are never exchanged, and pages without a candidate are not read.
+
+**Softplus.** Routing needs `sqrt(ln(1 + exp(r)))` for 384 experts a row. A fixed polynomial vectorizes, which `libm` does not.
+
+**Oracle.** Transformers lacks the model, so `tests/oracle/deepseek_v41_equations.py` states it in NumPy. It differs from mlx-vlm 0.8.6
+by at most 3.5e-6 on four random configurations and on FP8 and MXFP4 files. Caldera's median error against it is 1.9e-4 to 4.5e-4.
+No published weights were run.
+
+**What failed.** A limit on the error of every early position failed where two experts' keys differed by 8e-5, so rounding changed
+the selection. The test now limits every position only in a configuration that selects all experts and entries.
