@@ -2,9 +2,7 @@
 //!
 //! Arguments come in the order of the schema's `properties`, and additional ones last.
 
-use caldera_text::{
-    ArgumentTags, DSML_INVOKE_END, DSML_PARAMETER_END, DSML_PARAMETER_START, DSML_TOKEN, FunctionSyntax, ValueSyntax,
-};
+use caldera_text::{ArgumentTags, DSML_TOKEN, DsmlTags, FunctionSyntax, ValueSyntax};
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -163,14 +161,14 @@ fn write_free_value(writer: &mut GrammarWriter, tags: &ArgumentTags, terminators
 }
 
 /// Returns the rule for the arguments and the end of the call. Each argument says whether its value is text or JSON.
-pub fn write_dsml_arguments(writer: &mut GrammarWriter, parameters: &Value) -> SchemaResult<String> {
+pub fn write_dsml_arguments(writer: &mut GrammarWriter, tags: &DsmlTags, parameters: &Value) -> SchemaResult<String> {
     let (text_start, json_start) = (quote_literal(r#"" string="true">"#), quote_literal(r#"" string="false">"#));
-    let [continued, last] = [DSML_PARAMETER_START, DSML_INVOKE_END].map(|tag| writer.add_marked_rule("SPACE", &[tag]));
+    let [continued, last] = [tags.parameter_start, tags.invoke_end].map(|tag| writer.add_marked_rule("SPACE", &[tag]));
     let terminators = Member { continued, last };
     // With this token, a value could spell the end of its call.
     let text = writer.add_terminal(&format!("TEXT & ~(TEXT {} TEXT)", quote_literal(DSML_TOKEN)));
-    let free_value = writer.add_marked_rule(&text, &[DSML_PARAMETER_END]);
-    let value_end = writer.add_marked_rule("\"\"", &[DSML_PARAMETER_END]);
+    let free_value = writer.add_marked_rule(&text, &[tags.parameter_end]);
+    let value_end = writer.add_marked_rule("\"\"", &[tags.parameter_end]);
     write_properties(writer, parameters, &terminators, &["\"", DSML_TOKEN], |writer, schema, _, shapes| {
         let json_value = format!("{json_start} {} {value_end}", schema.write_value(writer, &shapes)?);
         let mut texts = list_constant_strings(&shapes);
@@ -189,8 +187,8 @@ pub fn write_dsml_arguments(writer: &mut GrammarWriter, parameters: &Value) -> S
         } else {
             let text = writer.add_terminal(&texts.join(" | "));
             match shapes.iter().any(|shape| shape.protected_strings.is_some()) {
-                true => writer.add_restricted_text(&text, &[DSML_PARAMETER_END]),
-                false => writer.add_marked_rule(&text, &[DSML_PARAMETER_END]),
+                true => writer.add_restricted_text(&text, &[tags.parameter_end]),
+                false => writer.add_marked_rule(&text, &[tags.parameter_end]),
             }
         };
         Ok((format!("({json_value} | {text_start} {text_value})"), terminators.clone()))

@@ -11,7 +11,8 @@ use crate::terminators::contains_bytes;
 use crate::vocabulary::MaskFactory;
 
 pub struct CallEndTokens {
-    marker: &'static [u8],
+    /// Without whitespace, like `iterate_token_bytes`.
+    marker: Vec<u8>,
     /// Entry `length` has the tokens that complete `marker` after its first `length` bytes.
     token_ids: Vec<Vec<u32>>,
 }
@@ -30,18 +31,18 @@ pub fn list_call_end_tokens(factory: &MaskFactory, format: ToolCallFormat) -> Ve
 }
 
 impl CallEndTokens {
-    /// `marker` has no whitespace, and `candidate_ids` includes each token with its last byte.
-    fn new(trie: &TokTrie, marker: &'static str, candidate_ids: &[u32]) -> Self {
-        let marker = marker.as_bytes();
+    /// `candidate_ids` includes each token with the last byte of `marker`.
+    fn new(trie: &TokTrie, marker: &str, candidate_ids: &[u32]) -> Self {
+        let marker = Vec::from_iter(marker.bytes().filter(|byte| !byte.is_ascii_whitespace()));
         let candidates =
             Vec::from_iter(candidate_ids.iter().map(|&id| (id, Vec::from_iter(iterate_token_bytes(trie, id)))));
         let list_token_ids = |length: usize| {
             let completes_marker = |text: &[u8]| {
-                if length == 0 { contains_bytes(text, marker) } else { text.starts_with(&marker[length..]) }
+                if length == 0 { contains_bytes(text, &marker) } else { text.starts_with(&marker[length..]) }
             };
             candidates.iter().filter(|(_, text)| completes_marker(text)).map(|&(token_id, _)| token_id).collect()
         };
-        Self { marker, token_ids: (0..marker.len()).map(list_token_ids).collect() }
+        Self { token_ids: (0..marker.len()).map(list_token_ids).collect(), marker }
     }
 
     /// Returns the tokens of `allowed` that end a call after `generated`.

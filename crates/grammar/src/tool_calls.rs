@@ -1,8 +1,8 @@
 //! The grammar of a reply to a request with tools, for each format in which models write calls.
 
 use caldera_text::{
-    ArgumentTags, CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_START, GLM_TAGS, KIMI_MARKERS, QWEN_CODER_TAGS,
-    ToolCallFormat,
+    ArgumentTags, CallMarkers, DEEPSEEK_MARKERS, DSML_TAGS, DsmlTags, GLM_TAGS, KIMI_MARKERS, QWEN_CODER_TAGS,
+    SPACED_DSML_TAGS, ToolCallFormat,
 };
 use serde_json::{Value, json};
 
@@ -69,7 +69,9 @@ pub fn write_tool_reply(
             let further_calls = if is_single { String::new() } else { format!(r#"("," {call})*"#) };
             writer.add_rule(&format!(r#"{call} | SPACE "[" {call} {further_calls} SPACE "]""#))
         }
-        ToolCallFormat::Kimi | ToolCallFormat::DeepSeek | ToolCallFormat::Dsml if !is_single => {
+        ToolCallFormat::Kimi | ToolCallFormat::DeepSeek | ToolCallFormat::Dsml | ToolCallFormat::SpacedDsml
+            if !is_single =>
+        {
             writer.add_rule(&format!("{call}+"))
         }
         _ => call,
@@ -136,16 +138,22 @@ fn write_call(writer: &mut GrammarWriter, input: &GrammarInput, format: ToolCall
                     (&format!("{name}\n```json\n"), "\n```")
                 )?
             ),
-            ToolCallFormat::Dsml => format!(
-                "{} {} {}",
-                writer.add_marked_rule("SPACE", &[DSML_INVOKE_START]),
-                quote_literal(&format!("{name}\">")),
-                write_dsml_arguments(writer, &function.parameters)?,
-            ),
+            ToolCallFormat::Dsml => write_dsml_call(writer, &DSML_TAGS, name, &function.parameters)?,
+            ToolCallFormat::SpacedDsml => write_dsml_call(writer, &SPACED_DSML_TAGS, name, &function.parameters)?,
         });
         writer.check_size()?;
     }
     Ok(writer.add_rule(&alternatives.join(" | ")))
+}
+
+fn write_dsml_call(
+    writer: &mut GrammarWriter,
+    tags: &DsmlTags,
+    name: &str,
+    parameters: &Value,
+) -> SchemaResult<String> {
+    let (start, name) = (writer.add_marked_rule("SPACE", &[tags.invoke_start]), quote_literal(&format!("{name}\">")));
+    Ok(format!("{start} {name} {}", write_dsml_arguments(writer, tags, parameters)?))
 }
 
 /// `head` is the expression between the start marker and the separator. `fences` are the texts around the arguments.

@@ -23,10 +23,10 @@ pub use definition::plain::{
 pub use error::{TextError, TextLoadError};
 pub use model::{TextModel, TextOptions};
 pub use output::{
-    ArgumentTable, ArgumentTags, CallMarkers, ChatOutputOptions, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START,
-    DSML_PARAMETER_END, DSML_PARAMETER_START, DSML_TOKEN, DecodingVersion, FunctionSyntax, GLM_TAGS, KIMI_MARKERS,
-    OutputDecoder, OutputDelta, OutputOptions, QWEN_CODER_TAGS, REASONING_END, REASONING_START, ToolCall,
-    ToolCallFormat, ToolTypes, ValueSyntax,
+    ArgumentTable, ArgumentTags, CallMarkers, ChatOutputOptions, DEEPSEEK_MARKERS, DSML_TAGS, DSML_TOKEN,
+    DecodingVersion, DsmlTags, FunctionSyntax, GLM_TAGS, KIMI_MARKERS, OutputDecoder, OutputDelta, OutputOptions,
+    QWEN_CODER_TAGS, REASONING_END, REASONING_START, SPACED_DSML_TAGS, ToolCall, ToolCallFormat, ToolTypes,
+    ValueSyntax,
 };
 pub use sampling::SamplingDefaults;
 pub use saved_floats::restore_parsed_floats;

@@ -14,7 +14,7 @@ const QWEN_CODER_BODY: &str = "<tool_call>\n<function={{ call.name }}>\n{% for k
     {% endfor %}</function>\n</tool_call>";
 const LLAMA3_BODY: &str = r#"{# ipython #}{"name": "{{ call.name }}", "parameters": {{ call.arguments | tojson }}}"#;
 /// Each of these has the markers of its section, and the text of one call.
-const SECTION_FORMATS: [[&str; 3]; 4] = [
+const SECTION_FORMATS: [[&str; 3]; 5] = [
     [
         "<|tool_calls_section_begin|>",
         "<|tool_call_begin|>{{ call.id }}<|tool_call_argument_begin|>{{ call.function.arguments }}<|tool_call_end|>",
@@ -36,6 +36,13 @@ const SECTION_FORMATS: [[&str; 3]; 4] = [
          <｜DSML｜parameter name=\"{{ key }}\" string=\"{{ value is string | tojson }}\">\
          {{ value if value is string else value | tojson }}</｜DSML｜parameter>\n{% endfor %}</｜DSML｜invoke>\n",
         "</｜DSML｜function_calls>",
+    ],
+    [
+        "<｜DSML｜ calls>\n",
+        "<｜DSML｜ invoke name=\"{{ call.function.name }}\">\n{% for key, value in call.function.arguments.items() %}\
+         <｜DSML｜ parameter name=\"{{ key }}\" string=\"{{ value is string | tojson }}\">\
+         {{ value if value is string else value | tojson }}</｜DSML｜ parameter>\n{% endfor %}</｜DSML｜ invoke>\n",
+        "</｜DSML｜ calls>",
     ],
 ];
 const GRANITE_TEMPLATE: &str = "{# <|tool_call|> #}{{ messages[0].content }}";

@@ -271,9 +271,12 @@ fn print_inputs(checkpoint: &Checkpoint, arguments: &HardwareArguments, hardware
     let mlp = config.experts.as_ref().map_or(format!("MLP of {}", config.ffn_size), |experts| {
         format!("{} of {} experts of {}", experts.active_count, experts.expert_count, experts.ffn_size)
     });
+    // With compressed attention, `config` describes groups of heads.
+    let group_size = config.get_compressed().map_or(1, |compressed| compressed.group_head_count);
+    let (head_count, head_size) = (config.head_count * group_size, config.head_size / group_size);
     println!(
-        "Model: {} layers, hidden size {}, {} query and {} KV heads of {}, {mlp}",
-        config.layer_count, config.hidden_size, config.head_count, config.kv_head_count, config.head_size
+        "Model: {} layers, hidden size {}, {head_count} query and {} KV heads of {head_size}, {mlp}",
+        config.layer_count, config.hidden_size, config.kv_head_count
     );
     let HardwareArguments { ranks, topology, link_latency_us, link_gbps, .. } = arguments;
     let machines = if arguments.shared { "one shared machine" } else { "separate machines" };

@@ -55,6 +55,8 @@ const PIECES: &[&str] = &[
     "null",
     "1,",
     "</arg_value>\n",
+    "<｜DSML｜ calls>",
+    "</｜DSML｜ parameter>",
 ];
 /// Tokens that span an end tag and its terminator.
 const TAG_PIECES: &[&str] = &[
@@ -67,7 +69,7 @@ const TAG_PIECES: &[&str] = &[
     "</parameter>\n</",
 ];
 const SPECIAL_PIECES: &[&str] = &["｜DSML｜", "<|tool_call_begin|>"];
-const FORMATS: [ToolCallFormat; 7] = [
+const FORMATS: [ToolCallFormat; 8] = [
     ToolCallFormat::Hermes,
     ToolCallFormat::Llama3,
     ToolCallFormat::Glm,
@@ -75,6 +77,7 @@ const FORMATS: [ToolCallFormat; 7] = [
     ToolCallFormat::Kimi,
     ToolCallFormat::DeepSeek,
     ToolCallFormat::Dsml,
+    ToolCallFormat::SpacedDsml,
 ];
 
 struct Fixture {

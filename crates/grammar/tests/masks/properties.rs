@@ -88,7 +88,7 @@ fn optional_properties_keep_their_names_in_any_order() {
     for seed in 0..get_seed_count(60) {
         let (random, format) = (&mut ChaCha8Rng::seed_from_u64(seed), FORMATS[seed as usize % FORMATS.len()]);
         let schema =
-            generate_object_schema(random, format.get_argument_tags().is_none() && format != ToolCallFormat::Dsml);
+            generate_object_schema(random, format.get_argument_tags().is_none() && format.get_dsml_tags().is_none());
         let call = StrictCall::new(&fixture, create_chat_options(Some(format), 0), &schema).unwrap();
         for _ in 0..8 {
             let mut names = ["f0", "f3", "f69", "f30", "other"];
@@ -167,7 +167,7 @@ fn a_random_walk_through_the_masks_ends_valid_or_fails() {
             "type": "object", "properties": {"text": {"type": "string"}, "value": value_schema},
             "required": ["text", "value"], "additionalProperties": false,
         });
-        let format = FORMATS.get(seed as usize % 8).copied();
+        let format = FORMATS.get(seed as usize % (FORMATS.len() + 1)).copied();
         let tools = [json!({"function": {"name": "chart", "strict": true, "parameters": schema}})];
         let rules = match format {
             Some(_) => OutputRules { tool_choice: ToolChoice::Named("chart".into()), ..OutputRules::default() },

@@ -187,6 +187,12 @@ pub fn format_call(format: ToolCallFormat, encoder: Encoder, arguments: &Value, 
                 format!("<｜DSML｜parameter name=\"{key}\" string=\"{is_string}\">{text}</｜DSML｜parameter>\n")
             })
         ),
+        ToolCallFormat::SpacedDsml => format!(
+            "<｜DSML｜ calls>\n<｜DSML｜ invoke name=\"chart\">\n{}</｜DSML｜ invoke>\n</｜DSML｜ calls>",
+            format_members(|key, text, is_string| {
+                format!("<｜DSML｜ parameter name=\"{key}\" string=\"{is_string}\">{text}</｜DSML｜ parameter>\n")
+            })
+        ),
     }
 }
 

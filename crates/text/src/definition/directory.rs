@@ -46,6 +46,8 @@ pub(crate) fn read_directory(files: &TextFiles) -> Result<TextDefinition, TextLo
     let configured_eos_id = token_spellings.get("eos_token").and_then(|spelling| find_id(&configured_tokens, spelling));
     let prefix_ids = list_prefix_ids(&tokenizer_json["post_processor"]);
     let [chat_template, tool_template] = read_templates(files, &config.tokenizer_config["chat_template"])?;
+    let is_deepseek_v41 = model_configs[1]["model_type"] == "deepseek_v41";
+    let chat_template = chat_template.or_else(|| is_deepseek_v41.then(|| include_str!("deepseek_v41.jinja").into()));
     Ok(TextDefinition {
         image_config: None,
         request_stops: RequestStops {

@@ -22,16 +22,40 @@ pub const DEEPSEEK_MARKERS: CallMarkers =
 
 /// The one token that all DSML tags contain.
 pub const DSML_TOKEN: &str = "｜DSML｜";
-pub const DSML_INVOKE_START: &str = "<｜DSML｜invoke name=\"";
-pub const DSML_INVOKE_END: &str = "</｜DSML｜invoke>";
-pub const DSML_PARAMETER_START: &str = "<｜DSML｜parameter name=\"";
-pub const DSML_PARAMETER_END: &str = "</｜DSML｜parameter>";
+
+pub struct DsmlTags {
+    pub invoke_start: &'static str,
+    pub invoke_end: &'static str,
+    pub parameter_start: &'static str,
+    pub parameter_end: &'static str,
+}
+
+pub const DSML_TAGS: DsmlTags = DsmlTags {
+    invoke_start: "<｜DSML｜invoke name=\"",
+    invoke_end: "</｜DSML｜invoke>",
+    parameter_start: "<｜DSML｜parameter name=\"",
+    parameter_end: "</｜DSML｜parameter>",
+};
+pub const SPACED_DSML_TAGS: DsmlTags = DsmlTags {
+    invoke_start: "<｜DSML｜ invoke name=\"",
+    invoke_end: "</｜DSML｜ invoke>",
+    parameter_start: "<｜DSML｜ parameter name=\"",
+    parameter_end: "</｜DSML｜ parameter>",
+};
 
 fn validate_name(name: &str) -> Option<String> {
     (!name.is_empty() && !name.contains(char::is_whitespace)).then(|| name.to_owned())
 }
 
 impl ToolCallFormat {
+    pub fn get_dsml_tags(self) -> Option<&'static DsmlTags> {
+        match self {
+            Self::Dsml => Some(&DSML_TAGS),
+            Self::SpacedDsml => Some(&SPACED_DSML_TAGS),
+            _ => None,
+        }
+    }
+
     /// Returns `None` unless all of `body` is one or more valid calls.
     pub(super) fn parse_section(self, body: &str, syntax: CallSyntax) -> Option<Vec<ParsedCall>> {
         let (mut calls, mut remainder) = (Vec::new(), body.trim_start());
@@ -48,7 +72,7 @@ impl ToolCallFormat {
         let parsed = match self {
             Self::Kimi => parse_kimi_call(text, syntax),
             Self::DeepSeek => parse_deepseek_call(text, syntax),
-            _ => parse_dsml_call(text, syntax),
+            _ => parse_dsml_call(text, self.get_dsml_tags()?, syntax),
         };
         // A name with a marker has run into the next call.
         parsed.filter(|((name, _), _)| !(syntax.is_strict && name.contains('<')))
@@ -92,28 +116,28 @@ fn parse_deepseek_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedC
     })
 }
 
-pub(super) fn ends_inside_dsml_value(body: &str) -> bool {
-    !body.trim_end().ends_with(DSML_INVOKE_END) && body.contains(DSML_PARAMETER_START)
+pub(super) fn ends_inside_dsml_value(body: &str, tags: &DsmlTags) -> bool {
+    !body.trim_end().ends_with(tags.invoke_end) && body.contains(tags.parameter_start)
 }
 
 /// Each parameter says itself whether its value is a string or JSON.
-fn parse_dsml_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
-    let (name, rest) = text.strip_prefix(DSML_INVOKE_START)?.split_once("\">")?;
+fn parse_dsml_call<'a>(text: &'a str, tags: &DsmlTags, syntax: CallSyntax) -> Option<(ParsedCall, &'a str)> {
+    let (name, rest) = text.strip_prefix(tags.invoke_start)?.split_once("\">")?;
     let (mut fields, mut remainder) = (IndexMap::new(), rest.trim_start());
-    while let Some(parameter) = remainder.strip_prefix(DSML_PARAMETER_START) {
+    while let Some(parameter) = remainder.strip_prefix(tags.parameter_start) {
         let (key, rest) = parameter.split_once("\" string=\"")?;
         let (is_string, rest) = rest.split_once("\">")?;
         // A value may contain its end tag, so the tag counts only before the next parameter or the end of the call.
         let json_length = syntax.skip_json(rest, is_string == "true")?;
         let text;
-        (text, remainder) = (rest.match_indices(DSML_PARAMETER_END))
+        (text, remainder) = (rest.match_indices(tags.parameter_end))
             .filter(|&(offset, _)| offset >= json_length)
             .map(|(offset, tag)| (&rest[..offset], rest[offset + tag.len()..].trim_start()))
-            .find(|(_, rest)| rest.starts_with(DSML_PARAMETER_START) || rest.starts_with(DSML_INVOKE_END))?;
+            .find(|(_, rest)| rest.starts_with(tags.parameter_start) || rest.starts_with(tags.invoke_end))?;
         if syntax.is_strict
             && (key.contains(DSML_TOKEN)
                 || is_string.contains(DSML_TOKEN)
-                || text[json_length..].contains(DSML_PARAMETER_START))
+                || text[json_length..].contains(tags.parameter_start))
         {
             return None;
         }
@@ -121,5 +145,5 @@ fn parse_dsml_call<'a>(text: &'a str, syntax: CallSyntax) -> Option<(ParsedCall,
         let value = json.and_then(|json| RawValue::from_string(json).ok()).or_else(|| to_raw_value(text).ok())?;
         syntax.insert_argument(&mut fields, name, key, (text, value))?;
     }
-    Some(((validate_name(name)?, serde_json::to_string(&fields).ok()?), remainder.strip_prefix(DSML_INVOKE_END)?))
+    Some(((validate_name(name)?, serde_json::to_string(&fields).ok()?), remainder.strip_prefix(tags.invoke_end)?))
 }

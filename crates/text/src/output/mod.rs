@@ -21,8 +21,7 @@ use crate::model::TextModel;
 use crate::token_table::TokenTable;
 pub use arguments::{ArgumentTable, ArgumentTags, FunctionSyntax, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
 pub use call_sections::{
-    CallMarkers, DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, DSML_PARAMETER_END, DSML_PARAMETER_START,
-    DSML_TOKEN, KIMI_MARKERS,
+    CallMarkers, DEEPSEEK_MARKERS, DSML_TAGS, DSML_TOKEN, DsmlTags, KIMI_MARKERS, SPACED_DSML_TAGS,
 };
 use markup_stops::{MarkupStops, Piece, PieceKind};
 use reply::ReplyParser;

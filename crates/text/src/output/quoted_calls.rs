@@ -1,7 +1,6 @@
 //! Finds the calls that are only text of a value in a malformed call.
 
 use super::arguments::{GLM_TAGS, QWEN_CODER_TAGS};
-use super::call_sections::DSML_PARAMETER_START;
 use super::literal::QuoteTracker;
 use super::tool_call::{CallBlock, FUNCTION_END, FUNCTION_START, ToolCallFormat};
 
@@ -106,8 +105,7 @@ impl ToolCallFormat {
         let end_offsets = || self.get_call_end_marker().into_iter().flat_map(|marker| gap.match_indices(marker));
         let value_start = match self.get_argument_tags() {
             Some(tags) => tags.key_start,
-            None if self == Self::Dsml => DSML_PARAMETER_START,
-            None => "{",
+            None => self.get_dsml_tags().map_or("{", |tags| tags.parameter_start),
         };
         if value_start == "{" {
             // An end marker in a string ends no call, unless the strings are unbalanced and so prove nothing.

@@ -2,7 +2,7 @@
 
 use serde::de::IgnoredAny;
 
-use super::call_sections::{DEEPSEEK_MARKERS, DSML_INVOKE_END, DSML_INVOKE_START, KIMI_MARKERS};
+use super::call_sections::{DEEPSEEK_MARKERS, KIMI_MARKERS};
 use super::literal::{QuoteTracker, normalize_literal};
 use super::tool_call::{
     CallBlock, CallSyntax, FUNCTION_END, FUNCTION_START, MAX_INVALID_CALL_COUNT, ParsedCall, ToolCallFormat,
@@ -108,8 +108,7 @@ impl ToolCallFormat {
         match self {
             Self::Kimi => Some([KIMI_MARKERS.start, KIMI_MARKERS.end]),
             Self::DeepSeek => Some([DEEPSEEK_MARKERS.start, DEEPSEEK_MARKERS.end]),
-            Self::Dsml => Some([DSML_INVOKE_START, DSML_INVOKE_END]),
-            _ => None,
+            _ => self.get_dsml_tags().map(|tags| [tags.invoke_start, tags.invoke_end]),
         }
     }
 
@@ -266,7 +265,7 @@ impl ToolCallFormat {
             return is_object_prefix(text);
         };
         let is_inside_arguments =
-            || self != Self::Dsml && text.find('{').is_some_and(|offset| is_object_prefix(&text[offset..]));
+            || self.get_dsml_tags().is_none() && text.find('{').is_some_and(|offset| is_object_prefix(&text[offset..]));
         text.starts_with(start) && (!text.contains(end) || is_inside_arguments())
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::arguments::{ArgumentTable, ArgumentTags, GLM_TAGS, QWEN_CODER_TAGS, ValueSyntax};
-use super::call_sections::{DSML_TOKEN, ends_inside_dsml_value};
+use super::call_sections::{DSML_TAGS, DSML_TOKEN, SPACED_DSML_TAGS, ends_inside_dsml_value};
 use super::literal::{QuoteTracker, has_ambiguous_escape, has_repeated_key, measure_json, normalize_literal};
 use super::schema::ToolTypes;
 use super::{ChatOutputOptions, DecodingVersion};
@@ -29,12 +29,14 @@ pub enum ToolCallFormat {
     /// `{"name": "f", "parameters": {"k": "v"}}` as the whole reply, optionally after `<|python_tag|>`.
     Llama3,
     /// `<|tool_call_begin|>functions.f:0<|tool_call_argument_begin|>{"k": "v"}<|tool_call_end|>`. This format and the
-    /// next two have one pair of further markers around all calls.
+    /// next three have one pair of further markers around all calls.
     Kimi,
     /// `<｜tool▁call▁begin｜>f<｜tool▁sep｜>{"k": "v"}<｜tool▁call▁end｜>`
     DeepSeek,
     /// `<｜DSML｜invoke name="f"><｜DSML｜parameter name="k" string="true">v</｜DSML｜parameter></｜DSML｜invoke>`
     Dsml,
+    /// `Dsml` with a space after each `｜DSML｜`, and `calls` for `function_calls`.
+    SpacedDsml,
 }
 
 /// A function name, and its arguments as JSON.
@@ -152,6 +154,7 @@ impl ToolCallFormat {
     pub(crate) fn detect(template_source: &str) -> Option<Self> {
         let signatures = [
             ("<|tool_calls_section_begin|>", Self::Kimi),
+            (SPACED_DSML_TAGS.invoke_start, Self::SpacedDsml),
             (DSML_TOKEN, Self::Dsml),
             ("<｜tool▁calls▁begin｜>", Self::DeepSeek),
             ("<arg_key>", Self::Glm),
@@ -181,6 +184,7 @@ impl ToolCallFormat {
             Self::Kimi => &["<|tool_calls_section_begin|>"],
             Self::DeepSeek => &["<｜tool▁calls▁begin｜>"],
             Self::Dsml => &["<｜DSML｜function_calls>"],
+            Self::SpacedDsml => &["<｜DSML｜ calls>"],
         }
     }
 
@@ -191,12 +195,13 @@ impl ToolCallFormat {
             Self::Kimi => Some("<|tool_calls_section_end|>"),
             Self::DeepSeek => Some("<｜tool▁calls▁end｜>"),
             Self::Dsml => Some("</｜DSML｜function_calls>"),
+            Self::SpacedDsml => Some("</｜DSML｜ calls>"),
         }
     }
 
     /// Returns whether a special token with these bytes is only a part of the start marker.
     pub(super) fn is_marker_part(self, bytes: &[u8]) -> bool {
-        self == Self::Dsml && bytes == DSML_TOKEN.as_bytes()
+        self.get_dsml_tags().is_some() && bytes == DSML_TOKEN.as_bytes()
     }
 
     /// Returns whether each call is one JSON object with the function's name.
@@ -220,7 +225,7 @@ impl ToolCallFormat {
         };
         tracker.parse_count += 1;
         syntax.is_strict
-            && (self.has_unquoted_values() || self == Self::Dsml)
+            && (self.has_unquoted_values() || self.get_dsml_tags().is_some())
             && tracker.parse_count <= MAX_INVALID_CALL_COUNT
             && self.parse_calls(body, true, syntax).is_none()
             && body.match_indices('>').any(is_open_json)
@@ -231,7 +236,8 @@ impl ToolCallFormat {
             Self::Glm => (body.trim_end(), GLM_TAGS),
             Self::QwenCoder => (body.trim_end().strip_suffix(FUNCTION_END).unwrap_or(body).trim_end(), QWEN_CODER_TAGS),
             Self::Kimi | Self::DeepSeek => return quotes.ends_inside_string(body),
-            Self::Dsml => return ends_inside_dsml_value(body),
+            Self::Dsml => return ends_inside_dsml_value(body, &DSML_TAGS),
+            Self::SpacedDsml => return ends_inside_dsml_value(body, &SPACED_DSML_TAGS),
             _ => return body.trim_start().starts_with(['{', '[']) && quotes.ends_inside_string(body),
         };
         let is_closed =
@@ -274,7 +280,7 @@ impl ToolCallFormat {
         let body = body.trim();
         let ((name, arguments), tags) = match self {
             Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(body, has_marker, syntax),
-            Self::Kimi | Self::DeepSeek | Self::Dsml => return self.parse_section(body, syntax),
+            Self::Kimi | Self::DeepSeek | Self::Dsml | Self::SpacedDsml => return self.parse_section(body, syntax),
             Self::Glm => (body.split_at(body.find('<').unwrap_or(body.len())), GLM_TAGS),
             Self::QwenCoder => {
                 (body.strip_prefix(FUNCTION_START)?.strip_suffix(FUNCTION_END)?.split_once('>')?, QWEN_CODER_TAGS)

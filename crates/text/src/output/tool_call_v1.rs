@@ -12,7 +12,7 @@ impl ToolCallFormat {
         let body = body.trim();
         let (name, arguments, delimiters) = match self {
             Self::Hermes | Self::Granite | Self::Llama3 => return parse_json_calls(&restore_parsed_floats(body)),
-            Self::Kimi | Self::DeepSeek | Self::Dsml => return None,
+            Self::Kimi | Self::DeepSeek | Self::Dsml | Self::SpacedDsml => return None,
             Self::Glm => {
                 let (name, arguments) = body.split_at(body.find('<').unwrap_or(body.len()));
                 (name.trim(), arguments, ["<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"])

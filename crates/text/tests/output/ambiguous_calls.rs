@@ -178,7 +178,7 @@ fn after_one_malformed_call_the_rest_of_the_reply_is_content() {
         (Glm, "delete<arg_key>a</arg_key><arg_value>/</arg_value>".into()),
         (QwenCoder, "<function=delete><parameter=a>/</parameter></function>".into()),
         (Kimi, kimi_call.into()),
-        (Dsml, format!("{DSML_INVOKE_START}delete\">{DSML_INVOKE_END}")),
+        (Dsml, format!("{}delete\">{}", DSML_TAGS.invoke_start, DSML_TAGS.invoke_end)),
     ] {
         let (start, end) = (format.get_start_markers()[0], format.get_end_marker().unwrap_or_default());
         let call = format!("{start}{body}{end}");

@@ -195,13 +195,14 @@ fn assert_parsed(reply: &str, final_token_id: Option<u32>, format: ToolCallForma
 fn complete_calls_survive_a_cut_or_malformed_sibling() {
     let json_call = r#"{"name": "f", "arguments": {"k": [true, "\u00fc"]}}"#;
     let create_call = |CallMarkers { start, separator, end }| format!(r#"{start}f{separator}{{"k": "v"}}{end}"#);
-    let dsml_call = format!(
-        r#"{DSML_INVOKE_START}f">{DSML_PARAMETER_START}k" string="true">v{DSML_PARAMETER_END}{DSML_INVOKE_END}"#
-    );
+    let create_dsml_call = |DsmlTags { invoke_start, invoke_end, parameter_start, parameter_end }| {
+        format!(r#"{invoke_start}f">{parameter_start}k" string="true">v{parameter_end}{invoke_end}"#)
+    };
     for (format, call, [opening, separator, closing]) in [
         (ToolCallFormat::Kimi, create_call(KIMI_MARKERS), [""; 3]),
         (ToolCallFormat::DeepSeek, create_call(DEEPSEEK_MARKERS), [""; 3]),
-        (ToolCallFormat::Dsml, dsml_call, ["\n"; 3]),
+        (ToolCallFormat::Dsml, create_dsml_call(DSML_TAGS), ["\n"; 3]),
+        (ToolCallFormat::SpacedDsml, create_dsml_call(SPACED_DSML_TAGS), ["\n"; 3]),
         (ToolCallFormat::Hermes, json_call.into(), ["[", ", ", "]"]),
         (ToolCallFormat::Llama3, json_call.into(), ["", "; ", ""]),
     ] {
@@ -308,19 +309,22 @@ fn a_call_survives_a_truncated_sibling_with_other_keys() {
 
 #[test]
 fn tags_inside_the_strings_of_a_json_argument_are_text() {
-    let dsml_tags = [
-        format!("{DSML_INVOKE_START}find\">"),
-        format!("{DSML_PARAMETER_START}items\" string=\"false\">"),
-        DSML_PARAMETER_END.into(),
-        DSML_INVOKE_END.into(),
-    ];
+    let list_dsml_tags = |tags: DsmlTags| {
+        [
+            format!("{}find\">", tags.invoke_start),
+            format!("{}items\" string=\"false\">", tags.parameter_start),
+            tags.parameter_end.into(),
+            tags.invoke_end.into(),
+        ]
+    };
     for (format, [call_start, value_start, value_end, call_end]) in [
         (ToolCallFormat::Glm, ["find", "<arg_key>items</arg_key><arg_value>", "</arg_value>", ""].map(String::from)),
         (
             ToolCallFormat::QwenCoder,
             ["<function=find>", "<parameter=items>", "</parameter>", "</function>"].map(String::from),
         ),
-        (ToolCallFormat::Dsml, dsml_tags),
+        (ToolCallFormat::Dsml, list_dsml_tags(DSML_TAGS)),
+        (ToolCallFormat::SpacedDsml, list_dsml_tags(SPACED_DSML_TAGS)),
     ] {
         let opening = format!("{}{call_start}{value_start}", format.get_start_markers()[0]);
         let closing = format!("{value_end}{call_end}{}", format.get_end_marker().unwrap());
@@ -390,9 +394,9 @@ proptest! {
     }
 }
 
-const FORMATS: [ToolCallFormat; 8] = {
+const FORMATS: [ToolCallFormat; 9] = {
     use ToolCallFormat::*;
-    [Hermes, Glm, QwenCoder, Granite, Llama3, Kimi, DeepSeek, Dsml]
+    [Hermes, Glm, QwenCoder, Granite, Llama3, Kimi, DeepSeek, Dsml, SpacedDsml]
 };
 
 /// Generates a format, and a reply from its markup.
@@ -404,14 +408,15 @@ fn generate_reply() -> impl Strategy<Value = (ToolCallFormat, String)> {
             ToolCallFormat::QwenCoder => vec!["<function=f>", "</function>", "<parameter=k>", "</parameter>"],
             ToolCallFormat::Kimi => list_markers(KIMI_MARKERS),
             ToolCallFormat::DeepSeek => list_markers(DEEPSEEK_MARKERS),
-            ToolCallFormat::Dsml => {
+            ToolCallFormat::Dsml | ToolCallFormat::SpacedDsml => {
+                let tags = format.get_dsml_tags().unwrap();
                 vec![
-                    DSML_INVOKE_START,
+                    tags.invoke_start,
                     "f\">",
-                    DSML_INVOKE_END,
-                    DSML_PARAMETER_START,
+                    tags.invoke_end,
+                    tags.parameter_start,
                     "\" string=\"",
-                    DSML_PARAMETER_END,
+                    tags.parameter_end,
                 ]
             }
             _ => vec![r#"{"name":"f","arguments":{}}"#, "[", "]", ",", "}", "\\"],
