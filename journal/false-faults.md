@@ -49,3 +49,14 @@ cable no longer returns just because it carries no data. Heartbeats that lag beh
 | 3% of all its packets | | Disabled, and enabled 4 s after the repair |
 
 **Limits.** A loss below about 0.4%, or one that the control channel shares, disables no cable. This has not yet run on separate machines.
+
+## Exclusions that gain nothing
+
+A rank was excluded for up to 62% of a run. The decision rested on an estimate of the cost, and the return on a quiet period that a noisy host may never have.
+
+The leader now measures both states. Steps differ in size, so it divides their durations by the participants' summed busy time, in which the busiest node counts
+as the second busiest, since its stalls are no work. Batches and chunks have separate means over 16 steps. If steps without the node are no faster than the last
+ones with it, the node returns, and stays for 60 s unless its stalls grow beyond that measurement. A silent node still has to run undisturbed.
+
+Readmitting on a timer was rejected without building it: beside a busy program, each trial would cost three stalled steps. The mean of the full group includes the
+steps that caused the exclusion, so it errs towards excluding. The effect on a noisy host is not yet measured.

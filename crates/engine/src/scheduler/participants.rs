@@ -2,7 +2,7 @@
 
 use caldera_system::{NodeId, NodeSet};
 
-use super::assignment::{Assigner, GroupPlacement, StallLimits, StallTracker};
+use super::assignment::{Assigner, ExclusionGain, GroupPlacement, StallLimits, StallTracker};
 use super::prefill::PrefillPlanner;
 use super::workload::Workload;
 use crate::protocol::{ExcludedStatus, GenerationId, NodeLoad};
@@ -16,6 +16,8 @@ struct Exclusion {
     node: NodeId,
     first_step_id: u64,
     readmission_delay_ns: u64,
+    /// It has gone silent. The steps that this abandons are not measured, so it must run undisturbed to return.
+    is_silent: bool,
     next_poll_ns: u64,
 }
 
@@ -28,6 +30,7 @@ fn list_excludable_nodes(workload: &Workload, assigner: &Assigner) -> NodeSet {
 pub struct Participants {
     assigner: Assigner,
     stall_tracker: StallTracker,
+    gain: ExclusionGain,
     exclusion: Option<Exclusion>,
     /// The sequence and the first position of the last prefill chunk that an exclusion has discarded.
     discarded_chunk: Option<(GenerationId, usize)>,
@@ -37,7 +40,14 @@ pub struct Participants {
 impl Participants {
     pub fn new(placement: &GroupPlacement, stall_limits: Option<StallLimits>) -> Self {
         let (assigner, stall_tracker) = (Assigner::new(placement), StallTracker::new(stall_limits));
-        Self { assigner, stall_tracker, exclusion: None, discarded_chunk: None, last_step_id: 0 }
+        Self {
+            assigner,
+            stall_tracker,
+            gain: ExclusionGain::default(),
+            exclusion: None,
+            discarded_chunk: None,
+            last_step_id: 0,
+        }
     }
 
     pub fn get_assigner_mut(&mut self) -> &mut Assigner {
@@ -53,7 +63,9 @@ impl Participants {
     /// `loads` has an entry for each node, from a step that took `duration_ns`.
     pub fn record_loads(&mut self, loads: &[NodeLoad], duration_ns: u64, is_chunk: bool) {
         self.assigner.record_loads(loads, is_chunk);
-        if self.assigner.get_participants().len() == loads.len() {
+        let is_full = self.assigner.get_participants().len() == loads.len();
+        self.gain.record_step(loads, duration_ns, is_full, is_chunk);
+        if is_full {
             self.stall_tracker.record_step(loads, duration_ns, |node| self.assigner.count_replicas(node));
         }
     }
@@ -80,10 +92,11 @@ impl Participants {
         now_ns: u64,
     ) {
         let readmission_delay_ns = self.stall_tracker.record_silence(silent_node, now_ns);
-        self.exclude_node(workload, prefill, silent_node, readmission_delay_ns);
+        self.gain.begin_exclusion(silent_node, now_ns);
+        self.exclude_node(workload, prefill, silent_node, readmission_delay_ns, true);
     }
 
-    /// Takes the excluded node back if it is ready. A prefill chunk keeps the participants that began it.
+    /// Takes the excluded node back if it runs undisturbed, or if the steps are no faster without it. A prefill chunk keeps the participants that began it.
     pub fn record_excluded_status(
         &mut self,
         workload: &mut Workload,
@@ -94,9 +107,10 @@ impl Participants {
     ) {
         let is_ready = |exclusion: &mut Exclusion| {
             let min_step_id = exclusion.first_step_id.max(self.last_step_id.saturating_sub(MAX_PENDING_PLAN_COUNT));
+            let is_useless = !exclusion.is_silent && self.gain.is_exclusion_useless(node, now_ns);
             exclusion.node == node
                 && status.step_id >= min_step_id
-                && status.undisturbed_ns >= exclusion.readmission_delay_ns
+                && (status.undisturbed_ns >= exclusion.readmission_delay_ns || is_useless)
         };
         if prefill.get_chunk_start().is_none() && self.exclusion.take_if(is_ready).is_some() {
             tracing::info!(rank = node, "a rank takes part in steps again");
@@ -106,10 +120,13 @@ impl Participants {
     }
 
     pub fn exclude_stalling_node(&mut self, workload: &mut Workload, prefill: &mut PrefillPlanner, now_ns: u64) {
-        let stalling_node =
-            self.stall_tracker.take_stalling_node(|| list_excludable_nodes(workload, &self.assigner), now_ns);
-        if let Some((node, readmission_delay_ns)) = stalling_node {
-            self.exclude_node(workload, prefill, node, readmission_delay_ns);
+        let list_candidates = || {
+            let nodes = list_excludable_nodes(workload, &self.assigner).iter();
+            nodes.filter(|&node| !self.gain.is_exclusion_useless(node, now_ns)).collect()
+        };
+        if let Some((node, readmission_delay_ns)) = self.stall_tracker.take_stalling_node(list_candidates, now_ns) {
+            self.gain.begin_exclusion(node, now_ns);
+            self.exclude_node(workload, prefill, node, readmission_delay_ns, false);
         }
     }
 
@@ -119,11 +136,17 @@ impl Participants {
         prefill: &mut PrefillPlanner,
         node: NodeId,
         readmission_delay_ns: u64,
+        is_silent: bool,
     ) {
         let cause = if readmission_delay_ns == 0 { "is silent" } else { "keeps stalling" };
         tracing::warn!(rank = node, "a rank {cause}, so the steps do without it");
-        self.exclusion =
-            Some(Exclusion { node, first_step_id: self.last_step_id + 1, readmission_delay_ns, next_poll_ns: 0 });
+        self.exclusion = Some(Exclusion {
+            node,
+            first_step_id: self.last_step_id + 1,
+            readmission_delay_ns,
+            is_silent,
+            next_poll_ns: 0,
+        });
         workload.statistics.exclusion_total += 1;
         self.set_excluded_node(workload, prefill, Some(node));
     }
