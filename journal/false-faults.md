@@ -1,6 +1,6 @@
 # False cable faults, and the idle group
 
-**Problem.** On [eight separate machines](separate-machines.md), 33 epochs ended in one prefill to disable or enable a healthy cable. The group then
+**Problem.** On [eight separate machines](main-job-on-separate-machines.md), 33 epochs ended in one prefill to disable or enable a healthy cable. The group then
 computed nothing for 52 s, with two prompts unfinished.
 
 ## Why the group idled

@@ -2,7 +2,7 @@
 
 ## Problem
 
-With even, emulated links, ranks on one machine wait for 10% of a step. On [eight separate machines](separate-machines.md)
+With even, emulated links, ranks on one machine wait for 10% of a step. On [eight separate machines](main-job-on-separate-machines.md)
 they waited for half of it. No change of their coordination could be judged on one machine.
 
 ## Jitter
