@@ -160,7 +160,7 @@ define_settings! {
     /// with `max_missing_nodes = 1`, and otherwise if they leave enough KV memory. See journal/standby-copies.md.
     standby_copies: bool,
     /// Whether each half of the nodes may compute half of a step's requests. It needs standby copies, and a third copy of the
-    /// weights. Must be equal on all nodes. Default: 1. See journal/subgroups.md.
+    /// weights. Must be equal on all nodes. Default: `auto`. See journal/subgroups.md.
     subgroups: SubgroupCount,
     /// Fixes how the leader runs steps, for benchmarks. Default: `auto`, which compares the ways on real steps.
     step_choices: String,

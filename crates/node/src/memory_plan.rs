@@ -99,6 +99,10 @@ pub struct MemoryPlan {
 }
 
 impl MemoryPlan {
+    pub fn has_mirror_copies(&self) -> bool {
+        self.mirroring.is_some_and(|mirroring| !mirroring.nodes.is_empty())
+    }
+
     /// Ignores the reserve for peaks, which must not remove the standby copies that a failover needs.
     fn count_kv_tokens(&self) -> usize {
         (self.kv_byte_count + self.kv_reduction_byte_count) / self.kv_token_byte_count.max(1)
@@ -147,8 +151,12 @@ impl MemoryDemand<'_> {
                 .filter(|plan| plan.count_kv_tokens() >= if is_required { PAGE_TOKEN_COUNT } else { peak_token_count })
                 .filter(|plan| is_required || measurement.is_none_or(|measurement| is_within_limit(plan, measurement)))
         };
+        let standby_plan = plan_copies(Copies::Standby, self.standby_copies.is_some());
+        let keeps_steps = |plan: &MemoryPlan| {
+            standby_plan.as_ref().is_some_and(|standby_plan| plan.max_step_row_count >= standby_plan.max_step_row_count)
+        };
         let mirror_plan = self.pairing.and_then(|_| plan_copies(Copies::StandbyAndMirror, self.needs_mirror_copies));
-        Ok(mirror_plan.or_else(|| plan_copies(Copies::Standby, self.standby_copies.is_some())).unwrap_or(plain))
+        Ok(mirror_plan.filter(|plan| self.needs_mirror_copies || keeps_steps(plan)).or(standby_plan).unwrap_or(plain))
     }
 
     fn plan_alternative(

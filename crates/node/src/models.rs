@@ -14,6 +14,7 @@ use caldera_slices::{Discovery, ModelOptions, ModelProvider, ModelSettings, Shar
 use caldera_text::{TextModel, TextOptions};
 
 use crate::draft_plan::{DRAFT_OPEN_OPTIONS, describe_draft_failure};
+use crate::plan::{NodePlan, select_pairing};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,12 +40,15 @@ pub struct ModelEntries {
     has_peers: bool,
 }
 
-pub fn create_share(config: &ClusterConfig, rank: usize) -> Share {
+/// Until the node has a `plan`, the share has no mirror copies.
+pub fn create_share(config: &ClusterConfig, rank: usize, plan: Option<&NodePlan>) -> Share {
+    let mirroring = plan.and_then(|plan| plan.rank_options.mirroring);
     Share {
         rank,
         work_shares: config.list_work_shares(),
         max_missing_count: config.get_max_missing_count(),
-        pairing: crate::plan::select_pairing(config),
+        pairing: select_pairing(config),
+        has_mirror_copies: mirroring.is_some_and(|mirroring| mirroring.nodes.contains(rank)),
     }
 }
 

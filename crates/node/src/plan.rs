@@ -206,7 +206,7 @@ ByteSize(self.request_byte_count as u64)
         };
         let memory = plan_memory(&demand, &settings)?;
         ensure!(
-            !needs_mirror_copies || memory.mirroring.is_some_and(|mirroring| mirroring.nodes.contains(rank)),
+            !needs_mirror_copies || memory.has_mirror_copies(),
             "subgroups = 2 needs standby copies, and memory for the weights of a mirror beside them; set it to \"auto\" or 1"
         );
         scheduler.max_step_row_count = memory.max_step_row_count;
@@ -269,7 +269,14 @@ ByteSize(self.request_byte_count as u64)
         });
         let standby = match (self.rank_options.has_standby_copies, self.settings.standby_copies) {
             _ if rank_count == 1 => String::new(),
-            (true, _) => format!(", {} of standby copies", ByteSize(self.standby_byte_count as u64)),
+            (true, _) => {
+                let mirror = match self.rank_options.mirroring {
+                    Some(mirroring) if mirroring.nodes.is_empty() => ", too little memory for subgroups",
+                    Some(_) => " with those for subgroups",
+                    None => "",
+                };
+                format!(", {} of standby copies{mirror}", ByteSize(self.standby_byte_count as u64))
+            }
             (false, Some(false)) => ", no standby copies".to_owned(),
             (false, _) => ", too little memory for standby copies".to_owned(),
         };

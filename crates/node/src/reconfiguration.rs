@@ -118,7 +118,8 @@ impl SetupSwitcher {
     }
 
     fn release_other_shares(&self, setup: &Setup) {
-        let (service, share) = (Arc::clone(&self.slice_service), create_share(&setup.config, setup.get_rank()));
+        let (service, share) =
+            (Arc::clone(&self.slice_service), create_share(&setup.config, setup.get_rank(), Some(&setup.plan)));
         spawn_blocking(move || service.release_other_shares(&share).inspect_err(|error| tracing::warn!("{error:#}")));
     }
 
@@ -146,7 +147,9 @@ impl SetupSwitcher {
         let plan_setup = move || {
             let (setup, needs_new_rank) = current.plan_successor(config)?;
             if needs_new_rank {
-                service.store_share(&create_share(&setup.config, setup.get_rank()), &|| cancelled.is_cancelled())?;
+                service.store_share(&create_share(&setup.config, setup.get_rank(), Some(&setup.plan)), &|| {
+                    cancelled.is_cancelled()
+                })?;
             }
             anyhow::Ok((Arc::new(setup), needs_new_rank))
         };

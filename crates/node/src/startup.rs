@@ -53,7 +53,7 @@ impl NodePlanner {
         membership: &Arc<Membership>,
         replacement: CancellationToken,
     ) -> Arc<SliceService> {
-        let (share, peers) = (create_share(&self.config, self.rank), membership.get_slice_peers());
+        let (share, peers) = (create_share(&self.config, self.rank, None), membership.get_slice_peers());
         let service = Arc::new(SliceService::new(
             self.entries.list_options(),
             &share,
@@ -74,7 +74,9 @@ impl NodePlanner {
             return Ok(planned_node);
         }
         let planned_node = self.plan_node(self.entries.wait_for_models(service)?)?;
-        service.store_share(&create_share(&self.config, self.rank), &|| false).map(|()| planned_node)
+        service
+            .store_share(&create_share(&self.config, self.rank, Some(&planned_node.0)), &|| false)
+            .map(|()| planned_node)
     }
 
     fn plan_node(&self, models: NodeModels) -> Result<PlannedNode> {

@@ -19,6 +19,7 @@ pub struct Share {
     pub max_missing_count: usize,
     /// `Some` if the group forms subgroups where the model allows them.
     pub pairing: Option<MirrorPairing>,
+    pub has_mirror_copies: bool,
 }
 
 #[derive(Clone, Default)]
@@ -63,7 +64,7 @@ impl Share {
         };
         let mut cached: SliceSet = replicated.iter().filter(is_cached).collect();
         let durable = (loaded | replicated) - &cached;
-        if pairing.is_some() {
+        if self.has_mirror_copies {
             cached |= find_slices(checkpoint, &create_partition(all_nodes, all_nodes)?, self.rank) - &durable;
         }
         Ok(ShareSlices { durable, cached })

@@ -68,6 +68,8 @@ pub struct RankMemory {
     pub weight_byte_count: u64,
     /// 0 if the memory is too small for them.
     pub standby_byte_count: u64,
+    /// Whether those include the weights that subgroups need. `None` if the group cannot form any.
+    pub has_mirror_copies: Option<bool>,
     pub buffer_byte_count: u64,
     pub kv_token_byte_count: u64,
     /// The KV of the target.
@@ -218,7 +220,7 @@ impl<'a> Planner<'a> {
             + self.target.drafting.map_or(0, |drafting| drafting.weight_byte_count as usize);
         let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);
         let demand = MemoryDemand {
-            pairing: None,
+            pairing: self.steps.pairing,
             needs_mirror_copies: false,
             checkpoint: self.steps.checkpoint,
             work_shares: &vec![1; self.steps.partition.get_rank_count()],
@@ -238,6 +240,7 @@ impl<'a> Planner<'a> {
         Ok(RankMemory {
             weight_byte_count: plan.weight_byte_count as u64,
             standby_byte_count: plan.standby_byte_count as u64,
+            has_mirror_copies: self.steps.pairing.map(|_| plan.has_mirror_copies()),
             buffer_byte_count: (buffer_byte_count + plan.latent_byte_count + plan.queue_byte_count) as u64,
             kv_token_byte_count: plan.kv_token_byte_count as u64,
             kv_byte_count: (token_count * plan.kv_token_byte_count) as u64,

@@ -6,7 +6,7 @@ use caldera_collective::{AllReduceEstimator, Topology};
 use caldera_model::cost::{
     ACTIVATION_VALUE_NS, ExpertWork, LOGIT_NS, LayerWork, MlpWork, ModelWork, ProjectionShare, RoutingModel, Work,
 };
-use caldera_model::{BatchLayout, LayoutEstimate, Numerics, Partition, RankShare};
+use caldera_model::{BatchLayout, LayoutEstimate, MirrorPairing, Numerics, Partition, RankShare};
 use serde::Serialize;
 
 use super::hardware::Hardware;
@@ -64,6 +64,8 @@ impl StepParts {
 pub struct StepModel<'a> {
     pub checkpoint: &'a Checkpoint,
     pub partition: Partition,
+    /// `Some` if the group can form subgroups. The predictions are for steps without them.
+    pub pairing: Option<MirrorPairing>,
     pub hardware: Hardware,
     pub numerics: Numerics,
     work: ModelWork,
@@ -93,7 +95,9 @@ impl<'a> StepModel<'a> {
         let all_reduces = AllReduceEstimator::new(topology, hardware.link);
         let routing = config.experts.as_ref().map(|experts| RoutingModel::new(experts, routing_skew));
         let work = ModelWork::new(checkpoint, numerics);
-        Ok(Self { work, routing, checkpoint, partition, hardware, numerics, all_reduces, distinct_ranks })
+        let pairing = MirrorPairing::select_for_topology(topology)
+            .filter(|_| Partition::check_subgroups(config, topology.get_rank_count(), 0).is_ok());
+        Ok(Self { work, routing, checkpoint, partition, pairing, hardware, numerics, all_reduces, distinct_ranks })
     }
 
     pub fn get_config(&self) -> &ModelConfig {

@@ -344,6 +344,10 @@ fn print_prediction(prediction: &Prediction) {
     println!("{}", format_table(["RANK", "WEIGHTS", "STANDBY", "BUFFERS", "KV IN USE", "KV CAPACITY"], memory_rows));
     if memory.len() > 1 && memory.iter().any(|rank| rank.standby_byte_count == 0) {
         println!("The memory is too small for standby copies, so every step needs every rank.\n");
+    } else if memory.iter().any(|rank| rank.has_mirror_copies == Some(false)) {
+        println!("The memory is too small for subgroups.\n");
+    } else if memory.iter().all(|rank| rank.has_mirror_copies == Some(true)) {
+        println!("The standby copies include those for subgroups, which can shorten the predicted step.\n");
     }
 
     let parts = [

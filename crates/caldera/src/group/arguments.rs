@@ -134,7 +134,7 @@ pub struct GroupArguments {
     /// How many nodes may be down while the others serve [default: 0]
     #[arg(long, value_name = "0|1|2")]
     max_missing_nodes: Option<usize>,
-    /// Whether each half of the ranks may compute half of a step's requests, with a third copy of the weights [default: 1]
+    /// Whether each half of the ranks may compute half of a step's requests, with a third copy of the weights [default: auto, where that fits and measures faster]
     #[arg(long, value_name = "auto|1|2")]
     subgroups: Option<SubgroupCount>,
     /// Fix how steps run, such as predicted,one-range. The output is the same [default: auto, which measures]

@@ -1,6 +1,7 @@
 //! Groups whose model is on one node only.
 
 mod changes;
+mod subgroups;
 
 use std::fs;
 use std::path::PathBuf;

@@ -244,3 +244,22 @@ fn standby_copies_need_memory_beside_the_kv_of_the_peak() {
         assert_eq!((plan.has_standby_copies, plan.standby_byte_count > 0), (expected, expected), "{arguments:?}");
     }
 }
+
+#[test]
+fn mirror_copies_are_the_first_to_give_way_to_kv_memory() {
+    let checkpoint = Checkpoint::from_shape(&GeneratedShape::from_name("full-width").unwrap()).unwrap();
+    let describe_plan = |(memory_gb, needs_mirror_copies)| {
+        let demand = MemoryDemand {
+            work_shares: &[1; 8],
+            pairing: Some(MirrorPairing::Adjacent),
+            needs_mirror_copies,
+            available_memory: ByteSize::gb(memory_gb),
+            peak_token_count: 3_000_000,
+            ..create_demand(&checkpoint)
+        };
+        let plan = demand.plan_memory().unwrap();
+        (plan.has_standby_copies, plan.has_mirror_copies())
+    };
+    let plans = [(32, false), (12, false), (12, true), (5, false)].map(describe_plan);
+    assert_eq!(plans, [(true, true), (true, false), (true, true), (false, false)]);
+}

@@ -8,7 +8,9 @@ use caldera_model::{MirrorPairing, Partition};
 
 /// Returns the pairing that the settings and the cables allow, whatever the model.
 pub(crate) fn select_pairing(config: &ClusterConfig) -> Option<MirrorPairing> {
-    config.settings.subgroups.filter(|&count| count != SubgroupCount::One)?;
+    if config.settings.subgroups == Some(SubgroupCount::One) {
+        return None;
+    }
     MirrorPairing::select_for_topology(&Topology::from_links(config.nodes.len(), &config.list_cable_ranks()).ok()?)
 }
 

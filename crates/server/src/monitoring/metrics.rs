@@ -309,6 +309,7 @@ impl SnapshotRegistry {
             "Steps that were planned again without a silent member",
             scheduler.abandoned_step_total,
         );
+        self.add_counter("subgroup_steps", "Steps that ran as two subgroups", scheduler.subgroup_step_total);
         self.add_gauge(
             "kv_incomplete_pages",
             "Pages that a member lacks, until they are copied to it",

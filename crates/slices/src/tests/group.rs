@@ -142,7 +142,7 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 }
 
 pub fn create_share(rank: usize, rank_count: usize) -> Share {
-    Share { rank, work_shares: vec![1; rank_count], max_missing_count: 0, pairing: None }
+    Share { rank, work_shares: vec![1; rank_count], max_missing_count: 0, pairing: None, has_mirror_copies: false }
 }
 
 impl Group {

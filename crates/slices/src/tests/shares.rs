@@ -1,4 +1,5 @@
 use caldera_checkpoint::{Checkpoint, OpenOptions};
+use caldera_model::MirrorPairing;
 
 use super::group::create_share;
 use crate::Share;
@@ -59,4 +60,22 @@ fn grid_of_each_layer_kind_is_stable() {
         ids,
         [3918672833819033038, 6457415120480576488, 13549166064838261591, 5908098592856737490, 17117024380501881242]
     );
+}
+
+#[test]
+fn mirrors_move_no_slice_of_a_mesh_and_leave_two_durable_copies_of_each() {
+    let (checkpoint, grid) = open_grid("full-width,layers=1");
+    for pairing in [MirrorPairing::Adjacent, MirrorPairing::Halves] {
+        let (mut stored_once, mut stored_twice) = (SliceSet::new(), SliceSet::new());
+        for rank in 0..8 {
+            let share = Share { pairing: Some(pairing), has_mirror_copies: true, ..create_share(rank, 8) };
+            let [plain, mirrored] =
+                [create_share(rank, 8), share].map(|share| share.list_slices(&checkpoint, &grid, false).unwrap());
+            assert!(pairing == MirrorPairing::Halves || mirrored.durable == plain.durable);
+            assert!(grid.count_bytes(&(&mirrored.cached - &plain.cached)) > checkpoint.get_file_byte_count() / 12);
+            stored_twice |= &stored_once & &mirrored.durable;
+            stored_once |= mirrored.durable;
+        }
+        assert_eq!(stored_twice.len(), u64::from(grid.slice_count), "{pairing:?}");
+    }
 }
