@@ -18,7 +18,7 @@ That makes 384 combinations. Steps vary by 25% on busy machines, whose speed als
 | Dividing by the scheduler's predicted time | That prediction follows the last steps, and so their variants |
 | **A Kalman filter over the logarithm of the duration** | Every step informs about all of its variants. A random walk absorbs the machines' speed, and two slopes the load |
 
-The leader keeps an incumbent, and replaces a variant once an alternative is faster by one standard deviation. Trials are Thompson samples around it.
+The leader keeps an incumbent, and replaces a variant once an alternative is faster by 1.5 standard deviations. Trials are Thompson samples around it.
 They stop while their loss exceeds 1% of the steps' time. The loss is recomputed with the latest estimates, so a trial that proves to be a gain pays for others.
 The cost model remains as the starting point, for chunks, and for `caldera plan`.
 

@@ -9,7 +9,7 @@ use crate::api::GroupLimits;
 use crate::block_manager::{GroupMemory, merge_reports, merge_tails, predict_transfer_ns};
 use crate::error::EpochError;
 use crate::protocol::{DiskInventory, EpochStart, RankReport, decode_message};
-use crate::scheduler::{ChoicePolicy, ChoiceSpace, GroupPlacement, GroupShape};
+use crate::scheduler::{ChoiceHistory, ChoicePolicy, ChoiceSpace, GroupPlacement, GroupShape};
 use crate::state::StateLayout;
 
 /// The KV that one step copies for sequences that wait for it. It bounds the gap of the other streams.
@@ -93,6 +93,7 @@ pub struct EpochPlanner<'a> {
     pub communicator: &'a Communicator,
     pub queue_limit: usize,
     pub choice_policy: ChoicePolicy,
+    pub choice_history: &'a ChoiceHistory,
     /// Whether the members have an `EpochControl`.
     pub has_control: bool,
 }
@@ -173,6 +174,7 @@ impl EpochPlanner<'_> {
             reports.select_nodes(|report| report.has_mirror_copies).len() == partition.get_rank_count();
         let choices = ChoiceSpace {
             policy: self.choice_policy,
+            history: self.choice_history.clone(),
             subgroups: Some(shard.share.pairing)
                 .filter(|pairing| has_all_mirrors && pairing.count_hops(communicator.get_topology()).is_some()),
             has_prediction_layer: reports.list_reports().any(|report| report.has_prediction_layer),

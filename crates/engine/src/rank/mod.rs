@@ -54,7 +54,7 @@ use crate::monitor::RankMonitor;
 use crate::protocol::{
     EpochStart, LeaderMessage, MAX_STEP_ROW_COUNT, RankReport, StepPlan, decode_message, encode_message,
 };
-use crate::scheduler::{CostModels, GroupShape, SchedulerOptions};
+use crate::scheduler::{ChoiceHistory, CostModels, GroupShape, SchedulerOptions};
 use crate::shard::load_shard;
 
 /// An epoch that starts this soon after the last one keeps its link model. A calibration adds little to a longer outage.
@@ -94,6 +94,7 @@ pub struct Rank {
     calibration: Option<(LinkModel, u64)>,
     /// What `join_epoch` hands to `run_epoch` on the leader.
     group_shape: Option<GroupShape>,
+    choice_history: ChoiceHistory,
     error_history: ErrorHistory,
     fault: Option<RepairError>,
     /// `Some` from the first notice of a divergence until the next epoch: whether this rank still needs a repair for it.
@@ -183,6 +184,7 @@ impl Rank {
             work_shares: options.work_shares,
             calibration: None,
             group_shape: None,
+            choice_history: ChoiceHistory::default(),
             error_history: ErrorHistory::default(),
             fault: None,
             is_divergence_unrepaired: None,
@@ -280,6 +282,7 @@ impl Rank {
                 communicator,
                 queue_limit: self.leader_loop.get_options().queue_limit,
                 choice_policy: self.leader_loop.get_options().choice_policy,
+                choice_history: &self.choice_history,
                 has_control: self.executor.get_control().is_some(),
             };
             let (start, group_shape) = planner.plan_epoch(&reports);

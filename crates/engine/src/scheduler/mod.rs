@@ -36,7 +36,9 @@ use caldera_model::cost::ModelWork;
 use caldera_system::{NodeId, NodeSet};
 
 use self::admission::{Admission, extend_reservations};
-pub use self::assignment::{Assigner, AttentionWork, ChoicePolicy, ChoiceSpace, GroupPlacement, StallLimits};
+pub use self::assignment::{
+    Assigner, AttentionWork, ChoiceHistory, ChoicePolicy, ChoiceSpace, GroupPlacement, StallLimits,
+};
 use self::batch::Batch;
 use self::batch_planner::{BatchPlanner, BatchTimes, plan_segments};
 use self::drafts::DraftPlanner;

@@ -20,13 +20,15 @@ pub use self::exclusion::{StallLimits, StallTracker};
 pub use self::exclusion_gain::ExclusionGain;
 use self::experts::ExpertBalancer;
 use self::subgroups::{Division, SubgroupBalancer};
+pub use self::tuner::ChoiceHistory;
 use self::tuner::{BatchSummary, StepTuner};
 use crate::protocol::{NodeLoad, PlannedSegment, StepPlan};
 
 /// The ways in which the nodes of an epoch can run a step.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct ChoiceSpace {
     pub policy: ChoicePolicy,
+    pub history: ChoiceHistory,
     /// `Some` if all nodes are members with mirror copies, loaded or not, and the cables connect each subgroup.
     pub subgroups: Option<MirrorPairing>,
     /// An MTP layer reads the hidden states of its sequences, which only their subgroup has.
@@ -70,7 +72,8 @@ pub struct Assigner {
 
 impl Assigner {
     pub fn new(placement: &GroupPlacement) -> Self {
-        let GroupPlacement { members, ref work_shares, standby_nodes, min_kv_token_count, choices, .. } = *placement;
+        let GroupPlacement { members, ref work_shares, standby_nodes, min_kv_token_count, ref choices, .. } =
+            *placement;
         let create_balancer = |&replicas| ReplicaBalancer::new(replicas, work_shares, min_kv_token_count);
         Self {
             node_count: work_shares.len(),
@@ -80,8 +83,8 @@ impl Assigner {
             standby_nodes,
             replica_balancers: placement.replica_sets.iter().map(create_balancer).collect(),
             expert_balancers: [(); 2].map(|()| ExpertBalancer::new(work_shares)),
-            choices,
-            tuner: StepTuner::new(choices.policy),
+            choices: choices.clone(),
+            tuner: StepTuner::new(choices.policy, choices.history.clone()),
             subgroup_balancer: choices
                 .subgroups
                 .map(|pairing| SubgroupBalancer::new(pairing.list_subgroups(work_shares.len()), work_shares)),

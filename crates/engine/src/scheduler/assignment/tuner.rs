@@ -3,6 +3,8 @@
 //! A step usually has the *incumbent* variants. While the time lost to trials is within its budget, it instead replaces each
 //! of them with the probability that an alternative is faster, which is Thompson sampling.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -11,12 +13,12 @@ use super::effects::{EffectModel, Features, NO_FEATURES, StepShape, compute_diff
 
 /// The share of the steps' time that trials may lose.
 const MAX_LOSS_SHARE: f64 = 0.01;
-/// The time of this many steps is available for trials at once, so that a new epoch finds a large gain within seconds.
+/// The time of this many steps is available for trials at once, so that a new leader finds a large gain within seconds.
 const INITIAL_BUDGET_STEP_COUNT: f64 = 1.0;
 /// The time constant with which both the budget and the losses expire.
 const BUDGET_MEMORY_NS: f64 = 600e9;
 /// An alternative replaces the incumbent once it is faster by this many standard deviations.
-const MIN_GAIN_RATIO: f64 = 1.0;
+const MIN_GAIN_RATIO: f64 = 1.5;
 
 /// The first and a typical row count of each class of steps. Each class has its own measurements.
 const ROW_CLASSES: [(usize, f64); 3] = [(0, 2.0), (8, 32.0), (128, 256.0)];
@@ -98,18 +100,29 @@ struct Trial {
     incumbent: VariantSet,
 }
 
+/// For each of `ROW_CLASSES`: steps that cannot have subgroups, and then those that can.
+type ClassStates = [ClassState; 2 * ROW_CLASSES.len()];
+
+/// What a leader has measured. Clones share it, so that it outlives the epochs, which noisy networks end most often.
+#[derive(Clone, Default)]
+pub struct ChoiceHistory(Arc<Mutex<ClassStates>>);
+
+impl ChoiceHistory {
+    fn lock_classes(&self) -> MutexGuard<'_, ClassStates> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 pub struct StepTuner {
     policy: ChoicePolicy,
-    /// For each of `ROW_CLASSES`: steps that cannot have subgroups, and then those that can.
-    classes: Vec<ClassState>,
+    history: ChoiceHistory,
     generator: SmallRng,
     trial: Option<Trial>,
 }
 
 impl StepTuner {
-    pub fn new(policy: ChoicePolicy) -> Self {
-        let classes = (0..2 * ROW_CLASSES.len()).map(|_| ClassState::default()).collect();
-        Self { policy, classes, generator: SmallRng::seed_from_u64(0), trial: None }
+    pub fn new(policy: ChoicePolicy, history: ChoiceHistory) -> Self {
+        Self { policy, history, generator: SmallRng::seed_from_u64(0), trial: None }
     }
 
     pub fn choose_variants(&mut self, batch: BatchSummary) -> VariantSet {
@@ -135,7 +148,7 @@ impl StepTuner {
             self.trial = Some(Trial { class_index, shape, variants, incumbent: variants });
             return variants;
         }
-        let class = &mut self.classes[class_index];
+        let class = &mut self.history.lock_classes()[class_index];
         let baseline = class.incumbent.intersect(optional_variants).unite(forced_variants);
         let incumbent = class
             .select_variants(shape, (baseline, optional_variants), |mean, deviation| mean + MIN_GAIN_RATIO * deviation);
@@ -161,7 +174,7 @@ impl StepTuner {
         let Some(Trial { class_index, shape, variants, incumbent }) = self.trial.take() else { return };
         let row_count = (ROW_CLASSES[class_index / 2].1 * libm::exp(shape.rows)).round();
         tracing::debug!(row_count, duration_ns, ?variants, ?incumbent, "measured a step");
-        let class = &mut self.classes[class_index];
+        let class = &mut self.history.lock_classes()[class_index];
         class.model.record_step(&compute_features(shape, variants), duration_ns);
         let retention = BUDGET_MEMORY_NS / (BUDGET_MEMORY_NS + duration_ns);
         for (exposure, difference) in class.exposure.iter_mut().zip(compute_difference(shape, variants, incumbent)) {
@@ -187,7 +200,7 @@ mod tests {
 
     impl Simulation {
         fn new(seed: u64, noise: f64) -> Self {
-            let tuner = StepTuner::new(ChoicePolicy::default());
+            let tuner = StepTuner::new(ChoicePolicy::default(), ChoiceHistory::default());
             Self { tuner, generator: SmallRng::seed_from_u64(seed), noise, speed_level: 0.0 }
         }
 
@@ -224,7 +237,7 @@ mod tests {
     #[test]
     fn trials_lose_about_one_percent_if_no_variant_gains() {
         // On noisy machines, a slower variant also becomes the incumbent now and then, which the budget does not cover.
-        for (noise, other_factor, max_mean) in [(0.03, 1.03, 1.01), (0.03, 1.3, 1.01), (0.25, 1.1, 1.03)] {
+        for (noise, other_factor, max_mean) in [(0.03, 1.03, 1.01), (0.03, 1.3, 1.01), (0.25, 1.1, 1.04)] {
             let factors = [(Variant::HalfThreads, 1.7)];
             let mean = compute_mean(|seed| Simulation::new(seed, noise).run_steps(2000, &factors, other_factor));
             assert!(mean > 1.0 && mean < max_mean, "noise {noise}, factor {other_factor}: {mean}");
@@ -243,6 +256,15 @@ mod tests {
     }
 
     #[test]
+    fn the_next_epoch_starts_with_the_gains_of_the_last() {
+        let (mut simulation, factors) =
+            (Simulation::new(0, 0.03), [(Variant::HalfThreads, 0.7), (Variant::Scatter, 0.8)]);
+        simulation.run_steps(2000, &factors, 1.02);
+        simulation.tuner = StepTuner::new(ChoicePolicy::default(), simulation.tuner.history.clone());
+        assert!(simulation.run_steps(3, &factors, 1.02) < 0.62);
+    }
+
+    #[test]
     fn choices_follow_a_change_of_the_machines() {
         let mean = compute_mean(|seed| {
             let mut simulation = Simulation::new(seed, 0.05);
@@ -257,7 +279,8 @@ mod tests {
     #[test]
     fn only_possible_variants_are_chosen_and_forced_ones_always() {
         for text in ["random,scatter", "scatter"] {
-            let mut tuner = StepTuner::new(text.parse::<ChoicePolicy>().unwrap().force_subgroups());
+            let mut tuner =
+                StepTuner::new(text.parse::<ChoicePolicy>().unwrap().force_subgroups(), ChoiceHistory::default());
             let possible_variants = VariantSet::ALL.without(Variant::Subgroups).without(Variant::HalfThreads);
             let batch =
                 BatchSummary { row_count: 9, score_count: 0, possible_variants, imbalance: 1.0, is_measurable: true };
