@@ -253,7 +253,16 @@ fn plan_judges_a_described_model_on_stated_hardware() {
         let report = get_stdout(&mut create_plan_command(options));
         assert!(report.contains(expected_text), "{report}");
     }
+    for (options, expected_options) in [
+        ("--memory 512GB --machines 8 --ports 4 --link-latency-us 300", "--topology cliques --max-missing-nodes 1 "),
+        ("--memory 96GB --machines 8 --ports 7", "--topology mesh \\"),
+        ("--memory 96GB --machines 16 --ports 3", "--topology cube --groups 2 \\"),
+    ] {
+        let report = get_stdout(&mut create_plan_command(options));
+        assert!(report.contains(expected_options) && report.contains("--node ws8=IP8"), "{report}");
+    }
     for (options, expected_text) in [
+        ("--memory 96GB --machines 8 --ports 1", "the model fits in no group"),
         ("--memory 64GB", "the model does not fit on rank 0"),
         ("--context 70000", "the model supports 65536 tokens"),
         ("--kv-heads 5", "not a multiple of KV head count 5"),

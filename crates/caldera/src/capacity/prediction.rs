@@ -195,6 +195,11 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// Returns the rate of each session of the target.
+    pub(super) fn predict_tokens_per_s(&self) -> f64 {
+        self.predict_decode(self.target.session_count, self.target.context_length).get_tokens_per_s()
+    }
+
     fn predict_decode(&self, session_count: usize, context_length: usize) -> DecodeStep {
         let Drafting { acceptance, weight_byte_count } =
             self.target.drafting.unwrap_or(Drafting { acceptance: 0.0, weight_byte_count: 0 });
@@ -215,7 +220,7 @@ impl<'a> Planner<'a> {
             .expect("0 is a draft count")
     }
 
-    fn predict_memory(&self, rank: usize) -> Result<RankMemory> {
+    pub(super) fn predict_memory(&self, rank: usize) -> Result<RankMemory> {
         let buffer_byte_count = NodePlan::predict_buffer_byte_count(self.steps.get_config())
             + self.target.drafting.map_or(0, |drafting| drafting.weight_byte_count as usize);
         let token_count = self.target.session_count * self.target.context_length.next_multiple_of(PAGE_TOKEN_COUNT);

@@ -12,8 +12,8 @@ use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args};
 
 use crate::capacity::{
-    Drafting, Hardware, Limit, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S, get_zen5_link_costs,
-    measure_link_costs, measure_machine_rates,
+    Drafting, Hardware, Layout, Limit, MAX_PLANNED_RANK_COUNT, Planner, Prediction, Target, ZEN5_CORE_GMAC_PER_S,
+    get_zen5_link_costs, measure_link_costs, measure_machine_rates, rank_layouts,
 };
 use crate::model_source::{KernelArguments, open_headers, parse_weight_type};
 use crate::table::format_table;
@@ -94,8 +94,14 @@ struct DimensionArguments {
 
 #[derive(Args)]
 struct HardwareArguments {
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = create_count_parser(16))]
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = create_count_parser(MAX_PLANNED_RANK_COUNT as u64))]
     ranks: usize,
+    /// Rank the ways to divide and cable this many machines, and print the `caldera init` command of the best
+    #[arg(long, value_name = "N", value_parser = create_count_parser(256), conflicts_with_all = ["ranks", "shared", "topology"])]
+    machines: Option<usize>,
+    /// The ports for cables on each of --machines [default: as many as a layout needs]
+    #[arg(long, value_name = "N", requires = "machines")]
+    ports: Option<usize>,
     /// All ranks share one machine, as with `caldera up` [default: each rank has its own]
     #[arg(long)]
     shared: bool,
@@ -241,6 +247,17 @@ pub fn run(arguments: &PlanArguments) -> Result<()> {
     };
     let topology = arguments.hardware.topology.build_topology(arguments.hardware.ranks)?;
     let hardware = arguments.hardware.resolve_hardware(&arguments.kernels)?;
+    if let Some(machine_count) = arguments.hardware.machines {
+        let model = (&checkpoint, arguments.kernels.resolve_numerics(&checkpoint)?);
+        let port_count = arguments.hardware.ports.unwrap_or(usize::MAX);
+        let layouts = rank_layouts(model, (machine_count, port_count), hardware, target);
+        ensure!(!layouts.is_empty(), "the model fits in no group that these machines and ports can form");
+        match arguments.json {
+            true => println!("{}", serde_json::json!({"target": target, "hardware": hardware, "layouts": layouts})),
+            false => print_layouts(&layouts, target, arguments.model.as_deref().unwrap_or("MODEL")),
+        }
+        return Ok(());
+    }
     let prediction =
         Planner::new(&checkpoint, arguments.kernels.resolve_numerics(&checkpoint)?, &topology, hardware, target)?
             .predict()?;
@@ -289,6 +306,38 @@ fn print_inputs(checkpoint: &Checkpoint, arguments: &HardwareArguments, hardware
         hardware.rates.memory_gb_per_s,
         hardware.rates.int8_gmac_per_s
     );
+}
+
+/// `layouts` is not empty.
+fn print_layouts(layouts: &[Layout], target: Target, model: &str) {
+    println!(
+        "Tokens/s of each of {} sessions of {} tokens. Twice as many groups must gain 10% to rank higher.\n",
+        target.session_count, target.context_length
+    );
+    let rows = layouts.iter().map(|layout| {
+        let format_flag = |is_set| if is_set { "yes" } else { "no" }.to_owned();
+        [
+            format!("{} x {}", layout.group_count, layout.rank_count),
+            layout.topology.to_string(),
+            layout.port_count.to_string(),
+            format!("{:.1}", layout.tokens_per_s),
+            layout.subgroup_tokens_per_s.map_or("-".to_owned(), |rate| format!("{rate:.1}")),
+            format_flag(layout.has_standby_copies),
+            format_flag(layout.has_kv_capacity),
+        ]
+    });
+    let header = ["GROUPS", "TOPOLOGY", "PORTS", "TOKENS/S", "IN SUBGROUPS", "STANDBY COPIES", "KV FITS"];
+    println!("{}", format_table(header, rows));
+    let Layout { group_count, rank_count, topology, has_standby_copies, .. } = layouts[0];
+    let groups = if group_count > 1 { format!(" --groups {group_count}") } else { String::new() };
+    let failover = if has_standby_copies && rank_count >= 3 { " --max-missing-nodes 1" } else { "" };
+    let model = model.replace('\'', r"'\''");
+    println!("For the first layout, run this with the address of each machine:\n");
+    print!("caldera init --output cluster --model '{model}' --topology {topology}{groups}{failover}");
+    for number in 1..=group_count * rank_count {
+        print!("{}--node ws{number}=IP{number}", if number % 4 == 1 { " \\\n  " } else { " " });
+    }
+    println!();
 }
 
 fn get_limit_name(limit: Limit) -> &'static str {

@@ -23,6 +23,8 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::status::ClusterArguments;
 
+/// Of the warnings with one fix, the further ones are only summarized.
+const MAX_PRINTED_WARNING_COUNT: usize = 3;
 const MIN_DISK: ByteSize = ByteSize::gib(1);
 const MIN_CERTIFICATE_LIFETIME: SignedDuration = SignedDuration::from_hours(14 * 24);
 /// The unit's `PrivateTmp` replaces these with empty directories.
@@ -48,6 +50,8 @@ pub struct DoctorArguments {
 struct Findings {
     warning_count: usize,
     failure_count: usize,
+    /// The subjects of the warnings with each fix.
+    warned_subjects: std::collections::BTreeMap<String, Vec<String>>,
 }
 
 impl Findings {
@@ -57,7 +61,24 @@ impl Findings {
 
     fn add_warning(&mut self, subject: &str, text: impl Display, fix: &str) {
         self.warning_count += 1;
-        println!("warn  {subject}: {text}\n      fix: {fix}");
+        let subjects = self.warned_subjects.entry(fix.to_owned()).or_default();
+        subjects.push(subject.to_owned());
+        if subjects.len() <= MAX_PRINTED_WARNING_COUNT {
+            println!("warn  {subject}: {text}\n      fix: {fix}");
+        }
+    }
+
+    /// Returns two lines for each fix with warnings that were not printed.
+    fn summarize_warnings(&self) -> String {
+        let summarize = |(fix, subjects): (&String, &Vec<String>)| {
+            let omitted = subjects.get(MAX_PRINTED_WARNING_COUNT..).filter(|omitted| !omitted.is_empty())?;
+            // The subject of a cable also has its addresses.
+            let list_words =
+                |subject: &String| Vec::from_iter(subject.split(' ').filter(|word| !word.starts_with('('))).join(" ");
+            let names = Vec::from_iter(omitted.iter().map(list_words)).join(", ");
+            Some(format!("warn  {} more with the same fix: {names}\n      fix: {fix}\n", omitted.len()))
+        };
+        self.warned_subjects.iter().filter_map(summarize).collect()
     }
 
     fn add_failure(&mut self, subject: &str, text: impl Display, fix: &str) {
@@ -100,6 +121,7 @@ pub async fn run(arguments: DoctorArguments) -> Result<()> {
             check_store(&status, &mut findings);
         }
     }
+    print!("{}", findings.summarize_warnings());
     println!("\nFailures: {}. Warnings: {}.", findings.failure_count, findings.warning_count);
     ensure!(findings.failure_count == 0, "a check failed");
     Ok(())
@@ -419,11 +441,13 @@ fn check_cables(
                 {
                     findings.add_success(&subject, description);
                 } else {
-                    findings.add_warning(
-                        &subject,
-                        description,
-                        "check the link speed, the MTU and the interrupt coalescing of both ports",
-                    );
+                    let fix = match own_end.address.ip() == config.nodes[rank].control.ip() {
+                        true => {
+                            "tensors share the office network; a faster switch or direct cables would raise the rate"
+                        }
+                        false => "check the link speed, the MTU and the interrupt coalescing of both ports",
+                    };
+                    findings.add_warning(&subject, description, fix);
                 }
             }
             Err(failure) if failure.has_stalled => findings.add_failure(
@@ -437,5 +461,21 @@ fn check_cables(
                 "check that the cable joins these two ports, their addresses, and the firewall",
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn warnings_beyond_the_third_with_one_fix_are_summarized() {
+        let mut findings = Findings::default();
+        (0..3).for_each(|index| findings.add_warning(&format!("ws{index}"), "old", "upgrade"));
+        (0..5).for_each(|index| {
+            findings.add_warning(&format!("cable a (10.0.0.1) to b{index} (10.0.0.2)"), "slow", "reseat")
+        });
+        let expected = "warn  2 more with the same fix: cable a to b3, cable a to b4\n      fix: reseat\n";
+        assert_eq!((findings.summarize_warnings().as_str(), findings.warning_count), (expected, 8));
     }
 }
