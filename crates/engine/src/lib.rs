@@ -44,7 +44,9 @@ pub use draft::DraftModelOptions;
 pub use error::{EpochError, LoadError};
 pub use integrity::{ErrorLocation, RepairError};
 pub use kv_disk::{KvDisk, KvDiskOptions, predict_queue_byte_count};
-pub use kv_store::{EXCHANGE_BYTE_COUNT_PER_STEP_ROW, MAX_HEADROOM_BYTE_COUNT, RELOAD_BYTE_COUNT_PER_STEP_ROW};
+pub use kv_store::{
+    EXCHANGE_BYTE_COUNT_PER_STEP_ROW, MAX_HEADROOM_BYTE_COUNT, PageSizes, RELOAD_BYTE_COUNT_PER_STEP_ROW,
+};
 pub use monitor::{
     DiskStatistics, MemoryStatistics, RankMonitor, RankStatistics, SchedulerStatistics, SessionStatistics,
     StandbyStatistics,

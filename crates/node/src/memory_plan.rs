@@ -1,11 +1,11 @@
 //! Divides a node's memory between weights, standby copies and KV.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use bytesize::ByteSize;
 use caldera_checkpoint::Checkpoint;
 use caldera_cluster::resources::plan_kv_memory;
 use caldera_engine::{
-    LOOKAHEAD_PAGE_COUNT, LoadError, MAX_BUFFERED_ROW_COUNT, MAX_HEADROOM_BYTE_COUNT, MAX_STEP_ROW_COUNT,
+    LOOKAHEAD_PAGE_COUNT, MAX_BUFFERED_ROW_COUNT, MAX_HEADROOM_BYTE_COUNT, MAX_STEP_ROW_COUNT, PageSizes,
     predict_queue_byte_count,
 };
 use caldera_kernels::{KvType, PAGE_TOKEN_COUNT};
@@ -88,6 +88,7 @@ pub struct MemoryPlan {
     pub kv_byte_count: usize,
     /// The KV of one token, or 0 for a rank without heads.
     pub kv_token_byte_count: usize,
+    pub kv_token_capacity: usize,
     /// The most rows of a step whose peak fits beside the other parts.
     pub max_step_row_count: usize,
     /// What the other parts leave for unfinished requests.
@@ -212,18 +213,14 @@ impl MemoryDemand<'_> {
         let count_max_kv_bytes = |row_count| count_spare_bytes(row_count).saturating_sub(queue_byte_count as u64);
         let unreduced_kv_byte_count = plan_kv_memory(fixed_memory, self.kv_memory, available_memory)?.0;
         let mut kv_byte_count = unreduced_kv_byte_count;
-        // A rank without heads counts its pages as if it had one.
-        let limiting_page_byte_count = page_byte_count.max(get_kv_shape(config, self.kv_type, 1).get_page_byte_count());
-        if self.kv_memory.is_some() && kv_byte_count < limiting_page_byte_count as u64 {
-            bail!(LoadError::KvMemoryTooSmall {
-                byte_count: kv_byte_count.try_into()?,
-                page_byte_count: limiting_page_byte_count
-            });
+        let page_sizes = PageSizes::new(config, self.kv_type, share);
+        if self.kv_memory.is_some() {
+            page_sizes.count_pages(kv_byte_count.try_into()?)?;
         }
         if self.kv_memory.is_none() {
             // The reserve never shortens the longest request.
             let context_byte_count =
-                (config.context_length.div_ceil(PAGE_TOKEN_COUNT) * limiting_page_byte_count) as u64;
+                page_sizes.predict_byte_count(config.context_length.div_ceil(PAGE_TOKEN_COUNT)) as u64;
             let min_kv_byte_count = (kv_byte_count / 100 * MIN_DEFAULT_KV_PERCENT)
                 .min(count_max_kv_bytes(MIN_STEP_ROW_COUNT))
                 .max(context_byte_count);
@@ -263,7 +260,10 @@ impl MemoryDemand<'_> {
             queue_byte_count: queue_byte_count.try_into()?,
             kv_byte_count: kv_byte_count.try_into()?,
             kv_reduction_byte_count: (unreduced_kv_byte_count - kv_byte_count).try_into()?,
-            kv_token_byte_count: page_byte_count / PAGE_TOKEN_COUNT,
+            kv_token_byte_count: (page_byte_count + page_sizes.get_state_share()) / PAGE_TOKEN_COUNT,
+            kv_token_capacity: page_sizes
+                .count_pages(kv_byte_count.try_into()?)
+                .map_or(0, |[count, _]| count * PAGE_TOKEN_COUNT),
         })
     }
 }

@@ -12,8 +12,8 @@ use caldera_cluster::ClusterConfig;
 use caldera_cluster::resources::get_available_memory;
 use caldera_cluster::{Settings, SubgroupCount};
 use caldera_engine::{DraftModelOptions, ImageEncoder, MAX_STEP_ROW_COUNT, Numerics, RankOptions, SchedulerOptions};
-use caldera_kernels::{Kernels, KvType, PAGE_TOKEN_COUNT};
-use caldera_model::{Partition, RankWeights, get_kv_shape};
+use caldera_kernels::{Kernels, KvType};
+use caldera_model::{Partition, RankWeights};
 use caldera_system::{CpuTopology, WaitPolicy};
 use caldera_text::TextModel;
 
@@ -107,10 +107,7 @@ ByteSize(self.request_byte_count as u64)
         // The rest of the plan can fail, since it has the cores and kernels of another machine.
         let _ = Self::with_memory_planner(config, rank, self.models.clone(), self.default_memory_limit, |demand, _| {
             let memory = demand.plan_memory()?;
-            // A rank without heads counts its pages as if it had one.
-            let min_byte_count = get_kv_shape(demand.checkpoint.get_config(), demand.kv_type, 1).get_page_byte_count();
-            let page_byte_count = min_byte_count.max(PAGE_TOKEN_COUNT * memory.kv_token_byte_count);
-            capacity = Some(memory.kv_byte_count / page_byte_count * PAGE_TOKEN_COUNT);
+            capacity = Some(memory.kv_token_capacity);
             Ok(memory)
         });
         capacity
@@ -147,12 +144,6 @@ ByteSize(self.request_byte_count as u64)
     ) -> Result<Self> {
         let (mut settings, work_shares) = (config.get_settings(rank), config.list_work_shares());
         let checkpoint = Arc::clone(&models.model);
-        let model = checkpoint.get_config();
-        anyhow::ensure!(
-            model.get_delta().is_none(),
-            "architecture {} cannot be served yet; only `caldera logits` and `caldera reference` run it",
-            model.architecture
-        );
         let partition = Partition::with_work_shares(checkpoint.get_config(), &work_shares, Default::default())?;
         let weight_byte_count = RankWeights::predict_byte_count(&checkpoint, partition.get_share(rank));
         let available_memory = settings.memory_limit.unwrap_or(default_memory_limit);

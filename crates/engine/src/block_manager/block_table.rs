@@ -7,6 +7,7 @@ use caldera_system::NodeSet;
 
 use super::page_keys::PageKeys;
 use super::page_pool::PagePool;
+use super::snapshots::SequenceState;
 use crate::api::{CacheScope, Generation};
 use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageTail, RequestTag};
 
@@ -34,7 +35,7 @@ fn get_page_positions(page_index: usize) -> Range<usize> {
 
 /// The pages that are full of computed tokens are cached and shared. The later ones belong to this sequence alone.
 pub struct BlockTable {
-    request_tag: RequestTag,
+    pub request_tag: RequestTag,
     pub owner: OwnerId,
     keys: PageKeys,
     /// Entry `i` is the prefix hash of page `i`, and entry `i + 1` is its hash.
@@ -50,12 +51,14 @@ pub struct BlockTable {
     matched_count: usize,
     /// `pages` can grow to this length.
     pub reserved_page_count: usize,
-    /// Includes every node that lacks one of `pages`.
+    /// Includes every node that lacks one of `list_read_pages`.
     pub missing_nodes: NodeSet,
+    /// `Some` if the model has recurrent state. Such a sequence has no partial matches and no tails.
+    pub state: Option<SequenceState>,
 }
 
 impl BlockTable {
-    pub fn new(generation: &Generation, token_ids: &[u32]) -> Self {
+    pub fn new(generation: &Generation, token_ids: &[u32], has_state: bool) -> Self {
         let mut table = Self {
             request_tag: generation.request_tag,
             owner: generation.owner,
@@ -68,8 +71,10 @@ impl BlockTable {
             matched_count: 0,
             reserved_page_count: 0,
             missing_nodes: NodeSet::EMPTY,
+            state: None,
         };
         table.extend_hash_chain(token_ids);
+        table.state = has_state.then(|| SequenceState::new(table.matchable_page_count));
         table
     }
 
@@ -78,6 +83,11 @@ impl BlockTable {
             self.hash_chain.push(self.keys.hash_page(&self.hash_chain[index], token_ids, get_page_positions(index)));
         }
         self.matchable_page_count = (token_ids.len() - 1) / PAGE_TOKEN_COUNT;
+    }
+
+    /// Returns the pages of both kinds that the next rows read.
+    pub fn list_read_pages(&self) -> impl Iterator<Item = PageId> {
+        self.pages.iter().copied().chain(self.list_source_pages())
     }
 
     pub fn get_sealed_count(&self) -> usize {
@@ -99,11 +109,16 @@ impl BlockTable {
         self.list_matchable_hashes().partition_point(|hash| pool.find_page(hash).is_some_and(&is_counted))
     }
 
+    /// Returns the number of leading pages that `share_cached_pages` would skip.
+    pub fn count_shareable_pages(&self, pool: &PagePool) -> usize {
+        self.count_skippable_pages(self.count_cached_pages(pool, |_| true), |hash| pool.find_page(hash).is_some())
+    }
+
     /// Returns `None` if the sequence has no sealed page, or no computed token after the last one.
     pub fn describe_tail(&self, token_ids: &[u32]) -> Option<PageTail> {
         let page_index = self.get_sealed_count();
         let token_ids = self.keys.list_keys(token_ids, page_index * PAGE_TOKEN_COUNT..self.computed_count);
-        (page_index > 0 && !token_ids.is_empty()).then(|| PageTail {
+        (page_index > 0 && !token_ids.is_empty() && self.state.is_none()).then(|| PageTail {
             owner: self.owner,
             page: self.pages[page_index],
             parent_hash: self.hash_chain[page_index],
@@ -123,14 +138,19 @@ impl BlockTable {
 
     /// Skips the whole pages that are cached.
     pub fn share_cached_pages(&mut self, pool: &mut PagePool, token_ids: &[u32]) {
-        let sealed_count = self.get_sealed_count();
-        for page_index in sealed_count..self.matchable_page_count {
-            let Some(page) = pool.find_page(&self.hash_chain[page_index + 1]) else { break };
+        let (sealed_count, page_count) = (self.get_sealed_count(), self.count_shareable_pages(pool));
+        let cached_count = self.count_cached_pages(pool, |_| true);
+        if cached_count > page_count {
+            self.record_fork(cached_count);
+        }
+        for page_index in sealed_count..page_count {
+            let page = pool.find_page(&self.hash_chain[page_index + 1]).expect("the page is cached");
             self.share_page(pool, page_index, page, token_ids);
             self.skip_tokens(get_page_positions(page_index).end - self.computed_count);
         }
         if self.get_sealed_count() > sealed_count {
             pool.retain_page(self.request_tag, self.pages[self.get_sealed_count() - 1]);
+            self.commit_state(pool, sealed_count);
         }
     }
 
@@ -138,7 +158,7 @@ impl BlockTable {
     /// has begun a page of its own.
     pub fn find_partial_match(&self, pool: &PagePool, token_ids: &[u32]) -> Option<(PageId, usize)> {
         let start = self.computed_count;
-        if start != self.pages.len() * PAGE_TOKEN_COUNT {
+        if start != self.pages.len() * PAGE_TOKEN_COUNT || self.state.is_some() {
             return None;
         }
         let keys = self.keys.list_keys(token_ids, start..(token_ids.len() - 1).min(start + PAGE_TOKEN_COUNT));
@@ -172,7 +192,8 @@ impl BlockTable {
     /// Records that the first `computed_count` of `token_ids` have KV, and caches the pages that they fill.
     pub fn commit_tokens(&mut self, pool: &mut PagePool, token_ids: &[u32], computed_count: usize) {
         self.extend_hash_chain(token_ids);
-        for page_index in self.get_sealed_count()..computed_count / PAGE_TOKEN_COUNT {
+        let sealed_count = self.get_sealed_count();
+        for page_index in sealed_count..computed_count / PAGE_TOKEN_COUNT {
             let hash = self.hash_chain[page_index + 1];
             match pool.find_page(&hash) {
                 None => {
@@ -185,6 +206,7 @@ impl BlockTable {
             pool.retain_page(self.request_tag, self.pages[page_index]);
         }
         (self.computed_count, self.has_held_rows) = (computed_count, false);
+        self.commit_state(pool, sealed_count);
     }
 
     /// Records that the first `page_count` pages have KV, some of it from disk.
@@ -199,13 +221,14 @@ impl BlockTable {
         pool.dirty_pages.extend(self.pages.get(self.get_sealed_count()));
         let page_count = self.computed_count.div_ceil(PAGE_TOKEN_COUNT);
         self.pages.drain(page_count..).for_each(|page| pool.release_page(page, false));
+        self.state.iter_mut().for_each(|state| state.free_target(pool));
     }
 
     /// Leaves the computed tokens in the prefix cache, and returns to the state of a waiting sequence.
     pub fn release_pages(&mut self, pool: &mut PagePool, token_ids: &[u32]) {
         let page_index = self.get_sealed_count();
         let tail = &self.keys.list_keys(token_ids, page_index * PAGE_TOKEN_COUNT..self.computed_count);
-        if !tail.is_empty() {
+        if !tail.is_empty() && self.state.is_none() {
             let hash = compute_tail_hash(&self.hash_chain[page_index], &self.owner, tail);
             match pool.find_page(&hash) {
                 None => self.cache_own_page(pool, page_index, hash, tail),
@@ -217,6 +240,7 @@ impl BlockTable {
             pool.retain_page(self.request_tag, self.pages[page_index]);
         }
         let is_reused = 2 * self.matched_count > self.computed_count;
+        self.release_state(pool, is_reused);
         self.pages.drain(..).for_each(|page| pool.release_page(page, is_reused));
         (self.computed_count, self.matched_count, self.reserved_page_count, self.missing_nodes) = Default::default();
         self.has_held_rows = false;

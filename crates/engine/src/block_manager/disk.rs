@@ -3,17 +3,19 @@
 //! Only reports add a file. The view may be out of date, which makes a read fail and the page come from elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::ops::Range;
 
 use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
+use super::block_table::BlockTable;
 use super::file_backups::FileBackups;
 use super::page_pool::PagePool;
 use super::recovery::merge_inventories;
 use super::{BlockManager, GroupMemory};
 use crate::protocol::{
     DiskOperation, DiskPlan, DiskReport, FileBackup, FileChange, GenerationId, LoadId, PageBackup, PageHash, PageId,
-    PageLoad, PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
+    PageKind, PageLoad, PageLocator, PageOperation, PartRead, RequestTag, StateGroupId,
 };
 use crate::state::StateLayout;
 
@@ -38,6 +40,9 @@ struct Load {
     /// The index in the block table of `pages[0]`.
     first_page_index: usize,
     pages: Vec<PageLoad>,
+    /// `Some` if the last of `pages` is the snapshot after this many KV pages. Nothing is then committed before it, and
+    /// it is the only page if the memory had those KV pages.
+    snapshot_page_count: Option<usize>,
     /// The index of the first page whose read has failed, or else the page count.
     end_index: usize,
     /// The leading pages that every node has.
@@ -99,7 +104,7 @@ impl DiskCatalog {
         };
         for page in &memory.recovered_pages {
             catalog.is_writing = !catalog.disk_nodes.is_empty();
-            catalog.queue_backup(page.identity.hash);
+            catalog.queue_backup(page.identity.hash, PageKind::from_page(page.page));
         }
         catalog.await_reports();
         catalog
@@ -137,16 +142,48 @@ impl DiskCatalog {
         }
     }
 
-    /// Returns the nodes with a file of each state group, if every group has one that may be read.
-    fn find_sources(&self, hash: &PageHash) -> Option<impl Iterator<Item = NodeSet>> {
+    /// Returns the nodes with a file of each state group of `kind`, if every group has one that may be read.
+    fn find_sources(&self, hash: &PageHash, kind: PageKind) -> Option<impl Iterator<Item = NodeSet>> {
         let holders = (!self.files.is_empty()).then(|| self.files.get(&PageLocator::from_hash(hash)))??;
-        let sources = holders.iter().map(|&nodes| nodes - self.suspended_nodes - self.excluded_nodes);
+        let sources = self
+            .state
+            .list_page_groups(kind)
+            .map(|(id, _)| holders[usize::from(id)] - self.suspended_nodes - self.excluded_nodes);
         sources.clone().all(|nodes| !nodes.is_empty()).then_some(sources)
     }
 
     /// Returns the number of leading `hashes` that are on disk, if no page between them is missing.
     pub fn count_stored_pages(&self, hashes: &[PageHash]) -> usize {
-        hashes.partition_point(|hash| self.find_sources(hash).is_some())
+        hashes.partition_point(|hash| self.find_sources(hash, PageKind::Kv).is_some())
+    }
+
+    /// Returns the number of KV pages before the last snapshot of the sequence that is on disk, if those are there too or
+    /// are among the first `cached_count`. Otherwise returns its sealed count.
+    pub fn find_stored_snapshot(&self, table: &BlockTable, cached_count: usize) -> usize {
+        self.find_snapshot_within(table, cached_count.max(self.count_stored_pages(table.list_matchable_hashes())))
+    }
+
+    fn find_snapshot_within(&self, table: &BlockTable, page_count: usize) -> usize {
+        table.count_skippable_pages(page_count, |hash| self.find_sources(hash, PageKind::State).is_some())
+    }
+
+    /// Returns the KV pages that the sequence can load next, and for recurrent state the page count of their snapshot.
+    fn select_load(&self, table: &BlockTable, pool: &PagePool) -> (Range<usize>, Option<usize>) {
+        let (hashes, start) = (table.list_matchable_hashes(), table.get_sealed_count());
+        let find_end = || {
+            start + hashes.iter().skip(start).take_while(|hash| self.find_sources(hash, PageKind::Kv).is_some()).count()
+        };
+        if table.state.is_none() {
+            return (start..find_end(), None);
+        }
+        let cached_count = table.count_cached_pages(pool, |_| true);
+        // Only this search takes linear time, and only it notices a missing page.
+        let may_load = self.find_stored_snapshot(table, cached_count) > start;
+        let page_count = if may_load { self.find_snapshot_within(table, cached_count.max(find_end())) } else { start };
+        (
+            start..if page_count > cached_count { page_count } else { start },
+            Some(page_count).filter(|&count| count > start),
+        )
     }
 
     /// Returns the last of `hashes` on each disk, with the number of pages up to it.
@@ -191,9 +228,9 @@ impl DiskCatalog {
     }
 
     /// Each holder reads its own file if it has one. The others share one read, from each source in turn.
-    fn plan_reads(&self, hash: &PageHash, page_index: usize) -> Option<Vec<PartRead>> {
-        let mut reads = Vec::new();
-        for ((group_id, group), sources) in self.state.list_groups().zip(self.find_sources(hash)?) {
+    fn plan_reads(&self, hash: &PageHash, kind: PageKind, page_index: usize) -> Vec<PartRead> {
+        let (mut reads, sources) = (Vec::new(), self.find_sources(hash, kind).expect("the page is on disk"));
+        for ((group_id, group), sources) in self.state.list_page_groups(kind).zip(sources) {
             let holders = group.holders - self.excluded_nodes;
             let shared_source = sources.iter().nth(page_index % sources.len()).expect("a source exists");
             for source in sources {
@@ -202,27 +239,34 @@ impl DiskCatalog {
                 reads.extend((!targets.is_empty()).then_some(PartRead { group_id, source, targets }));
             }
         }
-        Some(reads)
+        reads
     }
 
     /// Returns (state group, its only holder in memory, the next node with a disk) for each such head.
-    fn list_backup_routes(&self) -> impl Iterator<Item = (StateGroupId, NodeId, NodeId)> {
-        self.state.list_groups().filter(|(_, group)| group.holders.len() == 1).filter_map(|(group_id, group)| {
-            let source = group.holders.first()?;
-            let targets = self.disk_nodes.without(source) - self.excluded_nodes;
-            Some((group_id, source, targets.iter().find(|&node| node > source).or(targets.first())?))
-        })
+    fn list_backup_routes(&self, kind: PageKind) -> impl Iterator<Item = (StateGroupId, NodeId, NodeId)> {
+        self.state.list_page_groups(kind).filter(|(_, group)| group.holders.len() == 1).filter_map(
+            |(group_id, group)| {
+                let source = group.holders.first()?;
+                let targets = self.disk_nodes.without(source) - self.excluded_nodes;
+                Some((group_id, source, targets.iter().find(|&node| node > source).or(targets.first())?))
+            },
+        )
     }
 
     /// Returns a backup for each state group of a page that has only one file. A page that cannot be loaded needs none.
     fn list_file_backups(&self, hash: PageHash) -> Vec<FileBackup> {
-        let files = self.files.get(&PageLocator::from_hash(&hash));
-        let Some(files) = files.filter(|files| files.iter().all(|nodes| !nodes.is_empty())) else { return Vec::new() };
-        let groups = self.state.list_groups().zip(files).filter(|(_, nodes)| nodes.len() == 1);
+        let Some(files) = self.files.get(&PageLocator::from_hash(&hash)) else { return Vec::new() };
+        let is_complete = |kind| self.state.list_page_groups(kind).all(|(id, _)| !files[usize::from(id)].is_empty());
+        let groups = self
+            .state
+            .list_groups()
+            .zip(files)
+            .filter(|((_, group), nodes)| nodes.len() == 1 && is_complete(group.kind));
         let backups = groups.filter_map(|((group_id, group), &nodes)| {
             let source = (nodes - self.excluded_nodes).first()?;
             let holder = ((group.holders & self.disk_nodes) - nodes - self.excluded_nodes).first();
-            let find_route = || self.list_backup_routes().find(|route| (route.0, route.1) == (group_id, source));
+            let find_route =
+                || self.list_backup_routes(group.kind).find(|route| (route.0, route.1) == (group_id, source));
             Some(FileBackup { hash, group_id, source, target: holder.or_else(|| Some(find_route()?.2))? })
         });
         backups.collect()
@@ -247,9 +291,9 @@ impl DiskCatalog {
         self.file_backups = file_backups;
     }
 
-    fn queue_backup(&mut self, hash: PageHash) {
+    fn queue_backup(&mut self, hash: PageHash, kind: PageKind) {
         self.file_backups.queue.extend((self.disk_nodes.len() > 1).then_some(hash));
-        for source in NodeSet::from_iter(self.list_backup_routes().map(|(_, source, _)| source)) {
+        for source in NodeSet::from_iter(self.list_backup_routes(kind).map(|(_, source, _)| source)) {
             self.backup_queues.entry(source).or_default().push_back(hash);
         }
     }
@@ -265,9 +309,10 @@ impl DiskCatalog {
         source: NodeId,
         queue: &mut VecDeque<PageHash>,
     ) -> Vec<PageBackup> {
-        let routes = Vec::from_iter(self.list_backup_routes().filter(|route| route.1 == source));
+        let routes =
+            PageKind::ALL.map(|kind| Vec::from_iter(self.list_backup_routes(kind).filter(|route| route.1 == source)));
         let (mut backups, max_planned_count) = (Vec::new(), self.planned_hashes.len() + self.max_backup_count);
-        if routes.iter().any(|&(_, _, target)| self.congested_nodes.contains(target)) {
+        if routes.iter().flatten().any(|&(_, _, target)| self.congested_nodes.contains(target)) {
             return backups;
         }
         while self.planned_hashes.len() < max_planned_count
@@ -276,7 +321,7 @@ impl DiskCatalog {
             let page = pool.find_page(&hash).filter(|&page| !pool.get_missing_nodes(page).contains(source));
             let Some(page) = page else { continue };
             let (files, backup_count) = (self.files.get(&PageLocator::from_hash(&hash)), backups.len());
-            for &(group_id, _, target) in &routes {
+            for &(group_id, _, target) in &routes[PageKind::from_page(page) as usize] {
                 if files.is_none_or(|files| files[usize::from(group_id)].without(source).is_empty()) {
                     backups.push(PageBackup { page, hash, group_id, source, target });
                 }
@@ -291,7 +336,9 @@ impl BlockManager {
     /// Returns the pages that loads fill. Each node may or may not have its part of them yet.
     pub(super) fn list_loading_pages(&self) -> HashSet<PageId> {
         let tables = self.disks.loads.keys().map(|id| &self.tables[id]);
-        tables.flat_map(|table| &table.pages[table.get_sealed_count()..]).copied().collect()
+        tables
+            .flat_map(|table| table.pages[table.get_sealed_count()..].iter().copied().chain(table.list_target_pages()))
+            .collect()
     }
 
     pub(super) fn has_loads(&self) -> bool {
@@ -300,15 +347,23 @@ impl BlockManager {
 
     /// Commits the pages that every node has loaded, and returns whether the sequence's load is still in progress.
     pub(super) fn advance_load(&mut self, id: GenerationId, token_ids: &[u32]) -> bool {
-        let Some(&Load { first_page_index, loaded_count, end_index, excluded_nodes, .. }) = self.disks.loads.get(&id)
-        else {
-            return false;
+        let Some(load) = self.disks.loads.get(&id) else { return false };
+        let (&Load { first_page_index, loaded_count, end_index, excluded_nodes, .. }, pool) = (load, &mut self.pool);
+        let table = self.tables.get_mut(&id).expect("the sequence was added");
+        let loaded_end =
+            first_page_index + loaded_count - usize::from(load.snapshot_page_count.is_some() && loaded_count > 0);
+        // The KV of a snapshot that loads alone may have left the memory since.
+        let has_kv = |count: usize| loaded_end == count || table.count_cached_pages(pool, |_| true) >= count;
+        let page_count = match load.snapshot_page_count {
+            None => Some(loaded_end),
+            Some(count) => (loaded_count == load.pages.len() && has_kv(count)).then_some(count),
         };
-        let (table, pool) = self.get_table_and_pool(id);
-        for &page in &table.pages[table.get_sealed_count()..first_page_index + loaded_count] {
-            pool.set_missing_nodes(page, excluded_nodes);
+        if let Some(page_count) = page_count {
+            for &page in &table.pages[table.get_sealed_count()..loaded_end] {
+                pool.set_missing_nodes(page, excluded_nodes);
+            }
+            table.commit_loaded_pages(pool, token_ids, page_count);
         }
-        table.commit_loaded_pages(pool, token_ids, first_page_index + loaded_count);
         if loaded_count >= end_index {
             self.end_load(id);
         }
@@ -326,28 +381,38 @@ impl BlockManager {
 
     /// Makes the sequence wait for its next pages if they are on disk. Its cached pages must be shared already.
     pub(super) fn start_load(&mut self, id: GenerationId) {
-        let (table, disks) = (&self.tables[&id], &mut self.disks);
-        let first_page_index = table.get_sealed_count();
-        let hashes = table.list_matchable_hashes().get(first_page_index..).unwrap_or_default();
+        let (table, disks) = (self.tables.get_mut(&id).expect("the sequence was added"), &mut self.disks);
+        if table.state.is_some() {
+            table.record_fork(disks.count_stored_pages(table.list_matchable_hashes()));
+        }
+        let (first_page_index, (indexes, snapshot_page_count)) =
+            (table.get_sealed_count(), disks.select_load(table, &self.pool));
+        let mut hashes = table.list_matchable_hashes().get(indexes.clone()).unwrap_or_default().to_vec();
+        hashes.extend(snapshot_page_count.map(|count| table.get_snapshot_hash(count)));
+        let next_hash =
+            hashes.first().or(table.list_matchable_hashes().get(first_page_index).filter(|_| table.state.is_none()));
         let has_first_page = |load: &Load| {
             let page = first_page_index.checked_sub(load.first_page_index).and_then(|index| load.pages.get(index));
-            page.is_some_and(|page| Some(&page.hash) == hashes.first())
+            page.is_some_and(|page| Some(&page.hash) == next_hash)
         };
         if disks.loads.values().any(has_first_page) {
             disks.followers.insert(id);
             return;
         }
         disks.followers.remove(&id);
-        let page_reads = (0..).zip(hashes).map_while(|(index, hash)| Some((*hash, disks.plan_reads(hash, index)?)));
-        let page_reads: Vec<_> = page_reads.collect();
-        if page_reads.is_empty() {
+        if hashes.is_empty() {
             return;
         }
-        let pages =
-            &self.allocate_slots(id, (first_page_index + page_reads.len()) * PAGE_TOKEN_COUNT)[first_page_index..];
-        let pages: Vec<_> =
-            pages.iter().zip(page_reads).map(|(&page, (hash, reads))| PageLoad { page, hash, reads }).collect();
+        let mut pages = self.allocate_slots(id, indexes.end * PAGE_TOKEN_COUNT)[indexes].to_vec();
+        let (missing_nodes, (table, pool)) = ([self.disks.excluded_nodes; 2], self.get_table_and_pool(id));
+        pages.extend(snapshot_page_count.map(|count| table.allocate_target(pool, count, missing_nodes).snapshot));
         let disks = &mut self.disks;
+        let plan_page = |(index, (page, hash))| PageLoad {
+            page,
+            hash,
+            reads: disks.plan_reads(&hash, PageKind::from_page(page), index),
+        };
+        let pages: Vec<_> = pages.into_iter().zip(hashes).enumerate().map(plan_page).collect();
         disks.last_load_id += 1;
         if disks.loads.is_empty() {
             disks.counted_until_ns = self.pool.now_ns as u64;
@@ -358,6 +423,7 @@ impl BlockManager {
             Load {
                 id: disks.last_load_id,
                 first_page_index,
+                snapshot_page_count,
                 end_index: pages.len(),
                 pages,
                 loaded_count: 0,
@@ -429,9 +495,15 @@ impl BlockManager {
         disks.plan_file_backups(&self.pool);
         for operation in page_operations {
             match *operation {
-                PageOperation::Seal { identity, .. } => disks.queue_backup(identity.hash),
-                PageOperation::Retain { request_tag, .. } if !disks.disk_nodes.is_empty() => {
+                PageOperation::Seal { page, identity, .. } if PageKind::from_page(page) == PageKind::Kv => {
+                    disks.queue_backup(identity.hash, PageKind::Kv);
+                }
+                PageOperation::Retain { request_tag, page, .. } if !disks.disk_nodes.is_empty() => {
                     disks.retaining_tags.insert(request_tag);
+                    // A snapshot goes to disk only once it is durable.
+                    if PageKind::from_page(page) == PageKind::State && self.pool.is_sealed(page) {
+                        disks.queue_backup(self.pool.get_hash(page), PageKind::State);
+                    }
                 }
                 _ => {}
             }

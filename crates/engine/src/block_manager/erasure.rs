@@ -36,6 +36,8 @@ impl BlockManager {
                 computed_counts.insert(page, table.computed_count.saturating_sub(index * PAGE_TOKEN_COUNT));
                 pinned_pages.extend(table.has_held_rows.then_some(page));
             }
+            computed_counts.extend(table.get_log().map(|page| (page, table.computed_count % PAGE_TOKEN_COUNT)));
+            pinned_pages.extend(table.list_target_pages().chain(table.get_log()).filter(|_| table.has_held_rows));
         }
         let plan_erasure = |page| {
             let first_token =
@@ -52,9 +54,16 @@ impl BlockManager {
             ];
             erasures.iter().any(Option::is_some).then_some(erasures)
         };
-        let pages = self.erasure_queue.extract_if(.., |page| !pinned_pages.contains(page));
-        let erasures: Vec<_> =
-            pages.filter_map(plan_erasure).take(self.max_transfer_count).flatten().flatten().collect();
+        let mut pages = self.erasure_queue.extract_if(.., |page| !pinned_pages.contains(page));
+        let (mut erasures, mut cost) = (Vec::new(), 0);
+        while cost < self.max_transfer_count
+            && let Some(page) = pages.next()
+        {
+            if let Some(operations) = plan_erasure(page) {
+                erasures.extend(operations.into_iter().flatten());
+                cost += self.replication.get_page_cost(page);
+            }
+        }
         self.pool.operations.extend(erasures);
     }
 }

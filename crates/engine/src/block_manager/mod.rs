@@ -20,6 +20,7 @@ mod page_pool;
 mod recovery;
 mod replication;
 mod retention;
+mod snapshots;
 mod tails;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,10 +38,13 @@ pub use self::recovery::merge_reports;
 use self::replication::Replication;
 pub use self::replication::{get_background_transfer_ns, predict_transfer_ns};
 pub use self::retention::{RetentionIndex, find_exclusive_pages};
+pub use self::snapshots::SEQUENCE_STATE_PAGE_COUNT;
+#[cfg(test)]
+pub use self::snapshots::compute_snapshot_hash;
 pub use self::tails::merge_tails;
 use crate::api::Generation;
 use crate::protocol::{
-    DiskInventory, GenerationId, PageHash, PageId, PageOperation, PageTail, RecoveredPage, RequestTag,
+    DiskInventory, GenerationId, PageHash, PageId, PageKind, PageOperation, PageTail, RecoveredPage, RequestTag,
 };
 use crate::state::StateLayout;
 
@@ -53,9 +57,12 @@ pub const LOOKAHEAD_PAGE_COUNT: usize = caldera_sampling::MAX_TENTATIVE_TOKEN_CO
 pub struct GroupMemory {
     /// The minimum over all ranks.
     pub page_count: usize,
+    /// Likewise. It is 0 without recurrent state, and otherwise at least `SEQUENCE_STATE_PAGE_COUNT`.
+    pub state_page_count: usize,
     /// No rank has written this page or a later one.
     pub unused_start: usize,
-    /// The most pages that one step copies for sequences that wait for them, and the most stale pages that it erases.
+    /// The most KV pages that one step copies for sequences that wait for them, and the most stale ones that it erases. A
+    /// state page counts as `StateLayout::get_state_page_cost`.
     pub max_transfer_count: usize,
     /// The time that copying one page adds to a step.
     pub page_transfer_ns: f64,
@@ -90,9 +97,11 @@ pub struct BlockManager {
 /// Methods that take `token_ids` expect all known tokens of the sequence: the prompt, then the output.
 impl BlockManager {
     pub fn new(memory: &GroupMemory, now_ns: u64) -> Self {
-        let mut pool = PagePool::new(memory.page_count, &memory.recovered_pages, now_ns as i64);
+        let mut pool =
+            PagePool::new([memory.page_count, memory.state_page_count], &memory.recovered_pages, now_ns as i64);
         memory.recovered_tails.iter().for_each(|tail| pool.restore_tail(tail));
-        pool.dirty_pages.extend(0..memory.unused_start as PageId);
+        pool.dirty_pages
+            .extend((0..memory.unused_start as PageId).chain(PageKind::State.list_pages(memory.state_page_count)));
         Self {
             pool,
             disks: DiskCatalog::new(memory),
@@ -113,7 +122,7 @@ impl BlockManager {
     }
 
     pub fn add_sequence(&mut self, generation: &Generation, token_ids: &[u32]) {
-        let table = BlockTable::new(generation, token_ids);
+        let table = BlockTable::new(generation, token_ids, self.pool.get_state_page_count() > 0);
         self.disks.retain_pages(generation.request_tag, table.list_matchable_hashes());
         self.tables.insert(generation.id, table);
     }
@@ -175,17 +184,23 @@ impl BlockManager {
     pub fn count_cached_tokens(&self, id: GenerationId) -> usize {
         let (table, disks) = (&self.tables[&id], &self.disks);
         let cached_count = table.count_cached_pages(&self.pool, |_| true);
+        if table.state.is_some() {
+            return PAGE_TOKEN_COUNT
+                * table.count_shareable_pages(&self.pool).max(disks.find_stored_snapshot(table, cached_count));
+        }
         PAGE_TOKEN_COUNT * (cached_count + disks.count_stored_pages(&table.list_matchable_hashes()[cached_count..]))
     }
 
     /// Returns how many of the `page_count` pages of a waiting sequence it would not share with running ones.
     pub fn count_unshared_pages(&self, id: GenerationId, page_count: usize) -> usize {
-        page_count - self.tables[&id].count_cached_pages(&self.pool, |page| self.pool.is_referenced(page))
+        let (table, pool) = (&self.tables[&id], &self.pool);
+        page_count
+            - table.count_cached_pages(pool, |page| pool.is_referenced(page)).min(table.count_shareable_pages(pool))
     }
 
     /// Returns whether a waiting sequence can reserve `page_count` pages. It reads all sequences.
     pub fn can_reserve_pages(&self, id: GenerationId, page_count: usize) -> bool {
-        self.count_unshared_pages(id, page_count) <= self.count_unreserved_pages()
+        self.count_unshared_pages(id, page_count) <= self.count_unreserved_pages() && self.can_reserve_state_pages()
     }
 
     /// The caller has checked that the pages are unreserved. For a waiting sequence, `match_prefix` must follow at once.
@@ -209,7 +224,7 @@ impl BlockManager {
         {
             // If the allocation evicts `source`, the page is reused with its content.
             let missing_nodes = pool.get_missing_nodes(source);
-            let target = pool.allocate_page(&table.owner);
+            let target = pool.allocate_page(PageKind::Kv, &table.owner);
             pool.set_missing_nodes(target, missing_nodes);
             table.missing_nodes = table.missing_nodes | missing_nodes;
             pool.operations.extend((source != target).then_some(PageOperation::Copy { source, target }));
@@ -231,7 +246,7 @@ impl BlockManager {
         let page_count = end_position.div_ceil(PAGE_TOKEN_COUNT);
         assert!(page_count <= table.reserved_page_count, "{page_count} pages exceed {}", table.reserved_page_count);
         while table.pages.len() < page_count {
-            table.pages.push(pool.allocate_page(&table.owner));
+            table.pages.push(pool.allocate_page(PageKind::Kv, &table.owner));
         }
         for (page_index, &page) in table.pages.iter().enumerate().skip(table.get_sealed_count()) {
             // No node lacks the rows of a discarded chunk or of rejected drafts.

@@ -3,6 +3,8 @@
 //! The cached pages form a forest in which a page's parent holds the preceding tokens. Only leaves are evicted, and a
 //! sequence references a whole path from a root. So the cached pages of any token list are a prefix of it, and so are the
 //! referenced ones. Every cached page is retained by a saved request, has a child, or is referenced.
+//!
+//! A snapshot does not count as a child. It leaves the cache with its parent, or earlier.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -13,7 +15,10 @@ use caldera_system::{MAX_RANK_COUNT, NodeSet};
 use super::block_table::compute_tail_hash;
 use super::eviction::{EvictionQueue, PageUse};
 use super::retention::{RetentionIndex, find_exclusive_pages};
-use crate::protocol::{OwnerId, PageHash, PageId, PageIdentity, PageOperation, PageTail, RecoveredPage, RequestTag};
+use super::snapshots::compute_snapshot_hash;
+use crate::protocol::{
+    OwnerId, PageHash, PageId, PageIdentity, PageKind, PageOperation, PageTail, PageVec, RecoveredPage, RequestTag,
+};
 
 /// The hash of the preceding tokens with the owner who computed a page, and the tokens of that page.
 type PageContent = ((PageHash, OwnerId), Arc<[u32]>);
@@ -23,7 +28,9 @@ struct CacheEntry {
     identity: PageIdentity,
     parent: Option<PageId>,
     child_count: u32,
-    /// `None` for a page of an earlier epoch, until it is used.
+    /// It is a snapshot that is not durable.
+    is_transient: bool,
+    /// `None` for a snapshot, and for a page of an earlier epoch until it is used.
     content: Option<PageContent>,
     page_use: PageUse,
 }
@@ -47,19 +54,26 @@ struct Page {
     missing_nodes: NodeSet,
 }
 
-/// A page is free, referenced by running sequences, or idle (cached and unreferenced).
-pub struct PagePool {
-    pages: Vec<Page>,
+/// The pages of one kind that can be allocated.
+#[derive(Default)]
+struct Arena {
     /// Ordered, so that a prompt gets consecutive pages and memory is committed from the start of the cache.
     free_pages: BTreeSet<PageId>,
     idle_count: usize,
+    eviction_queue: EvictionQueue,
+}
+
+/// A page is free, referenced by running sequences, or idle (cached and unreferenced).
+pub struct PagePool {
+    pages: PageVec<Page>,
+    /// Indexed by `PageKind`.
+    arenas: [Arena; 2],
     /// The pages that some member lacks, and their number for each node.
     incomplete_pages: BTreeSet<PageId>,
     missing_counts: [usize; MAX_RANK_COUNT],
     pages_by_hash: HashMap<PageHash, PageId>,
     /// Ordered, so that the longest partial match is a neighbour of the searched tokens.
     pages_by_content: BTreeMap<PageContent, PageId>,
-    eviction_queue: EvictionQueue,
     retention: RetentionIndex,
     /// Pages that may have gained stale token slots since the last erasure of a request.
     pub dirty_pages: BTreeSet<PageId>,
@@ -69,23 +83,25 @@ pub struct PagePool {
 }
 
 impl PagePool {
-    pub fn new(page_count: usize, recovered_pages: &[RecoveredPage], now_ns: i64) -> Self {
+    pub fn new(page_counts: [usize; 2], recovered_pages: &[RecoveredPage], now_ns: i64) -> Self {
         let mut pool = Self {
-            pages: (0..page_count).map(|_| Page::default()).collect(),
-            free_pages: (0..page_count as PageId).collect(),
-            idle_count: recovered_pages.len(),
+            pages: PageVec::with_counts(page_counts),
+            arenas: PageKind::ALL.map(|kind| Arena {
+                free_pages: kind.list_pages(page_counts[kind as usize]).collect(),
+                ..Arena::default()
+            }),
             incomplete_pages: BTreeSet::new(),
             missing_counts: [0; _],
             pages_by_hash: HashMap::new(),
             pages_by_content: BTreeMap::new(),
-            eviction_queue: EvictionQueue::default(),
             retention: RetentionIndex::default(),
             dirty_pages: BTreeSet::new(),
             operations: Vec::new(),
             now_ns,
         };
         for RecoveredPage { page, identity, missing_nodes, request_tags, idle_ns } in recovered_pages {
-            pool.free_pages.remove(page);
+            pool.get_arena(*page).free_pages.remove(page);
+            pool.get_arena(*page).idle_count += 1;
             pool.insert_entry(*page, *identity, None);
             pool.set_missing_nodes(*page, *missing_nodes);
             pool.update_page(*page, |_, entry| entry.page_use.last_use_ns -= *idle_ns as i64);
@@ -98,25 +114,39 @@ impl PagePool {
     pub fn restore_tail(&mut self, tail: &PageTail) {
         let PageTail { page, parent_hash, request_tag, owner, token_ids, missing_nodes } = tail;
         let (hash, owner) = (compute_tail_hash(parent_hash, owner, token_ids), *owner);
-        self.free_pages.remove(page);
-        self.pages[*page as usize].reference_count = 1;
+        self.get_arena(*page).free_pages.remove(page);
+        self.pages[*page].reference_count = 1;
         self.set_missing_nodes(*page, *missing_nodes);
         self.cache_page(*page, PageIdentity { hash, parent_hash: Some(*parent_hash), owner }, *parent_hash, token_ids);
         self.retain_page(*request_tag, *page);
         self.release_page(*page, false);
     }
 
+    fn get_arena(&mut self, page: PageId) -> &mut Arena {
+        &mut self.arenas[PageKind::from_page(page) as usize]
+    }
+
+    /// This count and the next two are those of KV pages.
     pub fn get_page_count(&self) -> usize {
-        self.pages.len()
+        self.pages.get_values(PageKind::Kv).len()
     }
 
     pub fn get_idle_count(&self) -> usize {
-        self.idle_count
+        self.arenas[PageKind::Kv as usize].idle_count
     }
 
     /// Returns how many times `allocate_page` can succeed.
     pub fn get_available_count(&self) -> usize {
-        self.free_pages.len() + self.idle_count
+        self.arenas[PageKind::Kv as usize].free_pages.len() + self.get_idle_count()
+    }
+
+    pub fn get_state_page_count(&self) -> usize {
+        self.pages.get_values(PageKind::State).len()
+    }
+
+    /// Panics unless `page` is cached.
+    pub fn get_hash(&self, page: PageId) -> PageHash {
+        self.get_entry(page).identity.hash
     }
 
     pub fn find_page(&self, hash: &PageHash) -> Option<PageId> {
@@ -124,12 +154,12 @@ impl PagePool {
     }
 
     pub fn is_referenced(&self, page: PageId) -> bool {
-        self.pages[page as usize].reference_count > 0
+        self.pages[page].reference_count > 0
     }
 
     /// `page` may be beyond the pool, since other ranks can have more memory.
     fn find_entry(&self, page: PageId) -> Option<&CacheEntry> {
-        self.pages.get(page as usize)?.entry.as_ref()
+        self.pages.get(page)?.entry.as_ref()
     }
 
     fn get_entry(&self, page: PageId) -> &CacheEntry {
@@ -141,11 +171,11 @@ impl PagePool {
     }
 
     pub fn get_missing_nodes(&self, page: PageId) -> NodeSet {
-        self.pages.get(page as usize).map_or(NodeSet::EMPTY, |page| page.missing_nodes)
+        self.pages.get(page).map_or(NodeSet::EMPTY, |page| page.missing_nodes)
     }
 
     pub fn set_missing_nodes(&mut self, page: PageId, missing_nodes: NodeSet) {
-        let previous_nodes = std::mem::replace(&mut self.pages[page as usize].missing_nodes, missing_nodes);
+        let previous_nodes = std::mem::replace(&mut self.pages[page].missing_nodes, missing_nodes);
         previous_nodes.iter().for_each(|node| self.missing_counts[node] -= 1);
         missing_nodes.iter().for_each(|node| self.missing_counts[node] += 1);
         match missing_nodes.is_empty() {
@@ -170,27 +200,29 @@ impl PagePool {
 
     /// Changes the reference count or the entry of a cached page, and keeps the eviction queue in step.
     fn update_page(&mut self, page: PageId, update: impl FnOnce(&mut u32, &mut CacheEntry)) {
-        let Page { reference_count, entry, .. } = &mut self.pages[page as usize];
+        let Page { reference_count, entry, .. } = &mut self.pages[page];
         let entry = entry.as_mut().expect("the page is cached");
+        let arena = &mut self.arenas[PageKind::from_page(page) as usize];
         let was_idle = *reference_count == 0;
         if was_idle && entry.child_count == 0 {
-            self.eviction_queue.set_evictable(&entry.identity.owner, page, entry.page_use, false);
+            arena.eviction_queue.set_evictable(&entry.identity.owner, page, entry.page_use, false);
         }
         update(reference_count, entry);
         let is_idle = *reference_count == 0;
         if is_idle && entry.child_count == 0 {
-            self.eviction_queue.set_evictable(&entry.identity.owner, page, entry.page_use, true);
+            arena.eviction_queue.set_evictable(&entry.identity.owner, page, entry.page_use, true);
         }
-        self.idle_count = self.idle_count + usize::from(is_idle) - usize::from(was_idle);
+        arena.idle_count = arena.idle_count + usize::from(is_idle) - usize::from(was_idle);
     }
 
     /// Panics if no page is available, which the reservations prevent.
-    pub fn allocate_page(&mut self, owner: &OwnerId) -> PageId {
-        if self.free_pages.is_empty() {
-            self.evict_page(self.eviction_queue.find_victim(Some(owner)).expect("every allocated page is reserved"));
+    pub fn allocate_page(&mut self, kind: PageKind, owner: &OwnerId) -> PageId {
+        let arena = &self.arenas[kind as usize];
+        if arena.free_pages.is_empty() {
+            self.evict_page(arena.eviction_queue.find_victim(Some(owner)).expect("every allocated page is reserved"));
         }
-        let page = self.free_pages.pop_first().expect("a page is free");
-        self.pages[page as usize].reference_count = 1;
+        let page = self.arenas[kind as usize].free_pages.pop_first().expect("a page is free");
+        self.pages[page].reference_count = 1;
         self.dirty_pages.insert(page);
         page
     }
@@ -209,25 +241,32 @@ impl PagePool {
             *reference_count -= 1;
             entry.page_use = PageUse { last_use_ns, is_reused: is_reused || entry.page_use.is_reused };
         });
+        if self.get_entry(page).is_transient && !self.is_referenced(page) {
+            self.evict_page(page);
+        }
     }
 
     fn free_page(&mut self, page: PageId) {
         self.set_missing_nodes(page, NodeSet::EMPTY);
-        self.pages[page as usize] = Page::default();
-        self.free_pages.insert(page);
+        self.pages[page] = Page::default();
+        self.get_arena(page).free_pages.insert(page);
         self.dirty_pages.insert(page);
     }
 
     fn insert_entry(&mut self, page: PageId, identity: PageIdentity, content: Option<PageContent>) {
-        let parent = identity.parent_hash.map(|hash| self.pages_by_hash[&hash]);
+        let parent = identity
+            .parent_hash
+            .filter(|_| PageKind::from_page(page) == PageKind::Kv)
+            .map(|hash| self.pages_by_hash[&hash]);
         if let Some(parent) = parent {
             self.update_page(parent, |_, entry| entry.child_count += 1);
         }
         self.pages_by_hash.insert(identity.hash, page);
         self.pages_by_content.extend(content.clone().map(|content| (content, page)));
-        self.eviction_queue.add_cached_page(&identity.owner);
+        self.get_arena(page).eviction_queue.add_cached_page(&identity.owner);
         let page_use = PageUse { last_use_ns: self.now_ns, is_reused: false };
-        self.pages[page as usize].entry = Some(CacheEntry { identity, parent, child_count: 0, content, page_use });
+        self.pages[page].entry =
+            Some(CacheEntry { identity, parent, child_count: 0, is_transient: false, content, page_use });
     }
 
     /// Records that the referenced `page` holds `token_ids` after `prefix_hash`. No cached page may have its hash.
@@ -235,6 +274,27 @@ impl PagePool {
         self.insert_entry(page, identity, Some(((prefix_hash, identity.owner), token_ids.into())));
         if self.get_entry(page).is_sealed() {
             self.operations.push(PageOperation::Seal { page, identity, missing_nodes: self.get_missing_nodes(page) });
+        }
+    }
+
+    /// Like `cache_page`. `retain_snapshot` must follow.
+    pub fn cache_snapshot(&mut self, page: PageId, identity: PageIdentity) {
+        self.insert_entry(page, identity, None);
+        self.update_page(page, |_, entry| entry.is_transient = true);
+        self.operations.push(PageOperation::Seal { page, identity, missing_nodes: self.get_missing_nodes(page) });
+    }
+
+    /// Like `retain_page`. The request must retain the snapshot's parent too. A snapshot that is durable stays so.
+    pub fn retain_snapshot(&mut self, request_tag: RequestTag, page: PageId, is_durable: bool) {
+        let was_transient = self.get_entry(page).is_transient;
+        if was_transient && is_durable || !self.retention.contains_entry(request_tag, page) {
+            let is_transient = was_transient && !is_durable;
+            self.update_page(page, |_, entry| entry.is_transient = is_transient);
+            self.retention.retain_page(request_tag, page, None);
+            self.operations.push(match is_transient {
+                true => PageOperation::RetainInMemory { request_tag, page },
+                false => PageOperation::Retain { request_tag, page, parent: None },
+            });
         }
     }
 
@@ -308,10 +368,15 @@ impl PagePool {
 
     /// Frees an idle leaf, and returns its parent.
     fn evict_page(&mut self, page: PageId) -> Option<PageId> {
+        if PageKind::from_page(page) == PageKind::Kv
+            && let Some(snapshot) = self.find_page(&compute_snapshot_hash(&self.get_hash(page)))
+        {
+            self.evict_page(snapshot);
+        }
         self.acquire_page(page);
-        let entry = self.pages[page as usize].entry.take().expect("the page is cached");
+        let entry = self.pages[page].entry.take().expect("the page is cached");
         self.free_page(page);
-        self.eviction_queue.remove_cached_page(&entry.identity.owner);
+        self.get_arena(page).eviction_queue.remove_cached_page(&entry.identity.owner);
         self.pages_by_hash.remove(&entry.identity.hash);
         if let Some(content) = &entry.content {
             self.pages_by_content.remove(content);
@@ -339,6 +404,6 @@ impl PagePool {
                 self.retention.list_requests(page).collect(),
             ))
         };
-        (0..self.pages.len() as PageId).filter_map(describe_page).collect()
+        self.pages.list_pages().filter_map(describe_page).collect()
     }
 }

@@ -7,7 +7,9 @@ use std::collections::HashMap;
 
 use caldera_system::{NodeId, NodeSet};
 
-use crate::protocol::{DiskInventory, PageId, PageIdentity, PageLocator, RecoveredPage, ReportedPage, RequestTag};
+use crate::protocol::{
+    DiskInventory, PageId, PageIdentity, PageLocator, PageVec, RecoveredPage, ReportedPage, RequestTag,
+};
 use crate::state::StateLayout;
 
 /// What all nodes know about one hash.
@@ -24,29 +26,29 @@ struct KnownPage {
     has_recovered_child: bool,
 }
 
-/// Returns the pages below `page_count` that a saved request retains and of which every state group has a copy, as have all
+/// Returns the pages below `page_counts`, by `PageKind`, that a saved request retains and of which every state group has a copy, as have all
 /// their ancestors. A parent precedes its children.
 pub fn merge_reports<'a>(
     reports: impl IntoIterator<Item = (NodeId, &'a [ReportedPage])>,
     state: &StateLayout,
-    page_count: usize,
+    page_counts: [usize; 2],
 ) -> Vec<RecoveredPage> {
-    let (mut known_pages, indexes) = collect_known_pages(reports, page_count);
+    let (mut known_pages, indexes) = collect_known_pages(reports, page_counts);
     // A returning node may have another hash in a page that the others have reused. The larger number of nodes wins.
-    let mut max_holder_counts = vec![0; page_count];
+    let mut max_holder_counts = PageVec::<usize>::with_counts(page_counts);
     for &(page, nodes) in known_pages.iter().flat_map(|known_page| &known_page.holders) {
-        max_holder_counts[page as usize] = nodes.len().max(max_holder_counts[page as usize]);
+        max_holder_counts[page] = nodes.len().max(max_holder_counts[page]);
     }
-    let mut are_taken = vec![false; page_count];
+    let mut are_taken = PageVec::<bool>::with_counts(page_counts);
     for &index in &indexes {
         let KnownPage { holders, parent_index, .. } = &known_pages[index];
         let has_parent = parent_index.is_none_or(|parent_index| known_pages[parent_index].recovered_page.is_some());
         let candidates = holders.iter().copied().filter(|&(page, nodes)| {
             let is_complete = state.is_covered_by(nodes);
-            has_parent && is_complete && nodes.len() == max_holder_counts[page as usize] && !are_taken[page as usize]
+            has_parent && is_complete && nodes.len() == max_holder_counts[page] && !are_taken[page]
         });
         if let Some((page, nodes)) = candidates.max_by_key(|(_, nodes)| nodes.len()) {
-            are_taken[page as usize] = true;
+            are_taken[page] = true;
             known_pages[index].recovered_page = Some((page, nodes));
         }
     }
@@ -106,14 +108,14 @@ pub fn merge_inventories(
 /// Also returns the indexes of the known pages that descend from a root, in breadth-first order.
 fn collect_known_pages<'a>(
     reports: impl IntoIterator<Item = (NodeId, &'a [ReportedPage])>,
-    page_count: usize,
+    page_counts: [usize; 2],
 ) -> (Vec<KnownPage>, Vec<usize>) {
     let (mut known_pages, mut indexes_by_hash) = (Vec::<KnownPage>::new(), HashMap::new());
     // The nodes nearly always agree on a page, so only the first needs a lookup by hash.
-    let mut indexes_by_page = vec![None::<usize>; page_count];
+    let mut indexes_by_page = PageVec::<Option<usize>>::with_counts(page_counts);
     for (node, report) in reports {
         for &ReportedPage { page, identity, is_present, ref request_tags, idle_ns } in report {
-            let last_index = indexes_by_page.get(page as usize).copied().flatten();
+            let last_index = indexes_by_page.get(page).copied().flatten();
             let index = last_index.filter(|&index| known_pages[index].identity.hash == identity.hash);
             let index = index.unwrap_or_else(|| *indexes_by_hash.entry(identity.hash).or_insert(known_pages.len()));
             if index == known_pages.len() {
@@ -130,8 +132,8 @@ fn collect_known_pages<'a>(
             let known_page = &mut known_pages[index];
             known_page.request_tags.extend(request_tags);
             known_page.idle_ns = known_page.idle_ns.min(idle_ns);
-            if is_present && (page as usize) < page_count {
-                indexes_by_page[page as usize] = Some(index);
+            if is_present && indexes_by_page.get(page).is_some() {
+                indexes_by_page[page] = Some(index);
                 match known_page.holders.iter_mut().find(|(other, _)| *other == page) {
                     Some((_, nodes)) => nodes.insert(node),
                     None => known_page.holders.push((page, NodeSet::from_node(node))),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use caldera_system::{MAX_RANK_COUNT, NodeId, NodeSet};
 
 use super::{BlockManager, GroupMemory};
-use crate::protocol::{GenerationId, OptionalTransfers, PageId, PageTransfer, TransferOutcome};
+use crate::protocol::{GenerationId, OptionalTransfers, PageId, PageKind, PageTransfer, TransferOutcome};
 use crate::state::StateLayout;
 
 /// While no sequence waits for them, the required transfers lengthen a step by this fraction.
@@ -33,6 +33,7 @@ pub(super) struct Replication {
     state: StateLayout,
     members: NodeSet,
     page_transfer_ns: f64,
+    state_page_cost: usize,
     step_start_ns: i64,
     /// Of the last two steps, without their transfers. The shorter one counts, so that a pause does not lengthen the next step.
     step_durations_ns: [i64; 2],
@@ -50,17 +51,25 @@ pub(super) struct Replication {
 impl Replication {
     pub fn new(&GroupMemory { ref state, ref recovered_pages, members, page_transfer_ns, .. }: &GroupMemory) -> Self {
         let has_missing_page = recovered_pages.iter().any(|page| !page.missing_nodes.is_empty());
+        let kv_pages =
+            recovered_pages.iter().map(|page| page.page).filter(|&page| PageKind::from_page(page) == PageKind::Kv);
         Self {
             state: state.clone(),
             members,
             page_transfer_ns,
+            state_page_cost: state.get_state_page_cost(),
             step_start_ns: 0,
             step_durations_ns: [0; 2],
             participants: members,
             transferred_pages: BTreeSet::new(),
             optional_pages: Vec::new(),
-            commit_end_page: recovered_pages.iter().map(|page| page.page + 1).max().filter(|_| has_missing_page),
+            commit_end_page: kv_pages.map(|page| page + 1).max().filter(|_| has_missing_page),
         }
+    }
+
+    /// Returns how many KV pages `page` counts as in the limits of a step.
+    pub fn get_page_cost(&self, page: PageId) -> usize {
+        if PageKind::from_page(page) == PageKind::State { self.state_page_cost } else { 1 }
     }
 
     fn get_background_ns(&self) -> f64 {
@@ -121,7 +130,7 @@ impl BlockManager {
         replication.step_start_ns = pool.now_ns;
         let mut tables: Vec<_> = tables.values_mut().filter(|table| !table.missing_nodes.is_empty()).collect();
         for table in &mut tables {
-            let missing_nodes = table.pages.iter().map(|&page| pool.get_missing_nodes(page));
+            let missing_nodes = table.list_read_pages().map(|page| pool.get_missing_nodes(page));
             table.missing_nodes = missing_nodes.fold(NodeSet::EMPTY, |union, nodes| union | nodes);
         }
         let participants = replication.participants;
@@ -129,7 +138,7 @@ impl BlockManager {
             return Vec::new();
         }
         tables.sort_by_key(|table| (replication.can_attend(table.missing_nodes), table.pages.len()));
-        let mut transfers = Vec::new();
+        let (mut transfers, mut cost) = (Vec::new(), 0);
         // Returns whether the participants then have all of `pages`.
         let mut add_pages = |replication: &mut Replication, pages: &mut dyn Iterator<Item = PageId>, limit: usize| {
             let mut is_complete = true;
@@ -142,9 +151,10 @@ impl BlockManager {
                     is_complete = false;
                     continue;
                 }
-                if transfers.len() >= limit {
+                if cost >= limit {
                     return false;
                 }
+                cost += replication.get_page_cost(page);
                 replication.transferred_pages.insert(page);
                 transfers.push(PageTransfer { page, missing_nodes });
             }
@@ -154,7 +164,7 @@ impl BlockManager {
         for table in tables {
             let limit =
                 if replication.can_attend(table.missing_nodes) { background_count } else { self.max_transfer_count };
-            if add_pages(replication, &mut table.pages.iter().copied(), limit) {
+            if add_pages(replication, &mut table.list_read_pages(), limit) {
                 table.missing_nodes = table.missing_nodes - participants;
             }
         }
@@ -179,13 +189,18 @@ impl BlockManager {
         }
         tables.sort_by_key(|table| table.pages.len());
         let mut listed_pages = replication.transferred_pages.clone();
-        let pages = tables.iter().flat_map(|table| table.pages.iter().copied()).chain(pool.list_incomplete_pages());
+        let pages = tables.iter().flat_map(|table| table.list_read_pages()).chain(pool.list_incomplete_pages());
         let transfers = pages.map(|page| PageTransfer { page, missing_nodes: pool.get_missing_nodes(page) });
         let transfers = transfers.filter(|&PageTransfer { page, missing_nodes }| {
             !(missing_nodes & replication.participants).is_empty() && pool.is_sealed(page) && listed_pages.insert(page)
         });
         let max_count = OPTIONAL_TRANSFER_RATE_FACTOR * max_duration_ns as f64 / replication.page_transfer_ns;
-        let transfers: Vec<_> = transfers.take(max_count as usize).collect();
+        let mut cost = 0;
+        let is_affordable = |transfer: &PageTransfer| {
+            cost += replication.get_page_cost(transfer.page);
+            cost <= max_count as usize
+        };
+        let transfers: Vec<_> = transfers.take_while(is_affordable).collect();
         self.replication.optional_pages = transfers.iter().map(|transfer| transfer.page).collect();
         OptionalTransfers { transfers, commit_end_page: None, max_duration_ns }
     }

@@ -15,7 +15,8 @@ use crate::kv_disk::{KvDisk, ReadJob, TAG_BYTE_COUNT};
 use crate::monitor::{DiskStatistics, RankMonitor};
 use crate::protocol::{
     DiskInventory, DiskOperation, DiskReport, FileBackup, GenerationId, LoadId, PageHash, PageHeader, PageId,
-    PageIdentity, PageLoad, PageLocator, PageOperation, PageTransfer, ReadId, RecoveredPage, RequestTag, StepPlan,
+    PageIdentity, PageKind, PageLoad, PageLocator, PageOperation, PageTransfer, ReadId, RecoveredPage, RequestTag,
+    StepPlan,
 };
 use crate::state::StateLayout;
 
@@ -332,7 +333,7 @@ impl DiskTier {
             && let Some(hash) = self.unsaved_hashes.pop_front()
         {
             let Some(page) = memory.get_table().find_present_page(&hash) else { continue };
-            for (group_id, group) in state.list_held_groups(self.node) {
+            for (group_id, group) in state.list_held_groups(self.node, PageKind::from_page(page)) {
                 saved_byte_count += disk.save_page(hash, group_id, |buffer| {
                     buffer.reserve_exact(group.byte_count + TAG_BYTE_COUNT);
                     memory.export_part(page, group_id, buffer);
@@ -340,7 +341,8 @@ impl DiskTier {
             }
         }
         // With a disk that hangs, only the newest pages are still in memory.
-        let excess_count = self.unsaved_hashes.len().saturating_sub(2 * memory.get_table().get_page_count());
+        let excess_count =
+            self.unsaved_hashes.len().saturating_sub(2 * memory.get_table().get_page_count(PageKind::Kv));
         self.unsaved_hashes.drain(..excess_count);
     }
 

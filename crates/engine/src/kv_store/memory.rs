@@ -1,60 +1,68 @@
 //! A rank's KV memory, with the table that says what it holds. Every write passes through here, so the two agree.
 
-use caldera_kernels::KvImportError;
-use caldera_model::{LayerStates, ModelShard};
-use caldera_system::{ThreadPool, get_monotonic_ns, split_evenly};
+use std::ops::Range;
 
-use super::page_table::PageTable;
+use caldera_kernels::{KvImportError, StateCache};
+use caldera_model::{LayerStates, ModelShard};
+use caldera_system::{ThreadPool, get_monotonic_ns};
+
+use super::page_sizes::PageSizes;
+use super::page_table::{PageMemory, PageTable};
 use super::prefaulter::KvPrefaulter;
 use crate::block_manager::LOOKAHEAD_PAGE_COUNT;
 use crate::error::{EpochError, LoadError};
-use crate::protocol::{PageId, PageOperation, RecoveredPage, RequestTag, StateGroupId, StepPlan};
+use crate::protocol::{
+    PageId, PageKind, PageOperation, RecoveredPage, RequestTag, StateGroupId, StepPlan, get_page_index,
+};
 
 pub struct KvMemory {
     states: LayerStates,
     prefaulter: KvPrefaulter,
     table: PageTable,
-    /// The state group of the first head of `states`.
-    first_group_id: StateGroupId,
-    next_scrubbed_page: usize,
+    /// By `PageKind`, the state group of the first head of `states`.
+    first_group_ids: [usize; 2],
+    /// Among the used KV pages, followed by the used state pages.
+    next_scrubbed_index: usize,
     /// A page arrived damaged, so a disk of the group may hold it in that state.
     has_damaged_import: bool,
 }
 
 impl KvMemory {
     /// Reserves the pages that fit in `byte_count`, and the lookahead pages.
-    fn allocate_states(shard: &ModelShard, byte_count: usize) -> Result<LayerStates, LoadError> {
-        let shape = shard.get_kv_shape();
-        // A rank without heads stores no KV. It reports the page count of a rank with one head, which is no limit.
-        let page_byte_count = shape.get_page_byte_count().max(shape.get_head_page_byte_count());
-        let page_count = byte_count / page_byte_count;
-        if page_count == 0 {
-            return Err(LoadError::KvMemoryTooSmall { byte_count, page_byte_count });
-        }
-        LayerStates::new(shard, page_count + LOOKAHEAD_PAGE_COUNT)
-            .map_err(|cause| LoadError::KvAllocation { byte_count, cause })
-    }
-
     pub fn new(shard: &ModelShard, byte_count: usize, pool: &ThreadPool) -> Result<Self, LoadError> {
-        let states = Self::allocate_states(shard, byte_count)?;
+        let ModelShard { config, share, numerics, .. } = shard;
+        let [page_count, state_page_count] = PageSizes::new(config, numerics.kv_type, share).count_pages(byte_count)?;
+        let states = LayerStates::with_state_pages(shard, page_count + LOOKAHEAD_PAGE_COUNT, state_page_count)
+            .map_err(|cause| LoadError::KvAllocation { byte_count, cause })?;
         Ok(Self {
             prefaulter: KvPrefaulter::new(states.get_kv_cache(), pool),
-            table: PageTable::new(shard.share.rank, states.get_page_count()),
+            table: PageTable::new(share.rank, [states.get_page_count(), state_page_count]),
+            first_group_ids: [
+                share.kv_heads.start,
+                states.get_state_cache().map_or(0, |_| config.kv_head_count + share.stored_heads.start),
+            ],
             states,
-            first_group_id: shard.share.kv_heads.start as StateGroupId,
-            next_scrubbed_page: 0,
+            next_scrubbed_index: 0,
             has_damaged_import: false,
         })
     }
 
+    /// Returns the size of a page of each `PageKind`.
+    fn get_page_byte_counts(&self) -> [usize; 2] {
+        let state_byte_count = self.states.get_state_cache().map_or(0, |cache| cache.get_shape().get_page_byte_count());
+        [self.states.get_kv_cache().get_shape().get_page_byte_count(), state_byte_count]
+    }
+
     /// Replaces this unused memory by `previous`, if that has the same state groups and its used pages fit.
     pub fn inherit_pages(&mut self, mut previous: Self, may_keep_page_count: bool) -> bool {
-        let describe_groups =
-            |memory: &Self| (memory.first_group_id, memory.states.get_kv_cache().get_shape().kv_head_count);
-        let page_count = self.table.get_page_count();
+        let describe_groups = |memory: &Self| (memory.first_group_ids, memory.get_page_byte_counts());
+        let are_pages_usable = |kind| {
+            let page_count = self.table.get_page_count(kind);
+            previous.table.find_unused_start(kind) <= page_count
+                && (may_keep_page_count || page_count <= previous.table.get_page_count(kind))
+        };
         let is_usable = describe_groups(self) == describe_groups(&previous)
-            && previous.table.find_unused_start() <= page_count
-            && (may_keep_page_count || page_count <= previous.table.get_page_count())
+            && PageKind::ALL.into_iter().all(are_pages_usable)
             && previous.check_integrity().is_ok();
         if is_usable {
             previous.table.adopt_limits(&self.table);
@@ -68,15 +76,15 @@ impl KvMemory {
     }
 
     pub fn apply_operation(&mut self, operation: PageOperation, now_ns: u64) {
-        self.table.apply_operation(operation, self.states.get_kv_cache_mut(), now_ns);
+        self.table.apply_operation(operation, &mut self.states, now_ns);
     }
 
     pub fn erase_requests(&mut self, request_tags: &[RequestTag]) {
-        self.table.erase_requests(request_tags, self.states.get_kv_cache_mut());
+        self.table.erase_requests(request_tags, &mut self.states);
     }
 
     pub fn erase_unsealed_pages(&mut self) {
-        self.table.erase_unsealed_pages(self.states.get_kv_cache_mut());
+        self.table.erase_unsealed_pages(&mut self.states);
     }
 
     pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage]) {
@@ -86,15 +94,44 @@ impl KvMemory {
     /// Appends a page part to `output`, unless it is damaged, which fails `check_integrity`.
     /// This rank must hold `group_id`.
     pub fn export_part(&self, page: PageId, group_id: StateGroupId, output: &mut Vec<u8>) {
-        self.states.get_kv_cache().export_head_page(page, (group_id - self.first_group_id).into(), output);
+        let (index, head) = self.locate_part(page, group_id);
+        match self.find_state_cache(page) {
+            Some(cache) => cache.export_head_page(index, head, output),
+            None => self.states.get_kv_cache().export_head_page(index, head, output),
+        };
+    }
+
+    /// Returns the page's index and the head in the cache of its kind.
+    fn locate_part(&self, page: PageId, group_id: StateGroupId) -> (u32, usize) {
+        (get_page_index(page), usize::from(group_id) - self.first_group_ids[PageKind::from_page(page) as usize])
+    }
+
+    /// Returns `None` for a KV page.
+    fn find_state_cache(&self, page: PageId) -> Option<&StateCache> {
+        self.states.get_state_cache().filter(|_| PageKind::from_page(page) == PageKind::State)
+    }
+
+    fn is_page_intact(&self, page: PageId) -> bool {
+        match self.find_state_cache(page) {
+            Some(cache) => cache.is_page_intact(get_page_index(page)),
+            None => self.states.get_kv_cache().is_page_intact(page),
+        }
+    }
+
+    /// Returns the pages of each `PageKind` up to the last that was ever written.
+    fn list_used_pages(&self) -> [Range<PageId>; 2] {
+        PageKind::ALL.map(|kind| kind.list_pages(self.table.find_unused_start(kind)))
     }
 
     /// `bytes` must be a whole page part. The page counts as missing until `record_transfer`, or until it is sealed.
     /// Returns false for damaged `bytes`, which fail `check_integrity`.
     pub fn import_part(&mut self, page: PageId, group_id: StateGroupId, bytes: &[u8]) -> bool {
         self.table.begin_write(page);
-        let result =
-            self.states.get_kv_cache_mut().import_head_page(page, (group_id - self.first_group_id).into(), bytes);
+        let (index, head) = self.locate_part(page, group_id);
+        let result = match PageKind::from_page(page) {
+            PageKind::Kv => self.states.get_kv_cache_mut().import_head_page(index, head, bytes),
+            PageKind::State => self.states.get_state_cache_mut().import_head_page(index, head, bytes),
+        };
         assert!(!matches!(result, Err(KvImportError::WrongSize { .. })), "reads and messages have whole page parts");
         self.states.get_kv_cache().get_mismatch_flag().record_check(result.is_ok());
         self.has_damaged_import |= result.is_err();
@@ -112,34 +149,34 @@ impl KvMemory {
 
     /// Verifies the next pages. `get_byte_count` maps the size of all used pages to the size of those.
     pub fn scrub_pages(&mut self, get_byte_count: impl FnOnce(usize) -> usize) {
-        let (page_count, page_byte_count) =
-            (self.table.find_unused_start(), self.states.get_kv_cache().get_shape().get_page_byte_count());
-        for _ in 0..get_byte_count(page_count * page_byte_count).div_ceil(page_byte_count.max(1)) {
-            let page = self.next_scrubbed_page % page_count;
-            self.states
-                .get_kv_cache()
-                .get_mismatch_flag()
-                .record_check(self.states.get_kv_cache().is_page_intact(page as PageId));
-            self.next_scrubbed_page = page + 1;
+        let ([kv_pages, state_pages], byte_counts) = (self.list_used_pages(), self.get_page_byte_counts());
+        let mut byte_count = get_byte_count(kv_pages.len() * byte_counts[0] + state_pages.len() * byte_counts[1]);
+        while byte_count > 0 {
+            let index = self.next_scrubbed_index % (kv_pages.len() + state_pages.len());
+            let page = kv_pages.clone().chain(state_pages.clone()).nth(index).expect("the index is in bounds");
+            self.states.get_kv_cache().get_mismatch_flag().record_check(self.is_page_intact(page));
+            self.next_scrubbed_index = index + 1;
+            byte_count = byte_count.saturating_sub(byte_counts[PageKind::from_page(page) as usize].max(1));
         }
     }
 
     /// Verifies all used pages, and makes the damaged ones missing. Returns those, and whether an import was damaged.
     pub fn remove_damaged_pages(&mut self, pool: &ThreadPool) -> (Vec<PageId>, bool) {
-        let (page_count, thread_count, cache) =
-            (self.table.find_unused_start(), pool.get_thread_count(), self.states.get_kv_cache());
-        let mut pages_by_thread = vec![Vec::new(); thread_count];
+        let (pages, thread_count) =
+            (Vec::from_iter(self.list_used_pages().into_iter().flatten()), pool.get_thread_count());
+        let (mut pages_by_thread, memory) = (vec![Vec::new(); thread_count], &*self);
         pool.run_with(&mut pages_by_thread, |thread_index, damaged_pages| {
-            let pages = split_evenly(page_count, thread_count, thread_index).map(|page| page as PageId);
-            damaged_pages.extend(pages.filter(|&page| !cache.is_page_intact(page)));
+            let pages = pages.iter().copied().skip(thread_index).step_by(thread_count);
+            damaged_pages.extend(pages.filter(|&page| !memory.is_page_intact(page)));
         });
-        let damaged_pages = pages_by_thread.concat();
+        let mut damaged_pages = pages_by_thread.concat();
+        damaged_pages.sort_unstable();
         // Several errors at once are a burst, whose flips in other pages may have cancelled in their checksums.
         let is_removed = |page: &PageId| damaged_pages.len() > 1 || damaged_pages.contains(page);
-        for page in (0..page_count as PageId).filter(is_removed) {
+        for page in pages.into_iter().filter(is_removed) {
             self.table.begin_write(page);
         }
-        damaged_pages.iter().for_each(|&page| self.states.poison_page(page));
+        damaged_pages.iter().for_each(|&page| self.states.erase_page(page, 0));
         self.states.get_kv_cache().get_mismatch_flag().take_mismatch();
         (damaged_pages, std::mem::take(&mut self.has_damaged_import))
     }
@@ -149,9 +186,11 @@ impl KvMemory {
         self.table.record_transfer(page);
     }
 
-    /// Commits a bounded part of the memory up to `page` and beyond.
+    /// Commits a bounded part of the memory up to `page` and beyond. A state page is contiguous, and needs none.
     pub fn prefault_page(&mut self, pool: &ThreadPool, page: PageId) {
-        self.prefaulter.extend_headroom(self.states.get_kv_cache(), pool, page as usize + 1, true);
+        if PageKind::from_page(page) == PageKind::Kv {
+            self.prefaulter.extend_headroom(self.states.get_kv_cache(), pool, page as usize + 1, true);
+        }
     }
 
     /// Returns false if `deadline_ns` has passed before the memory below `end_page` is committed.

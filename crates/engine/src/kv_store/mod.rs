@@ -4,6 +4,7 @@ mod disk;
 mod exchange;
 mod memory;
 mod mirror;
+mod page_sizes;
 pub mod page_table;
 mod prefaulter;
 mod transfer;
@@ -18,6 +19,7 @@ use self::disk::DiskTier;
 pub use self::disk::RELOAD_BYTE_COUNT_PER_STEP_ROW;
 use self::memory::KvMemory;
 pub use self::mirror::MirroredRows;
+pub use self::page_sizes::PageSizes;
 pub use self::prefaulter::MAX_HEADROOM_BYTE_COUNT;
 pub use self::transfer::EXCHANGE_BYTE_COUNT_PER_STEP_ROW;
 use self::transfer::PageCopier;
@@ -27,7 +29,7 @@ use crate::error::{EpochError, LoadError};
 use crate::kv_disk::KvDisk;
 use crate::monitor::RankMonitor;
 use crate::protocol::{
-    DiskReport, EpochStart, KvInventory, PageId, PageTransfer, RequestTag, StepPlan, TransferOutcome,
+    DiskReport, EpochStart, KvInventory, PageId, PageKind, PageTransfer, RequestTag, StepPlan, TransferOutcome,
 };
 
 pub struct KvStore {
@@ -63,7 +65,7 @@ impl KvStore {
 
     /// Returns the number of pages without the lookapage parts.
     pub fn get_page_count(&self) -> usize {
-        self.memory.get_table().get_page_count() - LOOKAHEAD_PAGE_COUNT
+        self.memory.get_table().get_page_count(PageKind::Kv) - LOOKAHEAD_PAGE_COUNT
     }
 
     /// Returns how many of them were ever written.
@@ -118,7 +120,8 @@ impl KvStore {
         let table = self.memory.get_table();
         KvInventory {
             page_count: self.get_page_count(),
-            unused_start: table.find_unused_start(),
+            state_page_count: table.get_page_count(PageKind::State),
+            unused_start: table.find_unused_start(PageKind::Kv),
             sealed_pages: table.list_sealed_pages(get_monotonic_ns()),
             tails: table.list_tails(),
             disk: self.disk.take_inventory(),

@@ -2,12 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use caldera_kernels::{KvCache, PAGE_TOKEN_COUNT};
+use caldera_model::LayerStates;
 use caldera_system::{NodeId, NodeSet};
 
 use crate::block_manager::RetentionIndex;
 use crate::protocol::{
-    PageHash, PageId, PageIdentity, PageOperation, PageTail, PlannedSegment, RecoveredPage, ReportedPage, RequestTag,
+    PageHash, PageId, PageIdentity, PageKind, PageOperation, PageTail, PageVec, PlannedSegment, RecoveredPage,
+    ReportedPage, RequestTag, get_page_index,
 };
 
 /// The memory that a `PageTable` describes.
@@ -17,15 +18,16 @@ pub trait PageMemory {
     fn erase_page(&mut self, page: PageId, first_token: usize);
 }
 
-impl PageMemory for KvCache {
+impl PageMemory for LayerStates {
     fn copy_page(&mut self, source: PageId, target: PageId) {
-        KvCache::copy_page(self, source, target);
+        LayerStates::copy_page(self, source, target);
     }
 
     fn erase_page(&mut self, page: PageId, first_token: usize) {
-        match first_token {
-            0 => self.poison_page(page),
-            _ => self.erase_slots(page, first_token),
+        match (PageKind::from_page(page), first_token) {
+            (PageKind::Kv, 0) => self.poison_page(page),
+            (PageKind::Kv, _) => self.get_kv_cache_mut().erase_slots(page, first_token),
+            (PageKind::State, _) => self.get_state_cache_mut().erase_slots(get_page_index(page), first_token),
         }
     }
 }
@@ -42,17 +44,19 @@ struct PageState {
 
 pub struct PageTable {
     node: NodeId,
-    pages: Vec<PageState>,
+    pages: PageVec<PageState>,
     pages_by_hash: HashMap<PageHash, PageId>,
     /// What the memory of unsealed pages holds. Every write to those token slots removes the entry first.
     tails: HashMap<PageId, PageTail>,
     retention: RetentionIndex,
+    /// Of KV pages.
     used_count: usize,
 }
 
 impl PageTable {
-    pub fn new(node: NodeId, page_count: usize) -> Self {
-        let pages = vec![PageState::default(); page_count];
+    /// `page_counts` is indexed by `PageKind`.
+    pub fn new(node: NodeId, page_counts: [usize; 2]) -> Self {
+        let pages = PageVec::with_counts(page_counts);
         Self {
             node,
             pages,
@@ -66,26 +70,26 @@ impl PageTable {
     /// Takes the node of `other`, and at most its page count. No page beyond that may be used.
     pub fn adopt_limits(&mut self, other: &Self) {
         self.node = other.node;
-        self.pages.truncate(other.pages.len());
-        self.pages_by_hash.retain(|_, page| (*page as usize) < other.pages.len());
+        self.pages.truncate(other.pages.get_counts());
+        self.pages_by_hash.retain(|_, page| other.pages.get(*page).is_some());
     }
 
-    pub fn get_page_count(&self) -> usize {
-        self.pages.len()
+    pub fn get_page_count(&self, kind: PageKind) -> usize {
+        self.pages.get_values(kind).len()
     }
 
-    /// Returns the number of pages that were ever written.
+    /// Returns the number of KV pages that were ever written.
     pub fn get_used_count(&self) -> usize {
         self.used_count
     }
 
-    /// Returns the first page from which no page was ever written.
-    pub fn find_unused_start(&self) -> usize {
-        self.pages.iter().rposition(|state| state.is_used).map_or(0, |page| page + 1)
+    /// Returns the first index from which no page of `kind` was ever written.
+    pub fn find_unused_start(&self, kind: PageKind) -> usize {
+        self.pages.get_values(kind).iter().rposition(|state| state.is_used).map_or(0, |page| page + 1)
     }
 
     pub fn get_identity(&self, page: PageId) -> Option<PageIdentity> {
-        self.pages[page as usize].identity
+        self.pages[page].identity
     }
 
     pub fn find_page(&self, hash: &PageHash) -> Option<PageId> {
@@ -94,19 +98,19 @@ impl PageTable {
 
     /// Returns the sealed page with this hash, if this node's memory holds it.
     pub fn find_present_page(&self, hash: &PageHash) -> Option<PageId> {
-        self.find_page(hash).filter(|&page| self.pages[page as usize].is_present)
+        self.find_page(hash).filter(|&page| self.pages[page].is_present)
     }
 
     /// Returns whether `page` is sealed, and this node's memory does not hold it.
     pub fn lacks_sealed_page(&self, page: PageId) -> bool {
-        let state = &self.pages[page as usize];
+        let state = &self.pages[page];
         state.identity.is_some() && !state.is_present
     }
 
     /// Must precede every write to the memory of `page`.
     pub fn begin_write(&mut self, page: PageId) {
-        let state = &mut self.pages[page as usize];
-        self.used_count += usize::from(!state.is_used);
+        let state = &mut self.pages[page];
+        self.used_count += usize::from(!state.is_used && PageKind::from_page(page) == PageKind::Kv);
         (state.is_present, state.is_used) = (false, true);
         self.tails.remove(&page);
     }
@@ -114,7 +118,7 @@ impl PageTable {
     /// Must precede the computation of `segments`.
     pub fn begin_segments(&mut self, segments: &[PlannedSegment]) {
         for segment in segments {
-            segment.pages[segment.first_position / PAGE_TOKEN_COUNT..].iter().for_each(|&page| self.begin_write(page));
+            segment.list_written_pages().for_each(|page| self.begin_write(page));
             let tail = segment.tail.as_ref().filter(|tail| !tail.missing_nodes.contains(self.node));
             self.tails.extend(tail.map(|tail| (tail.page, tail.clone())));
         }
@@ -122,33 +126,36 @@ impl PageTable {
 
     /// Records that every local state group of `page` has arrived.
     pub fn record_transfer(&mut self, page: PageId) {
-        let state = &mut self.pages[page as usize];
+        let state = &mut self.pages[page];
         state.is_present = state.identity.is_some();
     }
 
     pub fn apply_operation(&mut self, operation: PageOperation, memory: &mut impl PageMemory, now_ns: u64) {
         match operation {
             PageOperation::Seal { page, identity, missing_nodes } => {
-                let state = &mut self.pages[page as usize];
+                let state = &mut self.pages[page];
                 (state.identity, state.is_present) = (Some(identity), !missing_nodes.contains(self.node));
                 self.pages_by_hash.insert(identity.hash, page);
                 self.tails.remove(&page);
             }
             PageOperation::Evict { page, parent } => {
-                let state = &mut self.pages[page as usize];
+                let state = &mut self.pages[page];
                 if let Some(identity) = state.identity.take() {
                     self.pages_by_hash.remove(&identity.hash);
                 }
                 state.is_present = false;
                 let last_use_ns = state.last_use_ns;
-                if let Some(parent) = parent.map(|parent| &mut self.pages[parent as usize]) {
+                if let Some(parent) = parent.map(|parent| &mut self.pages[parent]) {
                     parent.last_use_ns = parent.last_use_ns.max(last_use_ns);
                 }
                 self.retention.remove_page(page, parent);
             }
             PageOperation::Retain { request_tag, page, parent } => {
-                self.pages[page as usize].last_use_ns = now_ns as i64;
+                self.pages[page].last_use_ns = now_ns as i64;
                 self.retention.retain_page(request_tag, page, parent);
+            }
+            PageOperation::RetainInMemory { request_tag, page } => {
+                self.apply_operation(PageOperation::Retain { request_tag, page, parent: None }, memory, now_ns);
             }
             PageOperation::Release { request_tag } => drop(self.retention.remove_request(request_tag)),
             PageOperation::Copy { source, target } => {
@@ -156,7 +163,7 @@ impl PageTable {
                 memory.copy_page(source, target);
             }
             PageOperation::Erase { page, first_token, nodes } => {
-                if nodes.contains(self.node) && self.pages.get(page as usize).is_some_and(|state| state.is_used) {
+                if nodes.contains(self.node) && self.pages.get(page).is_some_and(|state| state.is_used) {
                     let tail = self.tails.remove(&page).filter(|tail| tail.token_ids.len() <= first_token);
                     self.begin_write(page);
                     memory.erase_page(page, first_token);
@@ -185,8 +192,8 @@ impl PageTable {
 
     /// Overwrites the free pages and the tails, whose requests the table does not know.
     pub fn erase_unsealed_pages(&mut self, memory: &mut impl PageMemory) {
-        for page in 0..self.pages.len() as PageId {
-            if !self.pages[page as usize].is_present {
+        for page in self.pages.list_pages() {
+            if !self.pages[page].is_present {
                 self.erase_page(page, memory);
             }
         }
@@ -198,7 +205,8 @@ impl PageTable {
     }
 
     pub fn list_sealed_pages(&self, now_ns: u64) -> Vec<ReportedPage> {
-        let describe_page = |(page, state): (PageId, &PageState)| {
+        let describe_page = |page| {
+            let state = &self.pages[page];
             Some(ReportedPage {
                 page,
                 identity: state.identity?,
@@ -207,7 +215,7 @@ impl PageTable {
                 idle_ns: (now_ns as i64 - state.last_use_ns) as u64,
             })
         };
-        (0..).zip(&self.pages).filter_map(describe_page).collect()
+        self.pages.list_pages().filter_map(describe_page).collect()
     }
 
     pub fn list_tails(&self) -> Vec<PageTail> {
@@ -216,14 +224,15 @@ impl PageTable {
 
     /// Replaces the sealed pages by those of a new epoch, and forgets the tails.
     pub fn restore_pages(&mut self, recovered_pages: &[RecoveredPage], now_ns: u64) {
-        let clear_page = |state: &PageState| PageState { is_used: state.is_used, ..PageState::default() };
-        let cleared_pages = self.pages.iter().map(clear_page).collect();
-        let previous_pages = std::mem::replace(&mut self.pages, cleared_pages);
+        let previous_pages = self.pages.clone();
+        for page in self.pages.list_pages() {
+            self.pages[page] = PageState { is_used: self.pages[page].is_used, ..PageState::default() };
+        }
         (self.retention, self.tails) = Default::default();
         self.pages_by_hash = recovered_pages.iter().map(|page| (page.identity.hash, page.page)).collect();
         for &RecoveredPage { page, identity, ref request_tags, idle_ns, .. } in recovered_pages {
-            let previous = previous_pages[page as usize];
-            self.pages[page as usize] = PageState {
+            let previous = previous_pages[page];
+            self.pages[page] = PageState {
                 identity: Some(identity),
                 is_present: previous.is_present
                     && previous.identity.is_some_and(|previous| previous.hash == identity.hash),

@@ -7,7 +7,7 @@ use super::exchange::PageExchange;
 use super::memory::KvMemory;
 use crate::context::RankContext;
 use crate::error::EpochError;
-use crate::protocol::{PageId, PageTransfer, StateGroupId, StepPlan, TransferOutcome};
+use crate::protocol::{PageId, PageKind, PageTransfer, StateGroupId, StepPlan, TransferOutcome};
 use crate::state::{StateGroup, StateLayout};
 
 /// The most bytes that one exchange sends to one rank, unless one page part is larger. They follow the group's row limit,
@@ -27,9 +27,11 @@ struct PartCopy {
 
 fn list_part_copies(state: &StateLayout, transfers: &[PageTransfer], participants: NodeSet) -> Vec<PartCopy> {
     let mut copies = Vec::new();
-    for (group_id, StateGroup { holders, byte_count }) in state.list_groups() {
+    for (group_id, StateGroup { kind, holders, byte_count }) in state.list_groups() {
         let holders = holders & participants;
-        for &PageTransfer { page, missing_nodes } in transfers {
+        for &PageTransfer { page, missing_nodes } in
+            transfers.iter().filter(|transfer| PageKind::from_page(transfer.page) == kind)
+        {
             let (source_ranks, target_ranks) = (holders - missing_nodes, (holders & missing_nodes).iter());
             let source_rank = source_ranks.iter().cycle().nth(page as usize % source_ranks.len().max(1));
             let source_rank = source_rank.expect("a participant has every state group of every page");
@@ -69,8 +71,6 @@ impl PageCopier {
         let exchange_byte_count = EXCHANGE_BYTE_COUNT_PER_STEP_ROW * group.max_step_row_count;
         let part_count = group.state.count_fitting_parts(exchange_byte_count);
         let page_count = group.state.count_fitting_pages(exchange_byte_count, participants);
-        // The parts of a page that exceeds one exchange take several.
-        let max_copy_count = if page_count == 0 { part_count } else { usize::MAX };
         let required_batches = plan.transfers.chunks(page_count.max(1)).map(|batch| (batch, false));
         let optional_page_count = page_count.min(optional.transfers.len() / MIN_OPTIONAL_BATCH_COUNT);
         let optional_batches = optional.transfers.chunks(optional_page_count.max(1)).map(|batch| (batch, true));
@@ -82,6 +82,9 @@ impl PageCopier {
             }
             // The leader may be a batch ahead of the receiver, so two batches end after its decision.
             let decision_ns = deadline_ns.saturating_sub(2 * batch_ns);
+            // The parts of a page that exceeds one exchange take several.
+            let has_state_page = batch.iter().any(|transfer| PageKind::from_page(transfer.page) == PageKind::State);
+            let max_copy_count = if page_count == 0 || has_state_page { part_count } else { usize::MAX };
             for copies in list_part_copies(&group.state, batch, participants).chunks(max_copy_count) {
                 is_time_over = self.exchange_parts(context, communicator, memory, copies, decision_ns)?;
             }

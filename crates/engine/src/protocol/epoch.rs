@@ -27,6 +27,7 @@ pub struct RankReport {
 #[derive(Serialize, Deserialize)]
 pub struct KvInventory {
     pub page_count: usize,
+    pub state_page_count: usize,
     /// The node has never written this page or a later one.
     pub unused_start: usize,
     pub sealed_pages: Vec<ReportedPage>,

@@ -5,6 +5,7 @@ mod disk;
 mod draft;
 mod encoder;
 mod epoch;
+mod page_ids;
 mod pages;
 mod step;
 
@@ -17,6 +18,7 @@ pub use self::disk::*;
 pub use self::draft::*;
 pub use self::encoder::*;
 pub use self::epoch::*;
+pub use self::page_ids::*;
 pub use self::pages::*;
 pub use self::step::*;
 

@@ -3,13 +3,10 @@
 use caldera_system::NodeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{OwnerId, RequestTag};
+use super::{OwnerId, PageId, RequestTag};
 
 /// Identifies the content of a KV page: its cache scope, and every token and image up to its end.
 pub type PageHash = [u8; 16];
-
-/// The index of a page in the KV memory. It is the same on every rank.
-pub type PageId = u32;
 
 /// What a sealed page holds.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +17,7 @@ pub struct PageIdentity {
     pub owner: OwnerId,
 }
 
-/// `parent` is the page that holds the preceding tokens.
+/// `parent` is the page that holds the preceding tokens. It is `None` for a snapshot.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum PageOperation {
     /// A completed step filled `page`.
@@ -40,6 +37,11 @@ pub enum PageOperation {
         request_tag: RequestTag,
         page: PageId,
         parent: Option<PageId>,
+    },
+    /// Like `Retain`, for a snapshot that is not durable, and so does not go to disk.
+    RetainInMemory {
+        request_tag: RequestTag,
+        page: PageId,
     },
     /// The request is deleted, and retains nothing.
     Release {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use caldera_collective::LinkChoices;
+use caldera_kernels::{PAGE_TOKEN_COUNT, StatePages, StatePair};
 use caldera_model::{Assignment, AttentionSplit, ImageRows, LayoutChoices, Segment};
 pub use caldera_sampling::RowSampling;
 use caldera_sampling::{MaskError, SampledToken};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     DiskPlan, DiskReport, DraftProposal, DraftRequest, DraftTimes, EncoderPlan, GenerationId, OptionalTransfers,
-    PageId, PageOperation, PageTail, PageTransfer, TileRows, TransferOutcome,
+    PageId, PageOperation, PageTail, PageTransfer, TileRows, TransferOutcome, get_page_index,
 };
 
 /// The most rows in one step.
@@ -77,12 +78,31 @@ pub struct PlannedSegment {
     pub image_rows: Vec<ImageRows>,
     pub first_position: usize,
     pub pages: Vec<PageId>,
+    /// As `PageId`s. `None` without recurrent state.
+    pub state_pages: Option<StatePages>,
     /// With subgroups, its nodes are the subgroup that computes the segment.
     pub attention_split: AttentionSplit,
     pub tail: Option<PageTail>,
     /// One for each of the last rows.
     pub sampling: Vec<RowSampling>,
     pub draft_request: Option<DraftRequest>,
+}
+
+/// Replaces each `PageId` by its index in the state cache.
+fn convert_state_pages(StatePages { source, target }: StatePages) -> StatePages {
+    let [source, target] = [source, target]
+        .map(|pair| StatePair { snapshot: get_page_index(pair.snapshot), log: get_page_index(pair.log) });
+    StatePages { source, target }
+}
+
+impl PlannedSegment {
+    /// Returns the pages of both kinds that the rows write.
+    pub fn list_written_pages(&self) -> impl Iterator<Item = PageId> {
+        let state_pages = self.state_pages.into_iter().flat_map(|StatePages { source, target }| {
+            [source.log, target.log].into_iter().chain((target != source).then_some(target.snapshot))
+        });
+        self.pages[self.first_position / PAGE_TOKEN_COUNT..].iter().copied().chain(state_pages)
+    }
 }
 
 impl StepPlan {
@@ -93,7 +113,7 @@ impl StepPlan {
             image_rows: &planned.image_rows,
             first_position: planned.first_position,
             pages: &planned.pages,
-            state_pages: None,
+            state_pages: planned.state_pages.map(convert_state_pages),
             attention_split: planned.attention_split,
             output_row_count: planned.sampling.len(),
         });

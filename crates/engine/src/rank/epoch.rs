@@ -135,9 +135,12 @@ impl EpochPlanner<'_> {
         let Self { shard: ModelShard { config, .. }, partition, communicator, .. } = self;
         let members = communicator.get_topology().get_members();
         let page_count = reports.list_reports().map(|report| report.kv.page_count).min().expect("a group has a rank");
+        let state_page_count =
+            reports.list_reports().map(|report| report.kv.state_page_count).fold(usize::MAX, usize::min);
         let state = StateLayout::new(config, self.shard.numerics.kv_type, partition, members);
         let sealed_pages = reports.0.iter().map(|(node, report)| (*node, &report.kv.sealed_pages[..]));
-        let recovered_pages = if has_diverged { Vec::new() } else { merge_reports(sealed_pages, &state, page_count) };
+        let recovered_pages =
+            if has_diverged { Vec::new() } else { merge_reports(sealed_pages, &state, [page_count, state_page_count]) };
         let tails = reports.0.iter().map(|(node, report)| (*node, &report.kv.tails[..]));
         let recovered_tails = merge_tails(tails, &recovered_pages, &state, page_count);
 
@@ -153,6 +156,7 @@ impl EpochPlanner<'_> {
         let inventories = reports.0.iter().filter_map(get_inventory).collect();
         GroupMemory {
             page_count,
+            state_page_count,
             unused_start: reports.list_reports().map(|report| report.kv.unused_start).max().unwrap_or(0),
             max_transfer_count: count_pages(STEP_TRANSFER_BYTE_COUNT),
             page_transfer_ns: predict_transfer_ns(page_byte_count as f64, communicator.get_link_model().gbps),

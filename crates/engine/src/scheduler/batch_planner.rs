@@ -241,7 +241,9 @@ impl<'a> BatchPlanner<'a> {
             None => batch.load.add_prefill(context_length, row_count),
         };
         let pending_count = sequence.get_pending_count() - planned_count;
-        let high = pending_count.min(row_limit - batch.load.row_count);
+        let max_count =
+            workload.blocks.limit_prompt_rows(sequence.generation.id, sequence.get_pending_count()) - planned_count;
+        let high = max_count.min(row_limit - batch.load.row_count);
         let low = batch.min_row_count.saturating_sub(batch.load.row_count).min(high);
         let row_count =
             find_greatest_count(low, high, |row_count| self.costs.predict_ns(&get_load(row_count)) <= max_ns);
@@ -256,7 +258,7 @@ impl<'a> BatchPlanner<'a> {
                 }
             }
         }
-        row_count == pending_count
+        row_count == max_count
     }
 
     pub fn record_batch(&mut self, workload: &Workload, time_share: &mut TimeShare, batch: &Batch, times: BatchTimes) {
@@ -303,6 +305,7 @@ pub fn plan_segments(workload: &mut Workload, assigner: &mut Assigner, batch: &B
         let (generation, first_position) = (&sequence.generation, sequence.computed_count);
         let token_ids = [&sequence.token_ids[first_position..][..entry.row_count], &entry.drafts].concat();
         let pages = workload.blocks.allocate_slots_with_lookahead(generation.id, first_position + token_ids.len());
+        let state_pages = workload.blocks.allocate_state_pages(generation.id, first_position + token_ids.len());
         let is_sampled = entry.row_count == sequence.get_pending_count();
         let context = generation.get_sampling_context();
         let sampling = if sequence.has_tentative_tokens() {
@@ -316,6 +319,7 @@ pub fn plan_segments(workload: &mut Workload, assigner: &mut Assigner, batch: &B
             token_ids,
             first_position,
             pages,
+            state_pages,
             attention_split,
             tail,
             sampling,

@@ -107,6 +107,7 @@ impl Chunk {
             let token_ids = sequence.token_ids[first_position..][..row_count].to_vec();
             let image_rows = sequence.list_image_rows(row_count);
             let pages = workload.blocks.allocate_slots(id, first_position + row_count).to_vec();
+            let state_pages = workload.blocks.allocate_state_pages(id, first_position + row_count);
             let missing_nodes = workload.blocks.get_missing_nodes(id);
             let work = AttentionWork { pages: &pages, context_length: first_position, row_count, missing_nodes };
             // Micro-batches and tasks cut the chunk by rows, so each part has to be balanced by itself.
@@ -116,6 +117,7 @@ impl Chunk {
                 image_rows,
                 first_position,
                 pages,
+                state_pages,
                 attention_split,
                 ..PlannedSegment::default()
             };

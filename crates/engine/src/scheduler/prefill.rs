@@ -293,7 +293,7 @@ impl<'a> PrefillPlanner<'a> {
             predict_step_ns(row_count) <= max_step_ns
         });
         // Equal chunks avoid a small last one, which would read the weights for a few rows.
-        let remaining_count = sequence.count_chunk_rows();
+        let remaining_count = workload.blocks.limit_prompt_rows(id, sequence.count_chunk_rows());
         let row_count = remaining_count.div_ceil(remaining_count.div_ceil(max_row_count));
         let mut prompts = vec![PromptRows { sequence_index, row_count }];
         let max_shared_ns = MAX_SHARED_CHUNK_SLOWDOWN * self.costs.predict_ns(&compute_load(workload, &prompts));
@@ -304,7 +304,7 @@ impl<'a> PrefillPlanner<'a> {
             // It will find the pages of an equal prefix in the cache instead.
             let is_duplicate = get_next_hash(sequence_index)
                 .is_some_and(|hash| prompts.iter().any(|rows| get_next_hash(rows.sequence_index) == Some(hash)));
-            let row_count = sequence.count_chunk_rows();
+            let row_count = workload.blocks.limit_prompt_rows(sequence.generation.id, sequence.count_chunk_rows());
             let load = compute_load(workload, &prompts).add_prefill(sequence.computed_count, row_count);
             if !is_duplicate
                 && self.can_share_chunk

@@ -89,9 +89,8 @@ impl Workload {
             return 0;
         }
         let generation = &sequence.generation;
-        let reserved_count = self.blocks.get_reserved_page_count(generation.id) * caldera_kernels::PAGE_TOKEN_COUNT;
         let final_length = generation.get_length_limit(self.limits.context_length).min(self.limits.kv_token_capacity);
-        reserved_count.min(final_length - 1).saturating_sub(sequence.token_ids.len())
+        self.blocks.get_max_draft_end(generation.id).min(final_length - 1).saturating_sub(sequence.token_ids.len())
     }
 
     fn has_interactive_slot(&self) -> bool {

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use caldera_checkpoint::GeneratedShape;
+use caldera_checkpoint::{GeneratedAttention, GeneratedShape};
 use caldera_collective::{Topology, TopologyKind};
 use caldera_engine::{Generation, GenerationEvent, RankMonitor, SchedulerStatistics};
 use caldera_kernels::PAGE_TOKEN_COUNT;
@@ -497,6 +497,24 @@ fn random_traffic_and_faults_with_subgroups_give_the_reference_output() {
     let statistics =
         Vec::from_iter(seeds.zip(models.iter().cycle()).flat_map(|(seed, model)| run_seed(model, seed, kind)));
     assert!(statistics.iter().any(|(epoch, _)| epoch.subgroup_step_total > 0 && epoch.exclusion_total > 0));
+}
+
+#[test]
+fn random_traffic_and_faults_with_recurrent_state_give_the_reference_output() {
+    // The KV of these heads is large beside their state, so the memory holds the state of a few sequences.
+    let tiny = GeneratedShape::from_name("tiny-delta").unwrap();
+    let attention = GeneratedAttention { latent_size: 1024, ..tiny.attention };
+    let shape = GeneratedShape { layer_count: 2, head_count: 6, has_prediction_layer: true, attention, ..tiny };
+    let models = [TestModel::from_shape(&shape), TestModel::generate("tiny-delta")];
+    let seeds = read_seeds().step_by(2).inspect(|seed| println!("seed {seed}"));
+    let run_model = |(seed, model)| {
+        run_seed(model, seed, GroupKind { max_missing_count: if seed % 10 == 4 { 2 } else { 1 }, has_subgroups: false })
+    };
+    let statistics =
+        Vec::from_iter(seeds.zip([0, 0, 0, 1].map(|index| &models[index]).into_iter().cycle()).flat_map(run_model));
+    assert!(statistics.iter().any(|&(_, read_page_count)| read_page_count > 0));
+    assert!(statistics.iter().any(|(epoch, _)| epoch.cached_token_total > 0 && epoch.copied_page_total > 0));
+    assert!(statistics.iter().any(|(epoch, _)| epoch.accepted_draft_token_total > 0));
 }
 
 #[test]

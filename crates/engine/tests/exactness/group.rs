@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{CollectiveError, Communicator, LinkEmulation, LinkMonitor, Topology, connect_local_group};
+use caldera_engine::PageSizes;
 use caldera_engine::{
     DiskStatistics, DraftModelOptions, EpochError, Generation, GenerationEvent, KvDisk, KvDiskOptions, Numerics, Rank,
     RankMonitor, RankOptions, Refusal, RequestTag, SchedulerHandle, SchedulerOptions, SchedulerStatistics,
     create_scheduler,
 };
 use caldera_kernels::{Kernels, KvType};
-use caldera_model::{Mirroring, Partition, get_kv_shape};
+use caldera_model::{Mirroring, Partition};
 use caldera_system::{NodeSet, PoolOptions, WaitPolicy};
 use tempfile::{TempDir, tempdir};
 
@@ -242,7 +243,9 @@ impl Group {
             self.mirroring,
         )
         .unwrap();
-        let kv_shape = get_kv_shape(config, KvType::default(), partition.get_share(rank).kv_heads.len());
+        let (share, kv_type) = (partition.get_share(rank), KvType::default());
+        // The memory of a rank without heads is no limit.
+        let page_sizes = PageSizes::new(config, kv_type, share);
         let options = RankOptions {
             rank,
             work_shares: self.work_shares.clone(),
@@ -253,7 +256,7 @@ impl Group {
             pool: PoolOptions::with_parked_threads(self.thread_count),
             thread_stall_share: 0.0,
             numerics: Numerics::default(),
-            kv_memory_byte_count: self.page_count * kv_shape.get_page_byte_count(),
+            kv_memory_byte_count: page_sizes.predict_byte_count(self.page_count),
             cache_directory: None,
             scheduler: self.scheduler_options.clone(),
             draft_model: self.draft_model.clone(),

@@ -13,7 +13,7 @@ pub fn open_grid(name: &str) -> (Checkpoint, SliceGrid) {
 
 #[test]
 fn every_slice_is_durable_on_at_least_two_nodes() {
-    for name in ["tiny", "tiny-moe", "tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed"] {
+    for name in ["tiny", "tiny-moe", "tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed", "tiny-delta"] {
         let (checkpoint, grid) = open_grid(name);
         for (rank_count, is_draft, max_work_share) in
             (2..=32).flat_map(|count| [(count, false, 1), (count, false, 3), (count, true, 1)])
@@ -40,9 +40,14 @@ fn draft_model_is_durable_on_each_node_that_has_it() {
 
 #[test]
 fn each_of_eight_nodes_keeps_at_most_30_percent_of_a_large_model() {
-    for name in
-        ["full-width,layers=1", "full-width,layers=96", "glm-5,layers=4", "mimo-pro,layers=7", "kimi-k2,layers=4"]
-    {
+    for name in [
+        "full-width,layers=1",
+        "full-width,layers=96",
+        "glm-5,layers=4",
+        "glm-53-flash,layers=4",
+        "mimo-pro,layers=7",
+        "kimi-k2,layers=4",
+    ] {
         let (checkpoint, grid) = open_grid(name);
         for rank in [0, 7] {
             let slices = create_share(rank, 8).list_slices(&checkpoint, &grid, false).unwrap();
@@ -55,10 +60,18 @@ fn each_of_eight_nodes_keeps_at_most_30_percent_of_a_large_model() {
 /// Another grid makes each node delete its slices, which may be the only copy of the model.
 #[test]
 fn grid_of_each_layer_kind_is_stable() {
-    let ids = ["tiny-moe", "tiny-mtp", "tiny-sparse", "tiny-windowed", "full-width"].map(|name| open_grid(name).1.id);
+    let ids = ["tiny-moe", "tiny-mtp", "tiny-sparse", "tiny-windowed", "full-width", "tiny-delta"]
+        .map(|name| open_grid(name).1.id);
     assert_eq!(
         ids,
-        [3918672833819033038, 6457415120480576488, 13549166064838261591, 5908098592856737490, 17117024380501881242]
+        [
+            3918672833819033038,
+            6457415120480576488,
+            13549166064838261591,
+            5908098592856737490,
+            17117024380501881242,
+            452081166446063171
+        ]
     );
 }
 

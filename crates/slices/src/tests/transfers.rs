@@ -28,7 +28,7 @@ fn isolated_node_reads_the_weights_of_the_file_for_each_layer_kind_and_weight_ty
     };
     let weight_types = WeightTypeMix::Uniform(WeightType::F32);
     let several_bands = GeneratedShape { layer_count: 1, weight_types, ..mixed.clone() };
-    for shape in ["tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed"]
+    for shape in ["tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed", "tiny-delta"]
         .map(get_shape)
         .into_iter()
         .chain([mixed, several_bands])

@@ -13,7 +13,7 @@ use super::recording::{
     LayerBenchmarkOptions, RankMemory, RecordedStep, RecordingGroup, StepOutput, StepRunner, map_in_parallel,
     predict_byte_counts,
 };
-use super::shape::{COMPUTED_PAGE_COUNT, SegmentShape, StepShape, plan_step};
+use super::shape::{COMPUTED_PAGE_COUNT, SESSION_STATE_PAGE_COUNT, SegmentShape, StepShape, plan_step};
 use crate::error::LoadError;
 use crate::protocol::{MAX_CHUNK_ROW_COUNT, MAX_STEP_ROW_COUNT, StepPlan};
 use crate::rank::epoch::compute_min_kv_token_count;
@@ -145,7 +145,9 @@ impl LayerBenchmark {
         for shape in shapes {
             page_count = page_count.max(COMPUTED_PAGE_COUNT + shape.count_pages(config.context_length, usize::MAX)?);
         }
-        let byte_counts = predict_byte_counts(checkpoint, &partition, options, page_count);
+        let session_count = shapes.iter().map(StepShape::count_sessions).fold(COMPUTED_PAGE_COUNT, usize::max);
+        let page_counts = [page_count, SESSION_STATE_PAGE_COUNT * session_count];
+        let byte_counts = predict_byte_counts(checkpoint, &partition, options, page_counts);
         let peak_byte_count = byte_counts.iter().sum::<usize>().max(MEMORY_COPY_COUNT * byte_counts[options.rank]);
         if peak_byte_count > options.available_byte_count {
             let (actual, limit) = (peak_byte_count.div_ceil(1 << 20), options.available_byte_count >> 20);
@@ -153,11 +155,11 @@ impl LayerBenchmark {
         }
         CpuTopology::detect().interleave_memory(&options.pool.cores);
         let mut replayer = Replayer::connect_rank(options)?;
-        let mut group = RecordingGroup::load_ranks(checkpoint, &partition, options, page_count)?;
+        let mut group = RecordingGroup::load_ranks(checkpoint, &partition, options, page_counts)?;
 
         let record_segments = |group: &mut RecordingGroup, segments: &[SegmentShape], seed| {
             let mut assigner = create_assigner(&group.memories[0].shard, &partition);
-            let plan = plan_step(&mut assigner, config.vocabulary_size, segments, seed);
+            let plan = plan_step(&mut assigner, (config.vocabulary_size, config.get_delta().is_some()), segments, seed);
             record_step(group, &plan).map(|RecordedStep { links, output, group_logits_hash }| ScriptedStep {
                 plan,
                 script: ReplayScript::new(links),

@@ -6,17 +6,18 @@ use caldera_checkpoint::Checkpoint;
 use caldera_collective::{
     Communicator, LinkEmulation, LinkError, LinkModel, LinkRecorder, LinkRecording, Topology, connect_recorded_group,
 };
-use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT};
+use caldera_kernels::{Kernels, PAGE_TOKEN_COUNT, StateCache};
 use caldera_model::{
     BatchLayout, BatchState, Executor, LayerStates, LoadOptions, ModelShard, Numerics, Partition, RankWeights,
-    StandbyWeights, StepTimer, get_kv_shape,
+    StandbyWeights, StepTimer, get_kv_shape, get_state_shape,
 };
 use caldera_system::{CpuTopology, NodeSet, PoolOptions, ThreadPool};
 
 use super::BenchmarkError;
 use super::shape::COMPUTED_PAGE_COUNT;
 use crate::error::{EpochError, LoadError};
-use crate::protocol::{PageId, StepPlan};
+use crate::kv_store::page_table::PageMemory;
+use crate::protocol::{PageId, PageKind, StepPlan};
 use crate::shard::load_shard;
 
 #[derive(Clone, Debug)]
@@ -67,9 +68,9 @@ pub struct RankMemory {
 }
 
 impl RankMemory {
-    fn new(shard: ModelShard, page_count: usize) -> Result<Self, LoadError> {
+    fn new(shard: ModelShard, [page_count, state_page_count]: [usize; 2]) -> Result<Self, LoadError> {
         let byte_count = page_count * shard.get_kv_shape().get_page_byte_count();
-        let states = LayerStates::new(&shard, page_count);
+        let states = LayerStates::with_state_pages(&shard, page_count, state_page_count);
         Ok(Self { states: states.map_err(|cause| LoadError::KvAllocation { byte_count, cause })?, shard })
     }
 
@@ -79,18 +80,24 @@ impl RankMemory {
         let mut copied_weights = weights.copy_arena(checkpoint, share, thread_count)?;
         copied_weights.standby = Arc::clone(&weights.standby);
         let shard = ModelShard::new(checkpoint, share.clone(), copied_weights, *kernels, *numerics)?;
-        Self::new(shard, self.states.get_page_count())
+        Self::new(shard, [self.states.get_page_count(), self.count_state_pages()])
     }
 
-    /// Makes every page a copy of one of the first `COMPUTED_PAGE_COUNT`.
+    fn count_state_pages(&self) -> usize {
+        self.states.get_state_cache().map_or(0, StateCache::get_page_count)
+    }
+
+    /// Makes every page a copy of one of the first `COMPUTED_PAGE_COUNT`, and commits the state pages as zeros.
     pub fn fill_pages(&mut self) {
         self.copy_computed_pages(COMPUTED_PAGE_COUNT as PageId..self.states.get_page_count() as PageId);
+        PageKind::State.list_pages(self.count_state_pages()).for_each(|page| self.states.erase_page(page, 0));
     }
 
     /// Repeats `fill_pages` for the pages that `plan` has written.
     pub fn restore_pages(&mut self, plan: &StepPlan) {
         for segment in &plan.segments {
             self.copy_computed_pages(segment.pages[segment.first_position / PAGE_TOKEN_COUNT..].iter().copied());
+            segment.state_pages.iter().for_each(|pages| self.states.erase_page(pages.source.log, 0));
         }
     }
 
@@ -176,7 +183,7 @@ pub fn predict_byte_counts(
     checkpoint: &Checkpoint,
     partition: &Partition,
     options: &LayerBenchmarkOptions,
-    page_count: usize,
+    [page_count, state_page_count]: [usize; 2],
 ) -> Vec<usize> {
     let standby_count = usize::from(reads_standby_copies(checkpoint, partition));
     let predict_byte_count = |rank| {
@@ -185,6 +192,8 @@ pub fn predict_byte_counts(
         RankWeights::predict_byte_count(checkpoint, share)
             + standby_count * StandbyWeights::predict_byte_count(checkpoint, share)
             + page_count * kv_shape.get_page_byte_count()
+            + get_state_shape(checkpoint.get_config(), share.stored_heads.len())
+                .map_or(0, |shape| state_page_count * shape.get_page_byte_count())
     };
     (0..partition.get_rank_count()).map(predict_byte_count).collect()
 }
@@ -203,7 +212,7 @@ impl RecordingGroup {
         checkpoint: &Checkpoint,
         partition: &Partition,
         options: &LayerBenchmarkOptions,
-        page_count: usize,
+        page_counts: [usize; 2],
     ) -> Result<Self, BenchmarkError> {
         let rank_count = partition.get_rank_count();
         let thread_count = CpuTopology::detect().get_core_count().div_ceil(rank_count);
@@ -215,7 +224,7 @@ impl RecordingGroup {
                 let standby = StandbyWeights::load(checkpoint, &shard.share, thread_count, &|_| {})?;
                 shard.weights.standby.get_or_init(|| standby);
             }
-            RankMemory::new(shard, page_count)
+            RankMemory::new(shard, page_counts)
         };
         let memories = map_in_parallel(0..rank_count, load_rank).into_iter().collect::<Result<_, _>>()?;
         let (recorder, communicators) =

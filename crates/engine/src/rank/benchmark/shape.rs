@@ -1,11 +1,11 @@
 //! The shapes of measured steps, and their plans.
 
-use caldera_kernels::PAGE_TOKEN_COUNT;
+use caldera_kernels::{PAGE_TOKEN_COUNT, StatePages, StatePair};
 use caldera_sampling::SamplingParameters;
 use serde::{Deserialize, Serialize};
 
 use super::BenchmarkError;
-use crate::protocol::{MAX_STEP_ROW_COUNT, PlannedSegment, RowSampling, StepPlan};
+use crate::protocol::{MAX_STEP_ROW_COUNT, PageKind, PlannedSegment, RowSampling, StepPlan};
 use crate::scheduler::{Assigner, AttentionWork};
 
 /// The pages whose KV is computed from random tokens. All other pages are copies of them.
@@ -40,11 +40,27 @@ impl SegmentShape {
     }
 }
 
+/// Each session has a source pair and a target pair of state pages.
+pub const SESSION_STATE_PAGE_COUNT: usize = 4;
+
+/// Every step starts from the same source, whose values do not affect its time.
+fn get_state_pages(session_index: usize) -> StatePages {
+    let [source, target] = [0, 2].map(|offset| {
+        let snapshot = PageKind::State.get_page(SESSION_STATE_PAGE_COUNT * session_index + offset);
+        StatePair { snapshot, log: snapshot + 1 }
+    });
+    StatePages { source, target }
+}
+
 pub fn is_prefill(shapes: &[SegmentShape]) -> bool {
     shapes.iter().any(|shape| shape.sampled_row_count < shape.row_count)
 }
 
 impl StepShape {
+    pub(super) fn count_sessions(&self) -> usize {
+        if let Self::Decode { context_lengths, .. } = self { context_lengths.len() } else { 1 }
+    }
+
     /// Returns the number of KV pages that it needs, or an error if it exceeds a limit.
     pub(super) fn count_pages(&self, context_length: usize, max_page_count: usize) -> Result<usize, BenchmarkError> {
         let (lengths, row_count) = match self {
@@ -91,7 +107,12 @@ impl StepShape {
 }
 
 /// Applies the scheduler's policies that follow the choice of rows. Odd sessions sample, and even ones are greedy.
-pub fn plan_step(assigner: &mut Assigner, vocabulary_size: usize, shapes: &[SegmentShape], seed: u64) -> StepPlan {
+pub fn plan_step(
+    assigner: &mut Assigner,
+    (vocabulary_size, has_state): (usize, bool),
+    shapes: &[SegmentShape],
+    seed: u64,
+) -> StepPlan {
     let plan_segment = |(session_index, shape): (u64, &SegmentShape)| {
         let &SegmentShape { first_page, first_position, row_count, sampled_row_count } = shape;
         let mut token_ids = vec![0u32; row_count];
@@ -107,6 +128,7 @@ pub fn plan_step(assigner: &mut Assigner, vocabulary_size: usize, shapes: &[Segm
             first_position,
             draft_request: None,
             tail: None,
+            state_pages: has_state.then(|| get_state_pages(session_index as usize)),
             pages: (first_page as u32..).take((first_position + row_count).div_ceil(PAGE_TOKEN_COUNT)).collect(),
             attention_split: Default::default(),
             sampling: (1..=sampled_row_count as u32).map(plan_row).collect(),

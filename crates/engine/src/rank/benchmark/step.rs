@@ -1,10 +1,11 @@
 //! Runs steps of a given shape on the leader, without a scheduler. The other ranks run `Rank::run_epoch` as usual.
 
 use caldera_collective::Communicator;
+use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeSet, get_monotonic_ns};
 
 use super::BenchmarkError;
-use super::shape::{COMPUTED_PAGE_COUNT, SegmentShape, StepShape, is_prefill, plan_step};
+use super::shape::{COMPUTED_PAGE_COUNT, SESSION_STATE_PAGE_COUNT, SegmentShape, StepShape, is_prefill, plan_step};
 use crate::error::EpochError;
 use crate::protocol::{MAX_CHUNK_ROW_COUNT, PageOperation, StepOutcome, StepPlan};
 use crate::rank::Rank;
@@ -54,6 +55,9 @@ impl<'a> StepBenchmark<'a> {
             self.run_step(&[segment], self.filled_page_count as u64, &mut StepSeries::default())?;
             self.filled_page_count += 1;
         }
+        if self.group.memory.state_page_count > 0 {
+            self.fill_snapshots(shape.count_sessions())?;
+        }
         let copy_page = |page| PageOperation::Copy { source: (page % COMPUTED_PAGE_COUNT) as u32, target: page as u32 };
         let page_operations = (self.filled_page_count..page_count).map(copy_page).collect();
         self.filled_page_count = self.filled_page_count.max(page_count);
@@ -80,9 +84,34 @@ impl<'a> StepBenchmark<'a> {
         Ok(series)
     }
 
+    fn plan_rows(&mut self, shapes: &[SegmentShape], seed: u64) -> StepPlan {
+        let has_state = self.group.memory.state_page_count > 0;
+        plan_step(&mut self.assigner, (self.group.limits.vocabulary_size, has_state), shapes, seed)
+    }
+
+    /// Writes the source snapshot of each session. Otherwise all would read the operating system's page of zeros.
+    fn fill_snapshots(&mut self, session_count: usize) -> Result<(), BenchmarkError> {
+        let (actual, limit) = (SESSION_STATE_PAGE_COUNT * session_count, self.group.memory.state_page_count);
+        if actual > limit {
+            return Err(BenchmarkError::LimitExceeded { resource: "state pages", actual, limit });
+        }
+        let create_shape = |first_page| SegmentShape {
+            first_page,
+            first_position: PAGE_TOKEN_COUNT - 1,
+            row_count: 1,
+            sampled_row_count: 0,
+        };
+        let mut plan = self.plan_rows(&Vec::from_iter((0..session_count).map(create_shape)), 0);
+        plan.segments
+            .iter_mut()
+            .flat_map(|segment| &mut segment.state_pages)
+            .for_each(|pages| pages.target = pages.source);
+        Ok(self.execute_plan(plan).map(drop)?)
+    }
+
     fn run_step(&mut self, shapes: &[SegmentShape], seed: u64, series: &mut StepSeries) -> Result<(), BenchmarkError> {
         let start_ns = get_monotonic_ns();
-        let mut plan = plan_step(&mut self.assigner, self.group.limits.vocabulary_size, shapes, seed);
+        let mut plan = self.plan_rows(shapes, seed);
         if !is_prefill(shapes) {
             self.assigner.choose_variants(&mut plan, &vec![NodeSet::EMPTY; shapes.len()]);
         }

@@ -53,10 +53,11 @@ fn every_attention_kind_replays_on_every_topology_with_the_logits_of_one_rank() 
     latent_shape.architecture = Architecture::Deepseek2;
     generate_model(&latent_path, &latent_shape, 1).unwrap();
     let latent_model = Checkpoint::open(latent_path, OpenOptions::default()).unwrap();
-    for checkpoint in ["tiny", "tiny-moe,layers=1", "tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed"]
-        .map(open_model)
-        .iter()
-        .chain([&latent_model])
+    for checkpoint in
+        ["tiny", "tiny-moe,layers=1", "tiny-mtp", "tiny-sparse", "tiny-windowed", "tiny-compressed", "tiny-delta"]
+            .map(open_model)
+            .iter()
+            .chain([&latent_model])
     {
         let expected_hashes = list_hashes(&replay_shapes(checkpoint, &create_options(TopologyKind::Mesh, 1)));
         assert_ne!(expected_hashes[5], expected_hashes[6], "two decode steps have the same tokens");

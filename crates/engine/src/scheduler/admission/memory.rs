@@ -88,6 +88,7 @@ pub fn free_memory_for(workload: &mut Workload, index: usize, victims: &mut Opti
     let (id, page_count) = (workload.sequences[index].generation.id, count_needed_pages(workload, index));
     while workload.blocks.count_unshared_pages(id, page_count)
         > victims.as_ref().map_or_else(|| workload.blocks.count_unreserved_pages(), |victims| victims.unreserved_count)
+        || !workload.blocks.can_reserve_state_pages()
     {
         if preempt_spare_prefill(workload) {
             *victims = None;

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use caldera_kernels::PAGE_TOKEN_COUNT;
 use caldera_system::{NodeId, NodeSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::node::Node;
+use super::node::{Node, PageContent};
 use super::simulation::RANK_COUNT;
 use crate::protocol::*;
 
@@ -16,7 +15,7 @@ const MAX_READ_COUNT: usize = 8;
 
 pub struct Disks {
     generator: ChaCha8Rng,
-    files: [BTreeMap<PageHash, [[u32; PAGE_TOKEN_COUNT]; 2]>; RANK_COUNT],
+    files: [BTreeMap<PageHash, (PageKind, PageContent)>; RANK_COUNT],
     /// Each page and its parent.
     parents: BTreeMap<PageLocator, Option<PageLocator>>,
     /// Includes the ancestors of retained pages. A release removes no file.
@@ -33,8 +32,8 @@ pub struct Disks {
     sent_backup_id: Option<LoadId>,
 }
 
-fn get_group_id(node: NodeId) -> StateGroupId {
-    node as StateGroupId / 2
+fn get_group_id(node: NodeId, kind: PageKind) -> StateGroupId {
+    (node / 2 + 2 * kind as usize) as StateGroupId
 }
 
 impl Disks {
@@ -67,7 +66,9 @@ impl Disks {
         self.loads.clear();
         self.shared_page_counts.clear();
         let create_inventory = |node: NodeId| {
-            let files = self.files[node].keys().map(|hash| (PageLocator::from_hash(hash), get_group_id(node)));
+            let files = self.files[node]
+                .iter()
+                .map(|(hash, &(kind, _))| (PageLocator::from_hash(hash), get_group_id(node, kind)));
             (node, DiskInventory { files: files.collect(), request_tags: self.retentions.keys().copied().collect() })
         };
         members.iter().map(create_inventory).collect()
@@ -148,13 +149,13 @@ impl Disks {
                 if self.blocked_file == Some((source, *hash)) {
                     continue;
                 }
-                let Some(content) = self.files[source].get(hash) else {
-                    failed_reads.push(ReadId { load_id, page_index, group_id: get_group_id(source) });
+                let Some((_, content)) = self.files[source].get(hash) else {
+                    failed_reads.push(ReadId { load_id, page_index, group_id: reads[index].group_id });
                     continue;
                 };
                 for target in reads.remove(index).targets {
                     nodes[target].table.begin_write(*page);
-                    nodes[target].memory.0[*page as usize] = *content;
+                    nodes[target].memory[*page] = *content;
                 }
             }
         }
@@ -164,9 +165,10 @@ impl Disks {
     fn save_pages(&mut self, Node { table, memory }: &Node, node: NodeId) -> Vec<FileChange> {
         let mut changes = Vec::new();
         for page in table.list_sealed_pages(0).into_iter().filter(|page| page.is_present) {
-            if self.files[node].insert(page.identity.hash, memory.0[page.page as usize]).is_none() {
+            let kind = PageKind::from_page(page.page);
+            if self.files[node].insert(page.identity.hash, (kind, memory[page.page])).is_none() {
                 let locator = PageLocator::from_hash(&page.identity.hash);
-                changes.push(FileChange { locator, group_id: get_group_id(node), is_stored: true });
+                changes.push(FileChange { locator, group_id: get_group_id(node, kind), is_stored: true });
             }
         }
         changes

@@ -16,5 +16,6 @@ mod repair;
 mod rotation;
 mod shared_chunks;
 mod simulation;
+mod snapshots;
 mod starvation;
 mod timing;

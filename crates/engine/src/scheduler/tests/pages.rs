@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::disks::Disks;
-use super::node::SCOPE_COUNT;
+use super::node::{Node, SCOPE_COUNT};
 use super::simulation::*;
 use crate::api::{Generation, Refusal, SchedulingPolicy, ServiceClass};
 use crate::block_manager::{compute_page_hash, compute_root_hash};
@@ -23,14 +23,22 @@ fn restart_random_epoch(simulation: &mut Simulation, generator: &mut ChaCha8Rng,
     simulation.restart_epoch(&replaced_nodes, page_count + generator.random_range(0..4));
 }
 
-fn run_random_traffic(seed: u64, has_disks: bool, page_transfer_ns: Option<u64>) -> SchedulerStatistics {
+fn run_random_traffic(
+    seed: u64,
+    has_disks: bool,
+    page_transfer_ns: Option<u64>,
+    state_page_count: usize,
+) -> SchedulerStatistics {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let (page_count, max_prefill_row_count) =
         (generator.random_range(14..48), *[8, 100, 1024].choose(&mut generator).unwrap());
     let peak_session_count = *[2, 16].choose(&mut generator).unwrap();
     let options = SchedulerOptions { max_prefill_row_count, peak_session_count, ..Default::default() };
-    let mut simulation =
-        Simulation::new(page_count, SchedulerOptions { min_tokens_per_s: 25.0 + (seed % 2 * 35) as f64, ..options });
+    let mut simulation = Simulation::with_state_pages(
+        page_count,
+        state_page_count,
+        SchedulerOptions { min_tokens_per_s: 25.0 + (seed % 2 * 35) as f64, ..options },
+    );
     simulation.page_transfer_ns = page_transfer_ns;
     if has_disks {
         // With slower rows, a stream that begins beside a chunk replaces it with a smaller one.
@@ -97,16 +105,23 @@ fn run_random_traffic(seed: u64, has_disks: bool, page_transfer_ns: Option<u64>)
     }
     simulation.run_until_idle();
     assert_eq!(simulation.scheduler.get_statistics().cached_page_count, 0);
-    let slots = simulation.nodes.iter().flat_map(|node| node.memory.0.as_flattened().as_flattened());
-    assert_eq!(slots.min(), Some(&u32::MAX), "KV is left after every request was deleted");
+    let slots = simulation.nodes.iter().flat_map(Node::list_slots);
+    assert_eq!(slots.min(), Some(u32::MAX), "KV is left after every request was deleted");
     statistics
 }
 
-/// `CALDERA_SIMULATION_SEED_COUNT` runs more seeds than the default.
 fn run_seeds(has_disks: bool, page_transfer_ns: Option<u64>) {
+    run_seeds_with_state_pages(has_disks, page_transfer_ns, &[0]);
+}
+
+/// The seeds take `state_page_counts` in turn. `CALDERA_SIMULATION_SEED_COUNT` runs more seeds than the default.
+pub fn run_seeds_with_state_pages(has_disks: bool, page_transfer_ns: Option<u64>, state_page_counts: &[usize]) {
     let seed_count = std::env::var("CALDERA_SIMULATION_SEED_COUNT").map_or(24, |count| count.parse().unwrap());
     let seeds = (0..seed_count).inspect(|seed| println!("seed {seed}"));
-    let statistics: Vec<_> = seeds.map(|seed| run_random_traffic(seed, has_disks, page_transfer_ns)).collect();
+    let statistics: Vec<_> = seeds
+        .zip(state_page_counts.iter().cycle())
+        .map(|(seed, &count)| run_random_traffic(seed, has_disks, page_transfer_ns, count))
+        .collect();
     let sum_totals = |get_total: fn(&SchedulerStatistics) -> u64| statistics.iter().map(get_total).sum::<u64>();
     assert!(sum_totals(|totals| totals.preemption_total) > 0 && sum_totals(|totals| totals.copied_page_total) > 0);
     assert!(sum_totals(|totals| totals.cached_token_total) > 0);

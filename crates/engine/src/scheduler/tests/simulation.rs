@@ -19,8 +19,8 @@ use crate::api::*;
 use crate::block_manager::{GroupMemory, LOOKAHEAD_PAGE_COUNT, merge_reports, merge_tails};
 use crate::monitor::SchedulerStatistics;
 use crate::protocol::{
-    CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, GenerationId, NodeLoad, PlannedSegment, RequestTag, SegmentOutcome,
-    StepOutcome, StepPlan, TransferOutcome,
+    CHUNK_ROWS_PER_STEP_ROW, ExcludedStatus, GenerationId, NodeLoad, PageKind, PlannedSegment, RequestTag,
+    SegmentOutcome, StepOutcome, StepPlan, TransferOutcome,
 };
 use crate::scheduler::{CostModels, GroupPlacement, GroupShape, Scheduler, SchedulerOptions};
 use crate::state::StateLayout;
@@ -147,15 +147,20 @@ fn form_epoch(
     now_ns: u64,
 ) -> Scheduler<'static> {
     let page_count =
-        members.iter().map(|node| nodes[node].table.get_page_count()).min().unwrap() - LOOKAHEAD_PAGE_COUNT;
+        members.iter().map(|node| nodes[node].table.get_page_count(PageKind::Kv)).min().unwrap() - LOOKAHEAD_PAGE_COUNT;
+    let state_page_count = nodes[0].table.get_page_count(PageKind::State);
     let reports: Vec<_> = members.iter().map(|node| nodes[node].table.list_sealed_pages(now_ns)).collect();
-    let state = StateLayout::from_replicas(&list_kv_holders(), members);
-    let recovered_pages = merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &state, page_count);
+    let mut state = StateLayout::from_replicas(&list_kv_holders(), members);
+    if state_page_count > 0 {
+        state.add_state_groups();
+    }
+    let recovered_pages =
+        merge_reports(members.iter().zip(reports.iter().map(Vec::as_slice)), &state, [page_count, state_page_count]);
     let tails: Vec<_> = members.iter().map(|node| nodes[node].table.list_tails()).collect();
     let recovered_tails =
         merge_tails(members.iter().zip(tails.iter().map(Vec::as_slice)), &recovered_pages, &state, page_count);
     members.iter().for_each(|node| nodes[node].table.restore_pages(&recovered_pages, now_ns));
-    let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start()).max().unwrap();
+    let unused_start = members.iter().map(|node| nodes[node].table.find_unused_start(PageKind::Kv)).max().unwrap();
     let replica_sets =
         Vec::from(list_kv_holders().map(|nodes| ReplicaSet { nodes, full_nodes: nodes, max_absent_count: 1 }));
     let inventories = disks.map_or_else(Vec::new, |disks| disks.take_inventories(members));
@@ -170,6 +175,7 @@ fn form_epoch(
         has_attention_tasks: true,
         memory: GroupMemory {
             page_count,
+            state_page_count,
             unused_start,
             max_transfer_count: 8,
             recovered_pages,
@@ -195,7 +201,12 @@ fn form_epoch(
 
 impl Simulation {
     pub fn new(page_count: usize, options: SchedulerOptions) -> Self {
-        let mut nodes: Vec<_> = (0..RANK_COUNT).map(|node| Node::new(node, page_count)).collect();
+        Self::with_state_pages(page_count, 0, options)
+    }
+
+    /// Unless `state_page_count` is 0, the model has recurrent state.
+    pub fn with_state_pages(page_count: usize, state_page_count: usize, options: SchedulerOptions) -> Self {
+        let mut nodes: Vec<_> = (0..RANK_COUNT).map(|node| Node::new(node, page_count, state_page_count)).collect();
         let members = NodeSet::from_count(RANK_COUNT);
         let scheduler = form_epoch(&mut nodes, None, members, options, SchedulerStatistics::default(), 0);
         let (fixed_step_ns, row_ns) = (14_000_000, 300_000);
@@ -220,7 +231,8 @@ impl Simulation {
 
     /// Starts a new epoch, in which each of `replaced_nodes` has an empty memory of `page_count` pages.
     pub fn restart_epoch(&mut self, replaced_nodes: &[NodeId], page_count: usize) {
-        replaced_nodes.iter().for_each(|&node| self.nodes[node] = Node::new(node, page_count));
+        let state_page_count = self.nodes[0].memory.1.len();
+        replaced_nodes.iter().for_each(|&node| self.nodes[node] = Node::new(node, page_count, state_page_count));
         let (options, totals) = (self.scheduler.workload.options.clone(), self.scheduler.get_statistics());
         self.scheduler = form_epoch(&mut self.nodes, self.disks.as_mut(), self.members, options, totals, self.now_ns);
         for record in self.records.values().filter(|record| !record.has_ended()) {
@@ -438,10 +450,10 @@ impl Simulation {
         for transfer in plan.transfers.iter().chain(&plan.optional_transfers.transfers[..transfers.optional_count]) {
             for holders in list_kv_holders().map(|holders| holders & participants) {
                 let source = (holders - transfer.missing_nodes).first().unwrap();
-                let content = self.nodes[source].memory.0[transfer.page as usize];
+                let content = self.nodes[source].memory[transfer.page];
                 for target in holders & transfer.missing_nodes {
                     self.nodes[target].table.begin_write(transfer.page);
-                    self.nodes[target].memory.0[transfer.page as usize] = content;
+                    self.nodes[target].memory[transfer.page] = content;
                     self.nodes[target].table.record_transfer(transfer.page);
                 }
             }
@@ -505,6 +517,7 @@ impl Simulation {
         let context = self.nodes[readers.first().unwrap()].read_context(segment, 0);
         for node in readers.iter().map(|node| &self.nodes[node]).filter(|_| self.is_checked()) {
             assert!((0..2).all(|layer| node.read_context(segment, layer) == context), "the nodes' KV differs");
+            node.assert_state_matches(segment, &context);
         }
         let sample = |(end, row): (usize, &RowSampling)| {
             let (token_id, is_tentative) =
