@@ -47,6 +47,9 @@ is refused with a message that names the setting.
 An edit of a model's files needs one setting. A script that edits files between two starts of `caldera up` with one data directory
 must pass `--model-version`, and deleting `refs/main` in a cluster only fetches the new revision.
 
+A release that reads a further text file of an existing architecture changes that model's version, so it must exempt that file or name the step.
+Release 0.8.0 served from slices and format 2 manifests that this release had written, with the same tokens, for a safetensors and a GGUF model.
+
 **Removed.** Modification times, predecessors, the lost-file and quantization comparisons, and `slices/source-files`.
 The rules for another *name* of one model remain, since a source may have another path.
 
