@@ -1,4 +1,4 @@
-"""Caldera's chat template for DeepSeek V4.1, against the publisher's renderer."""
+"""Caldera's chat template for DeepSeek V4.1, against the publisher's renderer and in a served request."""
 
 import json
 import subprocess
@@ -7,7 +7,14 @@ from typing import Any
 
 import pytest
 from deepseek_recipe import ChatCompletionRequest, ConversionOptions, DeepseekV41Encoding
-from deepseek_v41_checkpoint import create_config, create_tokenizer, write_text_files
+from deepseek_v41_checkpoint import (
+    create_config,
+    create_tokenizer,
+    generate_tensors,
+    write_quantized_checkpoint,
+    write_text_files,
+)
+from image_models import send_post, start_group
 from implementations import CALDERA
 
 CONTROL_TOKENS = ["<｜begin▁of▁sentence｜>", "<｜end▁of▁sentence｜>", "<｜System｜>", "<｜User｜>", "<｜Assistant｜>"]  # noqa: RUF001
@@ -57,3 +64,32 @@ def test_prompts_equal_those_of_the_publisher(name: str, tmp_path: Path) -> None
     for body, line in zip(bodies, output.stdout.splitlines(), strict=True):
         conversation = ChatCompletionRequest(body).convert(ConversionOptions()).conversation
         assert json.loads(line)["text"] == DeepseekV41Encoding().render_conversation(conversation).prompt, body
+
+
+def test_a_group_serves_a_tool_call_with_the_tokens_of_the_reference(tmp_path: Path) -> None:
+    config, model_path, records_path = create_config(), tmp_path / "model", tmp_path / "records.jsonl"
+    write_quantized_checkpoint(model_path, config, generate_tensors(config))
+    (model_path / "generation_config.json").write_text(json.dumps({"eos_token_id": 1}))
+    properties = {"status": {"enum": ["open", "closed"]}, "count": {"enum": [1, 2]}}
+    parameters = {
+        "type": "object",
+        "properties": properties,
+        "required": list(properties),
+        "additionalProperties": False,
+    }
+    body = {
+        "model": "model",
+        "messages": [QUESTION],
+        "tools": [{"type": "function", "function": {"name": "search", "strict": True, "parameters": parameters}}],
+        "tool_choice": {"type": "function", "function": {"name": "search"}},
+        "reasoning_effort": "none",
+        "temperature": 0,
+        "max_tokens": 600,
+    }
+    with start_group(model_path, tmp_path / "data", "--ranks", 3, "--threads", 1, "--wait", "park") as url:
+        choice = send_post(f"{url}/v1/chat/completions", body)["choices"][0]
+    assert choice["finish_reason"] == "tool_calls", choice
+    arguments = json.loads(choice["message"]["tool_calls"][0]["function"]["arguments"])
+    assert arguments["status"] in ("open", "closed") and arguments["count"] in (1, 2)
+    records_path.write_text(json.dumps({"body": body, "token_ids": choice["token_ids"]}))
+    subprocess.run([CALDERA, "reference", "--model", model_path, "--records", records_path], check=True)
