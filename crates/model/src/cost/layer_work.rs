@@ -120,14 +120,16 @@ impl LayerWork {
         let sum_matrices = |role: MatrixRole| {
             let matrices = layer.mixer.list_matrices().into_iter().chain([(MatrixRole::QueryHeads, &layer.output)]);
             let matrices = matrices.filter(|matrix| matrix.0 == role);
-            matrices.map(|(_, tensor)| get_tensor_work(tensor, numerics)).sum()
+            matrices.map(|(_, tensor)| get_tensor_work(tensor, numerics)).sum::<Work>()
         };
+        // Like an indexer's queries, these are whole on each rank, which computes its own rows.
+        let stream_matrices = layer.streams.iter().flatten().map(|stage| get_tensor_work(&stage.matrix, numerics));
         let mixer = describe_mixer_work(kind, config, layer_index, numerics.kv_type);
         let experts = layer.router.as_ref().zip(layer.experts.first()).zip(config.experts.as_ref());
         Self {
             head_matrices: sum_matrices(MatrixRole::QueryHeads),
             kv_matrices: sum_matrices(MatrixRole::KvHeads),
-            index_matrices: sum_matrices(MatrixRole::IndexQuery),
+            index_matrices: sum_matrices(MatrixRole::IndexQuery) + stream_matrices.sum(),
             can_read_replica_heads: mixer.can_read_replica_heads,
             extra_call_count: mixer.extra_call_count,
             attention: mixer.attention,
