@@ -9,6 +9,7 @@
 //! | `backups` | A cancelled or failed request that has content, or the store | A second copy of its row, or of the metadata up to 1 s earlier. Only a salvage reads it |
 //! | `runs` | Up to 59 ranges of run IDs, of a request that has run in more epochs than its row can list | Run counts and IDs |
 //! | `indexes` | An entry of the index, which the other tables imply | See `index::keys` |
+//! | `index_log` | A commit whose changes the table `indexes` still lacks | Keys and values |
 //!
 //! Every `data` value is a **frame**: a 3-byte marker, a kind, a length, the payload, and 8 bytes of BLAKE3 over the
 //! row's key and all of that. `State::TOMBSTONE` has no length or payload, and 4 bytes of checksum.
@@ -18,6 +19,7 @@
 //! never as corrupt.
 
 mod erasure;
+mod index_log;
 mod pages;
 
 use std::cell::{Cell, RefCell};
@@ -32,6 +34,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, ffi, params};
 
 use self::erasure::UnerasedRecord;
+use self::index_log::IndexLog;
 use super::checksum_file::ChecksumFile;
 use super::files::{StoreFiles, convert_read_error, get_file_ids, get_wal_path};
 use super::frame::{
@@ -46,7 +49,7 @@ use super::stored::{
     MAX_ROW_RUN_RANGE_COUNT, decode_body, decode_earlier_runs, decode_object_body, decode_row, decode_tokens,
     encode_body, encode_earlier_runs, encode_metadata, encode_object_body, encode_row, encode_tokens,
 };
-use super::verification::{CHECKS, get_blob, hash_index_entry, read_metadata, verify_pages, visit_frames, visit_rows};
+use super::verification::{CHECKS, read_metadata, verify_pages, visit_frames, visit_rows};
 use super::vfs::{KEEPS_WAL_SPACE, VFS_NAME};
 use super::wal::verify_wal;
 use super::{Database, EntryVisitor, IMAGE_PART_BYTE_COUNT, Metadata, Row, StoreError, StoreResult, get_bucket_bounds};
@@ -64,7 +67,7 @@ const MIN_SCHEMA_FORMAT_VERSION: u32 = 3;
 /// The first format with the tables `backups` and `runs`.
 pub(super) const BACKUP_FORMAT_VERSION: u32 = 6;
 
-/// The first format with the table `indexes`.
+/// The first format with the tables `indexes` and `index_log`.
 pub(super) const INDEX_FORMAT_VERSION: u32 = 7;
 
 /// `application_id` is this plus the format version, which distinguishes another format from a damaged header.
@@ -82,7 +85,7 @@ const JOIN_CACHE_KIB: u32 = 16 << 10;
 const PROGRESS_STEP_COUNT: i32 = 64;
 
 /// `frame` defines `key` and `data`, which must stay adjacent. `vfs` needs `metadata` to be the first table.
-const SCHEMA: [&str; 7] = [
+const SCHEMA: [&str; 8] = [
     "CREATE TABLE metadata (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE requests (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE chunks (key BLOB NOT NULL UNIQUE, data BLOB NOT NULL) STRICT",
@@ -90,6 +93,7 @@ const SCHEMA: [&str; 7] = [
     "CREATE TABLE backups (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE runs (key BLOB PRIMARY KEY, data BLOB NOT NULL) STRICT, WITHOUT ROWID",
     "CREATE TABLE indexes (key BLOB PRIMARY KEY, value BLOB NOT NULL) STRICT, WITHOUT ROWID",
+    "CREATE TABLE index_log (data BLOB NOT NULL) STRICT",
 ];
 
 fn get_format_tables(format_version: u32) -> &'static [&'static str] {
@@ -232,6 +236,7 @@ pub(crate) struct SqliteDatabase {
     metadata: Metadata,
     /// `Some` once `vfs` has the checksum of every page in use.
     checksum_file: RefCell<Option<ChecksumFile>>,
+    index_log: IndexLog,
     unerased_records: Vec<UnerasedRecord>,
     /// The WAL holds erased content until it is truncated.
     has_erased_content: bool,
@@ -258,7 +263,8 @@ impl SqliteDatabase {
             false
         };
         connection.progress_handler(PROGRESS_STEP_COUNT, Some(record_progress))?;
-        let database = Self {
+        let mut database = Self {
+            index_log: IndexLog::default(),
             metadata: read_metadata(&connection, &progress_count)?,
             checksum_file: RefCell::new(None),
             connection,
@@ -275,6 +281,7 @@ impl SqliteDatabase {
             backup_clock_ms: None,
             part_byte_count: MAX_PART_BYTE_COUNT,
         };
+        database.load_index_log()?;
         database.set_cache_size(CACHE_KIB).map(|()| database)
     }
 
@@ -684,42 +691,25 @@ impl Database for SqliteDatabase {
     }
 
     fn read_index_entry(&mut self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        let mut value = None;
-        visit_rows(&self.connection, "SELECT value FROM indexes WHERE key = ?", [key], &self.progress_count, |row| {
-            get_blob(row, 0).map(|bytes| value = Some(bytes.to_vec()))
-        })?;
-        Ok(value)
+        self.read_buffered_entry(key)
     }
 
     fn write_index_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> StoreResult<()> {
-        let previous_value = self.read_index_entry(key)?;
-        match value {
-            _ if value == previous_value.as_deref() => return Ok(()),
-            Some(value) => self.execute_statement("INSERT OR REPLACE INTO indexes VALUES (?, ?)", [key, value])?,
-            None => self.execute_statement("DELETE FROM indexes WHERE key = ?", [key])?,
-        };
-        for value in previous_value.as_deref().into_iter().chain(value) {
-            self.metadata.index_checksum ^= hash_index_entry(key, value);
-        }
-        Ok(())
+        self.write_buffered_entry(key, value)
     }
 
     fn visit_index_entries(
         &mut self,
-        [first_key, last_key]: &[IndexKey; 2],
+        bounds: &[IndexKey; 2],
         max_count: usize,
         visit: EntryVisitor,
     ) -> StoreResult<()> {
-        // The unary plus keeps SQLite from preparing the statement again for each limit.
-        let statement = "SELECT key, value FROM indexes WHERE key BETWEEN ? AND ? ORDER BY key LIMIT +?";
-        let parameters = params![first_key, last_key, i64::try_from(max_count).unwrap_or(i64::MAX)];
-        visit_rows(&self.connection, statement, parameters, &self.progress_count, |row| {
-            visit(get_blob(row, 0)?, get_blob(row, 1)?)
-        })
+        self.visit_buffered_entries(bounds, max_count, visit)
     }
 
     fn commit_transaction(&mut self, metadata: Metadata) -> StoreResult<()> {
         self.erase_next_parts()?;
+        self.save_index_changes()?;
         let Metadata { index_checksum, commit_id: previous_commit_id, .. } = self.metadata;
         let mut metadata = Metadata { index_checksum, previous_commit_id, commit_id: 0, ..metadata };
         let hash = blake3::hash(&encode_metadata(metadata));

@@ -84,6 +84,11 @@ pub fn hash_index_entry(key: &[u8], value: &[u8]) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes hold 8"))
 }
 
+/// `offset` is the size of the earlier rows of the table `index_log`.
+pub fn hash_log_row(offset: usize, data: &[u8]) -> u64 {
+    hash_index_entry(&(offset as u64).to_le_bytes(), data)
+}
+
 fn verify_index_entries(connection: &Connection, progress_count: &AtomicU64) -> StoreResult<()> {
     if read_format_version(connection)? < INDEX_FORMAT_VERSION {
         return Ok(());
@@ -97,10 +102,16 @@ fn verify_index_entries(connection: &Connection, progress_count: &AtomicU64) -> 
         key.clone_into(&mut previous_key);
         Ok(())
     })?;
+    let mut offset = 0;
+    visit_rows(connection, "SELECT data FROM index_log ORDER BY rowid", [], progress_count, |row| {
+        let data = get_blob(row, 0)?;
+        (checksum, offset) = (checksum ^ hash_log_row(offset, data), offset + data.len());
+        Ok(())
+    })?;
     if checksum == 0 && is_sorted {
         Ok(())
     } else {
-        Err(StoreError::Corrupt("the table indexes does not match its checksum".into()))
+        Err(StoreError::Corrupt("the tables indexes and index_log do not match their checksum".into()))
     }
 }
 

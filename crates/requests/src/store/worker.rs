@@ -371,11 +371,12 @@ impl StoreWorker {
             self.write_failure_count = 0;
             self.counters.reusable_byte_count.store(store.database.get_reusable_byte_count()?, Ordering::Relaxed);
         }
+        let mut saved_updates = Vec::new();
         for (command, reply) in commands.iter().zip(&replies) {
             match (command, reply) {
                 (StoreCommand::Write(updates), _)
                 | (StoreCommand::ExpireLocally { .. }, StoreReply::Records(updates)) => {
-                    self.token_log.erase_saved_runs(store.select_saved_updates(updates)?)?;
+                    saved_updates.push(store.select_saved_updates(updates)?);
                     self.quarantine.add_tombstones(updates);
                 }
                 (StoreCommand::Image(ImageCommand::Install) | StoreCommand::FinishMerge, _) => {
@@ -383,6 +384,10 @@ impl StoreWorker {
                 }
                 _ => {}
             }
+        }
+        // Each call with a tombstone reads the whole token log, so the batch makes only one.
+        if !saved_updates.is_empty() {
+            self.token_log.erase_saved_runs(saved_updates.into_iter().flatten())?;
         }
         self.quarantine.erase_tombstone_text(&mut store, record_progress)?;
         if !self.may_have_hidden_records() {

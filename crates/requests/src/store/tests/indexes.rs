@@ -74,8 +74,8 @@ fn write_random_updates(store: &mut Store<SqliteDatabase>, random: &mut ChaCha8R
             _ => record,
         };
         store.execute_command(&StoreCommand::Write(vec![update])).unwrap();
-        if random.random_ratio(1, 100) {
-            store.commit_commands().unwrap();
+        if random.random_ratio(1, 4) {
+            store.commit_commands().and_then(|()| store.database.finish_erasure()).unwrap();
         }
     }
     store.commit_commands().and_then(|()| store.database.finish_erasure()).unwrap();
@@ -101,6 +101,56 @@ fn index_after_any_writes_equals_one_that_is_built_from_the_records() {
         store.commit_commands().unwrap();
         let store = Store::open_indexed(store.database).unwrap();
         assert!(encode_value(&store.index) == index, "seed {seed}: the entries imply another index in memory");
+    }
+}
+
+#[test]
+fn buffered_entries_equal_an_ordered_map_across_commits_and_restarts() {
+    let (directory, mut random) = (tempdir().unwrap(), ChaCha8Rng::seed_from_u64(0));
+    let (mut store, mut entries) = (open_store(directory.path()), BTreeMap::new());
+    let create_key = |index: u16| KeyKind::Term.create_key(&[&index.to_be_bytes()]);
+    let mut log_sizes = BTreeSet::new();
+    for round in 0..300 {
+        for _ in 0..random.random_range(0..60) {
+            let (key, value) = (create_key(random.random_range(0..3000)), vec![round as u8; round % 3]);
+            // In some periods, most changes are removals.
+            let value = random.random_ratio([9, 2][round / 60 % 2], 10).then_some(value);
+            store.database.write_index_entry(&key, value.as_deref()).unwrap();
+            assert_eq!(store.database.read_index_entry(&key).unwrap(), value);
+            let _ = if let Some(value) = value { entries.insert(key, value) } else { entries.remove(&key) };
+        }
+        store.is_dirty = true;
+        store.commit_commands().and_then(|()| store.database.finish_erasure()).unwrap();
+        if round % 70 == 69 {
+            drop(store);
+            let connection = sqlite::open_connection(&get_files(directory.path()).get_database_path()).unwrap();
+            log_sizes.insert(
+                connection.query_row("SELECT count(*) FROM index_log", [], |row| row.get::<_, u32>(0)).unwrap(),
+            );
+            drop(connection);
+            store = open_store(directory.path());
+        }
+        for max_count in [1, 2, 9, usize::MAX] {
+            let first_index = random.random_range(0..3000);
+            let bounds = [first_index, first_index + random.random_range(0..300)].map(create_key);
+            let expected = entries.range(bounds[0].clone()..=bounds[1].clone()).take(max_count);
+            let expected = Vec::from_iter(expected.map(|(key, value)| (key.clone(), value.clone())));
+            assert!(store.database.list_index_entries(&bounds, max_count).unwrap() == expected, "round {round}");
+        }
+    }
+    assert!(log_sizes.last().is_some_and(|size| (1..60).contains(size)), "the logs had {log_sizes:?} rows");
+}
+
+#[test]
+fn deletion_erases_the_hash_of_a_label_that_only_the_log_has() {
+    let directory = tempdir().unwrap();
+    let (mut worker, mut request) = (open_worker(directory.path()), create_request(0, 3));
+    request.metadata.labels.insert("matter".into(), "0".into());
+    let record = create_record(create_id(1), request, COMPLETED, 3);
+    execute_command(&mut worker, StoreCommand::BeginEpoch { counter: 1 });
+    for (update, is_expected) in [(record.clone(), true), (create_tombstone(&record, Erasure::Deletion), false)] {
+        execute_command(&mut worker, StoreCommand::Write(vec![update]));
+        assert_eq!(has_label_term(directory.path(), "0"), is_expected);
     }
 }
 
@@ -161,6 +211,11 @@ fn exactly_the_due_requests_are_listed_as_expired() {
     }
 }
 
+fn has_label_term(directory: &Path, matter: &str) -> bool {
+    let [key, _] = Term::from_label("matter", matter).create_bounds(None);
+    fs::read_dir(directory).unwrap().any(|entry| !list_offsets(&entry.unwrap().path(), &key).is_empty())
+}
+
 /// The tombstones are committed together, and their erasure takes several transactions.
 #[test]
 fn erasure_that_a_crash_interrupts_leaves_no_text_and_no_hash_of_a_label() {
@@ -171,10 +226,7 @@ fn erasure_that_a_crash_interrupts_leaves_no_text_and_no_hash_of_a_label() {
         create_record(create_id(index), request, COMPLETED, 3)
     };
     let directory = tempdir().unwrap();
-    let has_term = |value| {
-        let [key, _] = Term::from_label("matter", value).create_bounds(None);
-        fs::read_dir(directory.path()).unwrap().any(|entry| !list_offsets(&entry.unwrap().path(), &key).is_empty())
-    };
+    let has_term = |matter| has_label_term(directory.path(), matter);
     let records = Vec::from_iter((0..LABELED_COUNT).map(create_labeled_record));
     let tombstones = records.iter().step_by(2).map(|record| create_tombstone(record, Erasure::Deletion)).collect();
     execute_command(&mut open_worker(directory.path()), StoreCommand::Write(records));

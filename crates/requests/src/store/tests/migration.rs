@@ -21,8 +21,9 @@ fn convert_to_format_6(path: &Path) {
     let metadata = verification::read_metadata(&connection, &Default::default()).unwrap();
     connection.execute("UPDATE metadata SET data = ?", [encode_format_6_metadata(metadata)]).unwrap();
     let application_id = sqlite::APPLICATION_ID_BASE + 6;
-    let statements =
-        format!("DROP TABLE indexes; VACUUM; PRAGMA user_version = 6; PRAGMA application_id = {application_id}");
+    let statements = format!(
+        "DROP TABLE indexes; DROP TABLE index_log; VACUUM; PRAGMA user_version = 6; PRAGMA application_id = {application_id}"
+    );
     connection.execute_batch(&statements).unwrap();
 }
 

@@ -40,7 +40,12 @@ fn assert_has_objects(worker: &mut StoreWorker, directory: &Path, case: &str) {
     // A stale copy restores no deleted object.
     let stale_copies = (0..OBJECT_COUNT).map(|index| create_object_update(index, ObjectStage::Confirmed));
     retry_command(worker, StoreCommand::Write(stale_copies.collect()));
-    assert!(find_canaries(directory).iter().all(|index| !index.is_multiple_of(3)), "{case}");
+    for index in find_canaries(directory).into_iter().filter(|index| index.is_multiple_of(3)) {
+        // A flipped digit turns one canary of another object into this one, but not two.
+        let text = format!("canary{index:05}").repeat(2);
+        let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        assert!(paths.all(|path| list_offsets(&path, text.as_bytes()).is_empty()), "{case}: object {index}");
+    }
     let deletions = (0..OBJECT_COUNT).map(|index| create_object_update(index, ObjectStage::Deleted));
     retry_command(worker, StoreCommand::Write(deletions.collect()));
     assert_eq!(find_canaries(directory), BTreeSet::new(), "{case}");
