@@ -190,10 +190,15 @@ class Model:
             positions.insert(0, np.arange(output_positions[-1] + 1) if is_source else windows)
         return positions
 
-    def compute_logits(self, token_ids: Sequence[int], output_positions: Sequence[int] | None = None) -> np.ndarray:
+    def compute_logits(
+        self, token_ids: Sequence[int], output_positions: Sequence[int] | None = None, image_rows: Array | None = None
+    ) -> np.ndarray:
         ids, layer_positions = np.array(token_ids), np.array(output_positions or range(len(token_ids)))
         all_positions = self.list_layer_positions(layer_positions)
-        streams = self.tensors["embed.weight"][ids[all_positions[0]], None].repeat(4, 1)
+        embeddings = self.tensors["embed.weight"][ids]
+        if image_rows is not None:
+            embeddings[ids == self.config["image_token_id"]] = image_rows
+        streams = embeddings[all_positions[0], None].repeat(4, 1)
         pre = np.tile([1.0, 0, 0, 0], (len(streams), 1))
         for layer_index, (positions, next_positions) in enumerate(itertools.pairwise(all_positions)):
             layer = f"layers.{layer_index}."

@@ -67,7 +67,7 @@ VARIANTS: dict[str, dict[str, Any]] = {
 }
 
 
-def create_model(head_count: int = 6, **options: Any) -> Any:
+def create_model(head_count: int = 6, vision_options: dict[str, Any] | None = None, **options: Any) -> Any:
     layer_types = options.setdefault("layer_types", [DELTA, SPARSE, DELTA, SPARSE, DELTA])
     text_options = {
         **TEXT_OPTIONS,
@@ -76,7 +76,7 @@ def create_model(head_count: int = 6, **options: Any) -> Any:
         "mlp_layer_types": ["dense"] + ["sparse"] * (len(layer_types) - 1),
         **options,
     }
-    vision_options = {**VISION_OPTIONS, "out_hidden_size": 8, "projection_intermediate_size": 8}
+    vision_options = vision_options or {**VISION_OPTIONS, "out_hidden_size": 8, "projection_intermediate_size": 8}
     config = transformers.AutoConfig.for_model("glm5_next", text_config=text_options, vision_config=vision_options)
     model = randomize_weights(transformers.AutoModelForImageTextToText.from_config(config))
     for name, tensor in model.state_dict().items():

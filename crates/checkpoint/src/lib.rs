@@ -52,7 +52,9 @@ pub use generate::{
     is_generated_model, list_router_gains,
 };
 pub use gguf::{Metadata, MetadataValue};
-pub use image_encoder::{AffineTensors, EncoderConfig, EncoderLayerTensors, EncoderModel, Tiling};
+pub use image_encoder::{
+    Activation, AffineTensors, EncoderConfig, EncoderLayerTensors, EncoderModel, NormTensors, StageTensors, Tiling,
+};
 pub use manifest::Manifest;
 pub use mixer_tensors::*;
 pub use ngrams::{MAX_NGRAM_LENGTH, NgramConfig, NgramTable, NgramTensors};

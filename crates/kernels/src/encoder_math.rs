@@ -1,6 +1,7 @@
 //! The elementwise functions of image encoders.
 
 use crate::kernel_set::{Kernels, dispatch};
+use crate::matmul::apply_gate;
 use crate::simd::{LANE_COUNT, Simd};
 use crate::vector_math::{compute_exp, load_padded};
 
@@ -35,33 +36,41 @@ impl Kernels {
         ));
     }
 
-    /// Replaces each score with `exp(score - the greatest score)`, and returns the sum of the results.
-    pub fn exponentiate_scores(self, scores: &mut [f32]) -> f32 {
-        let max_score = self.find_max(scores);
-        dispatch!(self, |simd| map_vectors(
-            simd,
-            scores,
-            #[inline(always)]
-            |score| {
-                let difference = simd.sub_f32(score, simd.splat_f32(max_score));
-                // The squares of smaller weights would be subnormal, which is slow.
-                compute_exp(simd, simd.max_f32(simd.splat_f32(-40.0), difference))
+    /// Replaces each gate with the result of a gated product. `ups` has at least as many values.
+    pub fn apply_gates(self, gates: &mut [f32], ups: &[f32], limit: f32) {
+        let ((gate_chunks, gate_tail), (up_chunks, up_tail)) = {
+            let ups = ups[..gates.len()].as_chunks::<LANE_COUNT>();
+            (gates.as_chunks_mut::<LANE_COUNT>(), ups)
+        };
+        dispatch!(self, |simd| {
+            for (gate, up) in gate_chunks.iter_mut().zip(up_chunks) {
+                *gate = simd.to_array_f32(apply_gate(simd, simd.load_f32(gate), simd.load_f32(up), limit));
             }
-        ));
-        self.sum(scores)
+            let results = apply_gate(simd, load_padded(simd, gate_tail, 0.0), load_padded(simd, up_tail, 0.0), limit);
+            gate_tail.copy_from_slice(&simd.to_array_f32(results)[..gate_tail.len()]);
+        });
     }
 
-    /// Writes `(input - mean) * (1 / sqrt(variance + epsilon)) * weight + bias`. All slices have one length.
-    pub fn apply_layer_norm(self, input: &[f32], [weights, biases]: [&[f32]; 2], epsilon: f32, output: &mut [f32]) {
-        let mean = self.sum(input) / input.len() as f32;
-        dispatch!(self, |_simd| for (target, value) in output.iter_mut().zip(input) {
-            *target = (value - mean) * (value - mean);
-        });
-        let factor = 1.0 / (self.sum(output) / input.len() as f32 + epsilon).sqrt();
-        dispatch!(self, |_simd| for (((target, value), weight), bias) in
-            output.iter_mut().zip(input).zip(weights).zip(biases)
-        {
-            *target = (value - mean) * factor * weight + bias;
+    /// Applies a layer norm if there are `biases`, and otherwise an RMS norm. All slices have one length.
+    pub fn normalize_row(self, row: &mut [f32], weights: &[f32], biases: Option<&[f32]>, epsilon: f32) {
+        let mean = if biases.is_some() { self.sum(row) / row.len() as f32 } else { 0.0 };
+        dispatch!(self, |simd| {
+            for value in row.iter_mut() {
+                *value -= mean;
+            }
+            let ((chunks, tail), mut squares) = (row.as_chunks::<LANE_COUNT>(), simd.splat_f32(0.0));
+            for chunk in chunks {
+                squares = simd.fma_f32(simd.load_f32(chunk), simd.load_f32(chunk), squares);
+            }
+            let tail = load_padded(simd, tail, 0.0);
+            let factor =
+                1.0 / (simd.reduce_sum_f32(simd.fma_f32(tail, tail, squares)) / row.len() as f32 + epsilon).sqrt();
+            for (value, weight) in row.iter_mut().zip(weights) {
+                *value = *value * factor * weight;
+            }
+            for (value, bias) in row.iter_mut().zip(biases.unwrap_or_default()) {
+                *value += bias;
+            }
         });
     }
 }

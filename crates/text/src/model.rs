@@ -145,10 +145,10 @@ impl TextModel {
         }
         let (image_config, mut image_placeholder) = (definition.image_config, None);
         if let Some(EncoderConfig { image_token_id, tiling, .. }) = image_config {
-            template_hash = hash_json(&(template_hash, tiling.longest_edge, tiling.is_split));
-            let entry = table.entries.get(image_token_id as usize).filter(|entry| entry.is_special);
+            template_hash = hash_json(&(template_hash, tiling));
+            let entry = table.entries.get(image_token_id as usize).filter(|entry| entry.bytes.len() > 1);
             let create_error =
-                || TextLoadError::InvalidTokenizer(format!("image_token_id {image_token_id} is no special token"));
+                || TextLoadError::InvalidTokenizer(format!("image_token_id {image_token_id} is no control token"));
             image_placeholder = Some(String::from_utf8_lossy(&entry.ok_or_else(create_error)?.bytes).into_owned());
         }
         let compile = |source: String| {

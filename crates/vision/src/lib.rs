@@ -19,3 +19,4 @@ pub use error::ImageError;
 pub use file::{ImageFile, MAX_IMAGE_COUNT, MAX_IMAGE_PIXEL_COUNT, Page};
 pub use layout::ImageLayout;
 pub use raster::Raster;
+pub use resize::Filter;

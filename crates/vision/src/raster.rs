@@ -53,6 +53,23 @@ impl Raster {
         Self { width: size, height: size, planes: self.planes.iter().map(crop_plane).collect() }
     }
 
+    /// Returns a raster of `size` that has this one at `corner`, and the grey level `background` elsewhere.
+    pub(crate) fn pad_to_size(
+        &self,
+        (width, height): (usize, usize),
+        (left, top): (usize, usize),
+        background: u8,
+    ) -> Self {
+        let pad_plane = |plane: &Vec<u8>| {
+            let mut canvas = vec![background; width * height];
+            for (target, row) in canvas.chunks_exact_mut(width).skip(top).zip(plane.chunks_exact(self.width)) {
+                target[left..][..self.width].copy_from_slice(row);
+            }
+            canvas
+        };
+        Self { width, height, planes: self.planes.iter().map(pad_plane).collect() }
+    }
+
     fn compute_digest(&self) -> TileDigest {
         let mut hasher = blake3::Hasher::new_derive_key("caldera image tile v1");
         hasher.update(&(self.width as u32).to_le_bytes()).update(&(self.height as u32).to_le_bytes());

@@ -1,4 +1,4 @@
-//! Lanczos resampling with integer coefficients. It gives the pixels of Pillow 13, which Transformers uses.
+//! Resampling with integer coefficients. It gives the pixels of Pillow 13, which Transformers uses.
 
 use std::f64::consts::PI;
 
@@ -6,8 +6,6 @@ use crate::raster::Raster;
 
 const FRACTION_BIT_COUNT: u32 = 22;
 const ROUNDING_TERM: i32 = 1 << (FRACTION_BIT_COUNT - 1);
-/// The radius of the filter, in pixels of the smaller image.
-const LOBE_COUNT: f64 = 3.0;
 
 /// The source pixels of one target pixel along one axis.
 struct Taps {
@@ -15,19 +13,40 @@ struct Taps {
     coefficients: Vec<i32>,
 }
 
-fn evaluate_lanczos(x: f64) -> f64 {
-    let compute_sinc = |x: f64| if x == 0.0 { 1.0 } else { libm::sin(x * PI) / (x * PI) };
-    if (-LOBE_COUNT..LOBE_COUNT).contains(&x) { compute_sinc(x) * compute_sinc(x / LOBE_COUNT) } else { 0.0 }
+#[derive(Clone, Copy)]
+pub enum Filter {
+    Lanczos,
+    Bicubic,
 }
 
-fn list_taps(source_length: usize, target_length: usize) -> Vec<Taps> {
+impl Filter {
+    /// In pixels of the smaller image.
+    fn get_radius(self) -> f64 {
+        match self {
+            Self::Lanczos => 3.0,
+            Self::Bicubic => 2.0,
+        }
+    }
+
+    fn compute_weight(self, offset: f64) -> f64 {
+        let (x, compute_sinc) = (offset.abs(), |x: f64| if x == 0.0 { 1.0 } else { libm::sin(x * PI) / (x * PI) });
+        match self {
+            _ if x >= self.get_radius() => 0.0,
+            Self::Lanczos => compute_sinc(x) * compute_sinc(x / self.get_radius()),
+            Self::Bicubic if x < 1.0 => (1.5 * x - 2.5) * x * x + 1.0,
+            Self::Bicubic => (((x - 5.0) * x + 8.0) * x - 4.0) * -0.5,
+        }
+    }
+}
+
+fn list_taps(source_length: usize, target_length: usize, filter: Filter) -> Vec<Taps> {
     let ratio = source_length as f64 / target_length as f64;
-    let (radius, inverse_width) = (LOBE_COUNT * ratio.max(1.0), 1.0 / ratio.max(1.0));
+    let (radius, inverse_width) = (filter.get_radius() * ratio.max(1.0), 1.0 / ratio.max(1.0));
     let create_taps = |target_index: usize| {
         let center = (target_index as f64 + 0.5) * ratio;
         let indexes = (center - radius + 0.5) as usize..((center + radius + 0.5) as usize).min(source_length);
         let weights = Vec::from_iter(
-            indexes.clone().map(|index| evaluate_lanczos((index as f64 - center + 0.5) * inverse_width)),
+            indexes.clone().map(|index| filter.compute_weight((index as f64 - center + 0.5) * inverse_width)),
         );
         let total: f64 = weights.iter().sum();
         let convert = |weight: &f64| (weight / total * f64::from(1 << FRACTION_BIT_COUNT)).round() as i32;
@@ -68,17 +87,17 @@ fn resize_columns(plane: &[u8], width: usize, all_taps: &[Taps]) -> Vec<u8> {
 impl Raster {
     /// Resizes one axis after the other, and rounds to 8 bits after each. The rows are first, unless the height shrinks by over
     /// twice as many pixels as the width.
-    pub fn resize(mut self, width: usize, height: usize) -> Self {
+    pub fn resize(mut self, (width, height): (usize, usize), filter: Filter) -> Self {
         if width != self.width && self.height > height && self.height + 2 * width > height + 2 * self.width {
             let source_width = self.width;
-            self = self.resize(source_width, height);
+            self = self.resize((source_width, height), filter);
         }
         if width != self.width {
-            let taps = list_taps(self.width, width);
+            let taps = list_taps(self.width, width, filter);
             self.planes.iter_mut().for_each(|plane| *plane = resize_rows(plane, self.width, &taps));
         }
         if height != self.height {
-            let taps = list_taps(self.height, height);
+            let taps = list_taps(self.height, height, filter);
             self.planes.iter_mut().for_each(|plane| *plane = resize_columns(plane, width, &taps));
         }
         Self { width, height, planes: self.planes }

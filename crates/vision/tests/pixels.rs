@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use caldera_vision::{ImageError, ImageFile, Raster};
+use caldera_vision::{Filter, ImageError, ImageFile, Raster};
 use image::{ImageFormat, RgbImage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -65,7 +65,7 @@ fn resizing_gives_the_pixels_of_pillow() {
         (100, 7, 29_004_820),
         (1, 1, 118),
     ] {
-        let plane = source.clone().resize(width, height).planes.remove(0);
+        let plane = source.clone().resize((width, height), Filter::Lanczos).planes.remove(0);
         assert_eq!(
             (1..).zip(plane).map(|(weight, sample)| weight * u64::from(sample)).sum::<u64>(),
             expected,

@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use caldera_cluster::resources::get_core_count;
 use caldera_model::InProcessGroup;
+use caldera_system::{MAX_THREAD_COUNT, PoolOptions, ThreadPool};
+use caldera_vision::{ImageEncoder, ImageFile, ImageLayout};
 use clap::Args;
 
 use crate::model_source::{KernelArguments, ModelArguments};
@@ -18,8 +20,11 @@ pub struct LogitsArguments {
     #[command(flatten)]
     model: ModelArguments,
     /// A JSON array of sequences, each an array of token IDs
-    #[arg(long, value_name = "FILE")]
-    tokens: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "image")]
+    tokens: Option<PathBuf>,
+    /// Write the rows that the image encoder gives for the first page of this file, one for each placeholder token
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["tokens", "positions", "mtp", "ranks"])]
+    image: Option<PathBuf>,
     /// The NumPy file to write, with one float32 row for each output position of each sequence
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -45,9 +50,33 @@ fn encode_npy_header(row_count: usize, column_count: usize) -> Vec<u8> {
     [b"\x93NUMPY\x01\x00", &118u16.to_le_bytes()[..], format!("{description:117}\n").as_bytes()].concat()
 }
 
+fn write_image_rows(arguments: &LogitsArguments, image_path: &Path) -> Result<()> {
+    let describe_failure = || format!("cannot read {}", image_path.display());
+    let mut file =
+        ImageFile::open(std::fs::read(image_path).with_context(describe_failure)?).with_context(describe_failure)?;
+    let (page, raster) = (file.list_pages()[0], file.decode_page(0).with_context(describe_failure)?);
+    let checkpoint = arguments.model.open()?;
+    let model = checkpoint.get_image_encoder().context("the model has no image encoder")?;
+    let thread_count = arguments.threads.map_or_else(get_core_count, usize::from).min(MAX_THREAD_COUNT);
+    let encoder = ImageEncoder::load(model, arguments.kernels.select_kernels()?, thread_count)?;
+    let (pool, layout) = (
+        ThreadPool::new(&PoolOptions::with_parked_threads(thread_count)),
+        ImageLayout::new(&model.config, page.width, page.height, false),
+    );
+    let tiles = layout.cut_tiles(raster);
+    let mut bytes = encode_npy_header(tiles.len() * layout.get_tile_token_count(), checkpoint.get_config().hidden_size);
+    for tile in &tiles {
+        bytes.extend(encoder.encode_tile(tile, &pool)?.iter().flat_map(|value| value.to_le_bytes()));
+    }
+    std::fs::write(&arguments.output, bytes).with_context(|| format!("cannot write {}", arguments.output.display()))
+}
+
 pub fn run(arguments: LogitsArguments) -> Result<()> {
-    let (tokens_path, output_path) = (arguments.tokens.display(), arguments.output.display());
-    let text = read_text_file(&arguments.tokens)?;
+    let Some(tokens) = &arguments.tokens else {
+        return write_image_rows(&arguments, arguments.image.as_ref().expect("`--image` replaces `--tokens`"));
+    };
+    let (tokens_path, output_path) = (tokens.display(), arguments.output.display());
+    let text = read_text_file(tokens)?;
     // The parser's own message would quote the offending value.
     let sequences: Vec<Vec<u32>> = serde_json::from_str(&text).map_err(|error| {
         anyhow!(
@@ -74,8 +103,7 @@ pub fn run(arguments: LogitsArguments) -> Result<()> {
     }
 
     let default_thread_count = get_core_count() / arguments.ranks.max(1);
-    let thread_count =
-        arguments.threads.map_or(default_thread_count, usize::from).clamp(1, caldera_system::MAX_THREAD_COUNT);
+    let thread_count = arguments.threads.map_or(default_thread_count, usize::from).clamp(1, MAX_THREAD_COUNT);
     let kernels = arguments.kernels.select_kernels()?;
     let group = InProcessGroup::load(
         &checkpoint,

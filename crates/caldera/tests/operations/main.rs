@@ -16,6 +16,7 @@ mod failover;
 mod faults;
 mod group_maintenance;
 mod hung_disks;
+mod images;
 mod joining_nodes;
 mod keys;
 mod maintenance;

@@ -18,7 +18,7 @@ pub fn read_peak_memory(site: &Site, index: usize) -> ByteSize {
     ByteSize::kib(peak_kib.unwrap().parse().unwrap())
 }
 
-fn assert_peak_within_limit(site: &Site, index: usize, memory_limit: ByteSize) {
+pub fn assert_peak_within_limit(site: &Site, index: usize, memory_limit: ByteSize) {
     let peak = read_peak_memory(site, index);
     println!("ws{index} peaked at {peak}, with a memory_limit of {memory_limit}");
     assert!(peak <= memory_limit, "ws{index} used {peak} of {memory_limit}");
@@ -32,7 +32,7 @@ fn score_prompts(site: &Site) {
 }
 
 /// Returns the limit, which only ws1 has.
-fn start_with_least_memory_limit(site: &mut Site, range_mib: Range<u64>) -> ByteSize {
+pub fn start_with_least_memory_limit(site: &mut Site, range_mib: Range<u64>) -> ByteSize {
     let mut config = site.load_config(1);
     let is_accepted = |&limit: &ByteSize| {
         config.settings.memory_limit = Some(limit);

@@ -52,6 +52,18 @@ impl NodeMemory {
         addresses
     }
 
+    /// Returns the address of each copy of `pattern` at a multiple of 4.
+    pub fn find_bytes(&self, pattern: &[u8]) -> Vec<u64> {
+        let mut addresses = Vec::new();
+        for [start, end] in self.list_writable_ranges() {
+            let mut bytes = vec![0; (end - start) as usize];
+            let _ = self.file.read_exact_at(&mut bytes, start);
+            let windows = (start..).zip(bytes.windows(pattern.len())).step_by(4);
+            addresses.extend(windows.filter(|(_, window)| *window == pattern).map(|(address, _)| address));
+        }
+        addresses
+    }
+
     fn is_zeroed(&self, address: u64, byte_count: u64) -> bool {
         let mut bytes = vec![1; byte_count as usize];
         self.file.read_exact_at(&mut bytes, address).is_ok() && bytes.iter().all(|&byte| byte == 0)

@@ -5,9 +5,10 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 use super::attention::read_attention;
+use super::encoders::idefics;
 use super::names::{MULTIMODAL_TENSOR_NAMES, TENSOR_NAMES};
 use super::precedence::remove_unused_members;
-use super::{deepseek_v41, glm5_next, idefics, mimo};
+use super::{deepseek_v41, glm5_next, mimo};
 use crate::architecture::{Architecture, AttentionFamily, Presence};
 use crate::binding::{TensorNames, TensorSchema};
 use crate::config::{ExpertConfig, ModelConfig, Scoring, validate_layer_count};

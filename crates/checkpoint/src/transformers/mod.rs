@@ -3,8 +3,8 @@
 mod attention;
 mod config;
 pub(crate) mod deepseek_v41;
+mod encoders;
 mod glm5_next;
-mod idefics;
 mod mimo;
 mod names;
 mod precedence;
@@ -28,7 +28,7 @@ use crate::fp8_layout::is_activation_scale;
 use crate::ngrams::read_token_classes;
 use crate::separate_scales::Quantization;
 use crate::tensor::TensorTable;
-use crate::text_files::{PROCESSOR_FILE_NAMES, TextFiles};
+use crate::text_files::TextFiles;
 
 /// The limit that the safetensors format sets for its header. It also applies to the other JSON documents.
 const MAX_JSON_BYTE_COUNT: u64 = 100_000_000;
@@ -67,8 +67,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
             contents: manifest.text_files.clone(),
             modification_times: Vec::new(),
         },
-        _ if idefics::is_idefics(&json) => TextFiles::read_files(directory, &PROCESSOR_FILE_NAMES)?,
-        _ => TextFiles::read_directory(directory)?,
+        _ => TextFiles::read_files(directory, encoders::list_processor_files(&json))?,
     };
     ensure!(
         files.iter().all(|file| file.source.is_at_path()),
@@ -76,8 +75,7 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
         directory.display()
     );
     let image_encoder =
-        idefics::is_idefics(&json).then(|| idefics::bind_encoder(&json, &config, &text_files, &mut table));
-    let image_encoder = image_encoder.transpose().map_err(|error| error.add_path(directory))?;
+        encoders::bind_encoder(&json, &config, &text_files, &mut table).map_err(|error| error.add_path(directory))?;
     let vocabulary_size = config.vocabulary_size;
     if let Some(ngrams) = config.get_ngrams_mut().filter(|_| !matches!(content, WeightContent::Headers)) {
         ngrams.token_classes = read_token_classes(&text_files, ngrams, vocabulary_size)?;

@@ -220,10 +220,6 @@ impl Rank {
         &self.executor.get_runner().get_shard().weights
     }
 
-    pub fn get_image_encoder(&self) -> Option<&caldera_vision::ImageEncoder> {
-        self.executor.get_tile_runner().get_encoder()
-    }
-
     pub fn get_kv_cache(&self) -> &KvCache {
         self.executor.get_kv_store().get_states().get_kv_cache()
     }

@@ -64,10 +64,6 @@ impl StepExecutor {
         &self.runner
     }
 
-    pub fn get_tile_runner(&self) -> &TileRunner {
-        &self.tile_runner
-    }
-
     pub fn get_kv_store(&self) -> &KvStore {
         &self.kv_store
     }

@@ -21,10 +21,6 @@ impl TileRunner {
         Ok(Self { encoder: load_encoder(checkpoint, kernels, thread_count)?, job: None })
     }
 
-    pub fn get_encoder(&self) -> Option<&ImageEncoder> {
-        self.encoder.as_ref()
-    }
-
     pub fn has_mismatch(&self) -> bool {
         self.encoder.as_ref().is_some_and(|encoder| encoder.get_mismatch_flag().has_mismatch())
     }

@@ -16,6 +16,7 @@ mod striped;
 mod tile;
 mod verify;
 
+pub(crate) use project::apply_gate;
 pub use project::{GatedProjection, Projection};
 pub use reduce::{ReducedProjection, StripedSums};
 pub(crate) use schedule::MIN_ROW_SPLIT_ROW_COUNT;

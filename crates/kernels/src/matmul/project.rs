@@ -238,7 +238,7 @@ fn run_gated_projections(
 
 /// Returns `silu(min(gate, limit)) * clamp(up, -limit, limit)`. A NaN remains.
 #[inline(always)]
-fn apply_gate<S: Simd>(simd: S, gate: S::F32, up: S::F32, limit: f32) -> S::F32 {
+pub(crate) fn apply_gate<S: Simd>(simd: S, gate: S::F32, up: S::F32, limit: f32) -> S::F32 {
     let gate = simd.min_f32(simd.splat_f32(limit), gate);
     let up = simd.max_f32(simd.splat_f32(-limit), simd.min_f32(simd.splat_f32(limit), up));
     let denominator = simd.add_f32(simd.splat_f32(1.0), compute_exp(simd, simd.sub_f32(simd.splat_f32(0.0), gate)));

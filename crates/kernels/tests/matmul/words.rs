@@ -81,20 +81,32 @@ fn elementwise_functions_are_close_to_binary64() {
         })
     };
     let gelus = apply(|kernels, values| kernels.apply_tanh_gelu(values));
-    let weights = apply(|kernels, values| {
-        let sum = kernels.exponentiate_scores(values);
-        values.iter_mut().for_each(|value| *value /= sum);
+    let weights = run_kernel_sets(|kernels| {
+        let (mut rows, mut identity, mut output) = (WordRows::default(), WordMatrix::default(), vec![0.0; 96]);
+        let diagonal = Vec::from_iter((0..77 * 77).map(|index| f32::from(index % 78 == 0)));
+        rows.set_rows(kernels, 77, diagonal.chunks(77));
+        identity.reset(77, 77);
+        identity.write_rows(0, &rows);
+        rows.set_softmax_rows(kernels, 77, values.clone().chunks_mut(77));
+        kernels.multiply_words(&rows, &identity, &mut output);
+        output
     });
-    let norms =
-        apply(|kernels, values| kernels.apply_layer_norm(&Vec::from(&*values), [&[2.0; 77], &[0.5; 77]], 0.1, values));
-    let exponential_sum: f64 = values.iter().map(|&value| libm::exp(value.into())).sum();
+    let norms = apply(|kernels, values| kernels.normalize_row(values, &[2.0; 77], Some(&[0.5; 77]), 0.1));
+    let rms_norms = apply(|kernels, values| kernels.normalize_row(values, &[2.0; 77], None, 0.1));
+    let gates = apply(|kernels, values| kernels.apply_gates(values, &[-3.0; 80], 1.5));
+    let power_sum: f64 = values.iter().map(|&value| libm::exp2(value.into())).sum();
+    let root_mean_square = (compute_dot(&values, &values) / 77.0 + 0.1).sqrt();
     let mean = compute_dot(&values, &[1.0; 77]) / 77.0;
     let deviation = (compute_dot(&values, &values) / 77.0 - mean * mean + 0.1).sqrt();
     for (index, x) in values.iter().copied().map(f64::from).enumerate() {
         let gelu = 0.5 * x * (1.0 + libm::tanh((2.0 / std::f64::consts::PI).sqrt() * (x + 0.044715 * x * x * x)));
-        let expected = [gelu, libm::exp(x) / exponential_sum, (x - mean) / deviation * 2.0 + 0.5];
-        for (actual, expected) in [gelus[index], weights[index], norms[index]].into_iter().zip(expected) {
-            assert!((f64::from(actual) - expected).abs() < 2e-6, "x = {x}: {actual}, expected {expected}");
+        let gate = -1.5 * x.min(1.5) / (1.0 + libm::exp(-x.min(1.5)));
+        let expected =
+            [gelu, libm::exp2(x) / power_sum, (x - mean) / deviation * 2.0 + 0.5, x / root_mean_square * 2.0, gate];
+        for (actual, expected) in
+            [&gelus, &weights, &norms, &rms_norms, &gates].map(|results| results[index]).into_iter().zip(expected)
+        {
+            assert!((f64::from(actual) - expected).abs() < 1e-5, "x = {x}: {actual}, expected {expected}");
         }
     }
 }

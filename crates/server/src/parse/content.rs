@@ -106,7 +106,7 @@ pub fn convert_content(content: Value, path: &str, omission: Omission) -> Result
 /// Returns the parts that stand for `part`.
 pub fn convert_part(mut part: Value, path: &str, omission: Omission) -> Result<Vec<Value>, ApiError> {
     let create_error =
-        || ApiError::invalid_parameter(path, "text, a plain-text file or, if the model has an image encoder, an image");
+        || ApiError::invalid_parameter(path, "text or a plain-text file, or an image if the model reads images");
     let omit_part = || match omission {
         Omission::Attachments => Ok(vec![create_omission_note()]),
         Omission::Nothing => Err(create_error()),

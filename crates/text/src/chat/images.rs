@@ -49,8 +49,10 @@ pub(super) fn convert_content(content: &str, placeholder: Option<&str>) -> Templ
     };
     let create_text_part =
         |text: &str| (!text.is_empty()).then(|| TemplateValue::from_pairs([("type", "text"), ("text", text)]));
-    let later_parts = list_markers(content, placeholder)
-        .flat_map(|(_, text)| [Some(TemplateValue::from_pairs([("type", IMAGE_PART_TYPE)])), create_text_part(text)]);
+    // Only Caldera's own templates read `placeholder`.
+    let image_part = TemplateValue::from_pairs([("type", IMAGE_PART_TYPE), ("placeholder", placeholder)]);
+    let later_parts =
+        list_markers(content, placeholder).flat_map(|(_, text)| [Some(image_part.clone()), create_text_part(text)]);
     Vec::from_iter([create_text_part(&content[..offset])].into_iter().chain(later_parts).flatten()).into()
 }
 

@@ -3,24 +3,28 @@
 //! Only attention mixes the rows of a tile. So one task takes a block of rows from the attention of a layer to the queries,
 //! keys and values of the next, and the threads meet twice in a layer. See journal/image-encoder.md.
 
+mod patches;
 mod tasks;
 mod weights;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use caldera_checkpoint::{CheckpointError, EncoderConfig, EncoderModel};
-use caldera_kernels::{Kernels, MismatchFlag, WORD_TILE_ROW_COUNT};
+use caldera_checkpoint::{CheckpointError, EncoderConfig, EncoderModel, StageTensors, Tiling};
+use caldera_kernels::{Kernels, MAX_WORD_ROW_WIDTH, MismatchFlag, WORD_TILE_ROW_COUNT};
 use caldera_system::{ThreadPool, split_evenly};
 
+use self::patches::PatchGrid;
 use self::tasks::{HeadMatrices, Scratch, TaskRunner};
-use self::weights::EncoderWeights;
+use self::weights::{EncoderWeights, Stage};
 use crate::attachment::{Tile, TileDigest};
 use crate::error::ImageError;
 use crate::raster::Raster;
 
-/// A task reads all weights of a layer, which the arithmetic of this many rows hides.
-const MAX_TASK_ROW_COUNT: usize = 64;
+/// A task has about this many multiply-adds, which bounds the delay of a pause.
+const TASK_OPERATION_COUNT: usize = 1 << 30;
+/// A task reads all weights of its phase, and the arithmetic of more rows hides that better.
+const TASK_ROW_COUNTS: Range<usize> = 2 * WORD_TILE_ROW_COUNT..5 * WORD_TILE_ROW_COUNT;
 
 pub struct ImageEncoder {
     config: EncoderConfig,
@@ -39,7 +43,9 @@ enum Phase {
     Heads {
         layer_index: usize,
     },
-    Projection,
+    Output {
+        stage_index: usize,
+    },
     /// Compares the weights with their checksums, after their last use.
     Verification,
     Finished,
@@ -48,14 +54,15 @@ enum Phase {
 /// A tile on its way through the encoder.
 pub struct EncoderJob {
     digest: TileDigest,
-    raster: Raster,
+    grid: PatchGrid,
     phase: Phase,
     /// The leading tasks of `phase` that are complete.
     finished_task_count: usize,
-    residual: Vec<f32>,
-    qkv: Vec<f32>,
+    /// The residual of the patches, and then the result of the last complete output stage.
+    states: Vec<f32>,
+    /// The queries, keys and values of the patches, and then the result of the current output stage.
+    projections: Vec<f32>,
     heads: Vec<HeadMatrices>,
-    output: Vec<f32>,
     /// One for each thread.
     scratches: Vec<Scratch>,
 }
@@ -66,10 +73,13 @@ impl EncoderJob {
     }
 }
 
-/// Returns the rows of each task. Their count is a multiple of `thread_count` if there are enough rows.
-fn divide_rows(row_count: usize, thread_count: usize) -> impl ExactSizeIterator<Item = Range<usize>> {
+/// Returns the rows of each task, for `operation_count` in each row. Their count is a multiple of `thread_count` if there are
+/// enough rows.
+fn divide_rows(row_count: usize, operation_count: usize, thread_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let max_row_count = (TASK_OPERATION_COUNT / operation_count).clamp(TASK_ROW_COUNTS.start, TASK_ROW_COUNTS.end);
     let group_count = row_count.div_ceil(WORD_TILE_ROW_COUNT);
-    let task_count = row_count.div_ceil(MAX_TASK_ROW_COUNT).next_multiple_of(thread_count).min(group_count);
+    let task_count =
+        group_count.div_ceil(max_row_count / WORD_TILE_ROW_COUNT).next_multiple_of(thread_count).min(group_count);
     (0..task_count).map(move |index| {
         let groups = split_evenly(group_count, task_count, index);
         groups.start * WORD_TILE_ROW_COUNT..row_count.min(groups.end * WORD_TILE_ROW_COUNT)
@@ -80,9 +90,10 @@ fn split_off_values<'a>(values: &mut &'a mut [f32], length: usize) -> &'a mut [f
     values.split_off_mut(..length).expect("the tasks cover the buffer")
 }
 
-/// What all tasks of one call of `advance_job` share.
+/// What all tasks of one phase share.
 struct TaskQueue<'a> {
     encoder: &'a ImageEncoder,
+    grid: &'a PatchGrid,
     pool: &'a ThreadPool,
     scratches: &'a mut [Scratch],
     finished_task_count: &'a mut usize,
@@ -96,10 +107,11 @@ impl TaskQueue<'_> {
         let task_count = tasks.len();
         let queue = Mutex::new(tasks.into_iter().skip(*self.finished_task_count));
         let lock_queue = || queue.lock().unwrap_or_else(PoisonError::into_inner);
-        let (ImageEncoder { config, kernels, weights, .. }, should_pause) = (self.encoder, self.should_pause);
+        let (ImageEncoder { config, kernels, weights, .. }, grid, should_pause) =
+            (self.encoder, self.grid, self.should_pause);
         let take_task = || lock_queue().next();
         self.pool.run_with(self.scratches.iter_mut(), |_, scratch| {
-            let mut runner = TaskRunner { kernels: *kernels, config, weights, scratch };
+            let mut runner = TaskRunner { kernels: *kernels, config, weights, grid, scratch };
             while let Some(task) = take_task() {
                 run_task(&mut runner, task);
                 if should_pause() {
@@ -120,12 +132,18 @@ impl ImageEncoder {
 
     /// Returns the memory of the weights and of `job_count` jobs on `thread_count` threads in all.
     pub fn predict_byte_count(model: &EncoderModel, job_count: usize, thread_count: usize) -> usize {
-        let EncoderConfig { width, mlp_width, patch_size, merge_size, tiling, .. } = model.config;
-        let patch_count = (tiling.tile_size / patch_size).pow(2);
-        let row_length = mlp_width.max(patch_count).max(merge_size.pow(2) * width);
-        let value_count = job_count * (5 * patch_count * width + 2 * tiling.tile_size.pow(2))
-            + thread_count * 2 * MAX_TASK_ROW_COUNT * row_length;
-        EncoderWeights::predict_byte_count(model) + value_count * size_of::<f32>()
+        let EncoderConfig { width, patch_size, merge_size, tiling, .. } = model.config;
+        let cell_count = match tiling {
+            Tiling::Squares { tile_size, .. } => (tile_size / patch_size / merge_size).pow(2),
+            Tiling::Padded { max_token_count, .. } | Tiling::Centered { max_token_count, .. } => max_token_count,
+        };
+        let get_length = |stage: &StageTensors| stage.count_products().max(stage.get_input_count());
+        let cell_length = model.output_stages.iter().map(get_length).max().unwrap_or(0);
+        let patch_count = cell_count * merge_size.pow(2);
+        let job_length = patch_count * (5 * width + 2 * patch_size.pow(2)) + cell_count * cell_length;
+        let thread_length = 2 * TASK_ROW_COUNTS.end * get_length(&model.layers[0].up).max(patch_count).max(cell_length);
+        EncoderWeights::predict_byte_count(model)
+            + (job_count * job_length + thread_count * thread_length) * size_of::<f32>()
     }
 
     /// It is set if a job has found damaged weights. That job's output is invalid.
@@ -133,34 +151,23 @@ impl ImageEncoder {
         &self.mismatch_flag
     }
 
-    /// Returns all weights, in the form in which they are verified.
-    pub fn list_weight_bytes(&self) -> Vec<&[u8]> {
-        self.weights.list_parts()
-    }
-
     /// The job needs the same `pool` until it is finished.
     pub fn begin_job(&self, tile: &Tile, pool: &ThreadPool) -> Result<EncoderJob, ImageError> {
-        let EncoderConfig { width, head_count, patch_size, merge_size, output_size, tiling, .. } = self.config;
-        let raster = Raster::from_tile(tile)?;
-        if [raster.width, raster.height] != [tiling.tile_size; 2] {
+        let (grid, width) = (PatchGrid::new(self.config, Raster::from_tile(tile)?), self.config.width);
+        let (patch_count, position_count) = (grid.count_patches(), self.weights.position_embedding.len() / width);
+        if !(1..=MAX_WORD_ROW_WIDTH).contains(&patch_count) || ![0, patch_count].contains(&position_count) {
             return Err(ImageError::InvalidTile);
         }
-        let patch_count = (raster.width / patch_size) * (raster.height / patch_size);
         Ok(EncoderJob {
             digest: tile.digest,
-            raster,
+            grid,
             phase: Phase::Rows { layer_index: 0 },
             finished_task_count: 0,
-            residual: vec![0.0; patch_count * width],
-            qkv: vec![0.0; patch_count * self.get_qkv_stride()],
-            heads: (0..head_count).map(|_| HeadMatrices::default()).collect(),
-            output: vec![0.0; patch_count / merge_size.pow(2) * output_size],
+            states: vec![0.0; patch_count * width],
+            projections: vec![0.0; patch_count * self.weights.layers[0].qkv.matrix.get_output_stride()],
+            heads: (0..self.config.head_count).map(|_| HeadMatrices::default()).collect(),
             scratches: (0..pool.get_thread_count()).map(|_| Scratch::default()).collect(),
         })
-    }
-
-    fn get_qkv_stride(&self) -> usize {
-        self.weights.layers[0].qkv.get_output_stride()
     }
 
     /// Runs tasks of `job` until `should_pause`, which each thread calls after each task. Returns the rows of a finished job.
@@ -172,62 +179,82 @@ impl ImageEncoder {
     ) -> Option<Arc<[f32]>> {
         while job.phase != Phase::Finished {
             if self.run_phase(job, pool, should_pause) {
-                (job.phase, job.finished_task_count) = (self.get_next_phase(job.phase), 0);
+                self.begin_next_phase(job);
             }
             if job.phase != Phase::Finished && should_pause() {
                 return None;
             }
         }
-        Some(job.output.as_slice().into())
+        Some(job.states.as_slice().into())
     }
 
     pub fn encode_tile(&self, tile: &Tile, pool: &ThreadPool) -> Result<Arc<[f32]>, ImageError> {
         Ok(self.advance_job(&mut self.begin_job(tile, pool)?, pool, &|| false).expect("the job is never paused"))
     }
 
-    fn get_next_phase(&self, phase: Phase) -> Phase {
-        match phase {
-            Phase::Rows { layer_index } if layer_index == self.weights.layers.len() => Phase::Projection,
+    fn begin_next_phase(&self, job: &mut EncoderJob) {
+        let EncoderWeights { layers, output_stages, markers, .. } = &self.weights;
+        if matches!(job.phase, Phase::Output { .. }) {
+            job.states = std::mem::take(&mut job.projections);
+        }
+        job.finished_task_count = 0;
+        job.phase = match job.phase {
+            Phase::Rows { layer_index } if layer_index == layers.len() => Phase::Output { stage_index: 0 },
             Phase::Rows { layer_index } => Phase::Heads { layer_index },
             Phase::Heads { layer_index } => Phase::Rows { layer_index: layer_index + 1 },
-            Phase::Projection => Phase::Verification,
+            Phase::Output { stage_index } if stage_index + 1 == output_stages.len() => Phase::Verification,
+            Phase::Output { stage_index } => Phase::Output { stage_index: stage_index + 1 },
             Phase::Verification | Phase::Finished => Phase::Finished,
+        };
+        match (job.phase, &markers[..]) {
+            (Phase::Output { stage_index }, _) => {
+                job.projections = vec![0.0; job.grid.count_cells() * output_stages[stage_index].get_output_count()];
+            }
+            (Phase::Verification, [start, newline, end]) => {
+                let lines =
+                    job.states.chunks(job.grid.count_cell_columns() * start.len()).flat_map(|line| [line, newline]);
+                job.states = Vec::from_iter([&start[..]].into_iter().chain(lines).chain([&end[..]])).concat();
+            }
+            _ => {}
         }
     }
 
     /// Returns whether the job's phase is complete.
     fn run_phase(&self, job: &mut EncoderJob, pool: &ThreadPool, should_pause: &(dyn Fn() -> bool + Sync)) -> bool {
-        let EncoderJob { raster, phase, finished_task_count, residual, qkv, heads, output, scratches, .. } = job;
-        let EncoderConfig { width, patch_size, output_size, .. } = self.config;
-        let (layers, stride, thread_count) = (&self.weights.layers, self.get_qkv_stride(), pool.get_thread_count());
-        let queue = TaskQueue { encoder: self, pool, scratches, finished_task_count, should_pause };
+        let EncoderJob { grid, phase, finished_task_count, states, projections, heads, scratches, .. } = job;
+        let (width, layers, thread_count) = (self.config.width, &self.weights.layers, pool.get_thread_count());
+        let (patch_count, mut projections) = (grid.count_patches(), &mut projections[..]);
+        let queue = TaskQueue { encoder: self, grid, pool, scratches, finished_task_count, should_pause };
         match *phase {
             Phase::Rows { layer_index } => {
-                let (mut residual, mut qkv) = (&mut residual[..], &mut qkv[..]);
-                let tasks = divide_rows(residual.len() / width, thread_count).map(|rows| {
-                    let residual = split_off_values(&mut residual, rows.len() * width);
-                    (rows.start, residual, split_off_values(&mut qkv, rows.len() * stride))
-                });
+                let (mut states, stride) = (&mut states[..], projections.len() / patch_count);
+                let matrix_count: usize = layers[0].list_stages().into_iter().map(Stage::count_operations).sum();
+                let tasks =
+                    divide_rows(patch_count, matrix_count + 2 * patch_count * width, thread_count).map(|rows| {
+                        let residual = split_off_values(&mut states, rows.len() * width);
+                        (rows.start, residual, split_off_values(&mut projections, rows.len() * stride))
+                    });
                 queue.run_tasks(tasks, |runner, (first_patch, residual, qkv)| {
                     match layer_index.checked_sub(1) {
-                        None => runner.embed_patches(raster, first_patch, residual),
+                        None => runner.embed_patches(first_patch, residual),
                         Some(previous_index) => runner.complete_layer(&layers[previous_index], heads, qkv, residual),
                     }
                     match layers.get(layer_index) {
-                        Some(layer) => runner.project_qkv(layer, residual, qkv),
+                        Some(layer) => runner.project_qkv(layer, first_patch, residual, qkv),
                         None => runner.apply_output_norm(residual),
                     }
                 })
             }
             Phase::Heads { .. } => queue.run_tasks(heads.iter_mut().enumerate(), |runner, (index, head)| {
-                runner.pack_head(qkv, stride, index, head)
+                runner.pack_head(projections, index, head)
             }),
-            Phase::Projection => {
-                let mut output = &mut output[..];
-                let tasks = divide_rows(output.len() / output_size, thread_count)
-                    .map(|rows| (rows.start, split_off_values(&mut output, rows.len() * output_size)));
-                queue.run_tasks(tasks, |runner, (first_row, output)| {
-                    runner.project_output(residual, raster.width / patch_size, first_row, output)
+            Phase::Output { stage_index } => {
+                let stage = &self.weights.output_stages[stage_index];
+                let tasks = divide_rows(grid.count_cells(), stage.count_operations(), thread_count).map(|rows| {
+                    (rows.start, split_off_values(&mut projections, rows.len() * stage.get_output_count()))
+                });
+                queue.run_tasks(tasks, |runner, (first_cell, output)| {
+                    runner.run_output_stage(stage_index, states, first_cell, output)
                 })
             }
             Phase::Verification => queue.run_tasks(

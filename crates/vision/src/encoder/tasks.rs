@@ -1,13 +1,15 @@
 //! The arithmetic of an encoder, in tasks for one thread. `docs/numerics.md` specifies it.
 
-use caldera_checkpoint::EncoderConfig;
+use std::f64::consts::FRAC_1_SQRT_2;
+
+use caldera_checkpoint::{Activation, EncoderConfig};
 use caldera_kernels::{Kernels, WORD_TILE_ROW_COUNT, WordMatrix, WordRows};
 
-use super::weights::{EncoderWeights, LayerWeights, Norm};
-use crate::raster::Raster;
+use super::patches::PatchGrid;
+use super::weights::{EncoderWeights, LayerWeights, Norm, Stage};
 
 /// The scores of this many rows stay in the L2 cache beside the keys and values of their head.
-const SCORE_ROW_COUNT: usize = 2 * WORD_TILE_ROW_COUNT;
+const SCORE_ROW_COUNT: usize = WORD_TILE_ROW_COUNT;
 /// Keeps the rows of a transposed matrix out of each other's cache sets.
 const TRANSPOSITION_PADDING: usize = 16;
 
@@ -21,6 +23,7 @@ pub struct HeadMatrices {
 /// The buffers of one thread.
 #[derive(Default)]
 pub struct Scratch {
+    /// The input of the next product.
     words: WordRows,
     inputs: Vec<f32>,
     products: Vec<f32>,
@@ -31,6 +34,7 @@ pub struct TaskRunner<'a> {
     pub kernels: Kernels,
     pub config: &'a EncoderConfig,
     pub weights: &'a EncoderWeights,
+    pub grid: &'a PatchGrid,
     pub scratch: &'a mut Scratch,
 }
 
@@ -46,58 +50,85 @@ fn add_rows<'a>(rows: &mut [f32], width: usize, terms: impl Iterator<Item = &'a 
     }
 }
 
+impl Norm {
+    fn normalize_row(&self, kernels: Kernels, row: &mut [f32]) {
+        kernels.normalize_row(row, &self.weights, self.biases.as_deref(), self.epsilon);
+    }
+}
+
 impl TaskRunner<'_> {
-    /// Makes the first `row_count` rows of `inputs` the input of the next product.
-    fn quantize_inputs(&mut self, row_count: usize, width: usize) {
-        let Scratch { words, inputs, .. } = self.scratch;
-        words.set_rows(self.kernels, width, inputs[..row_count * width].chunks_exact(width));
+    /// Makes `row_count` rows of `width` values, which `write_row` gives by their index, the input of the next product.
+    fn set_inputs(&mut self, row_count: usize, width: usize, write_row: impl Fn(usize, &mut [f32])) {
+        let inputs = reserve_values(&mut self.scratch.inputs, row_count * width);
+        inputs.chunks_exact_mut(width).enumerate().for_each(|(index, row)| write_row(index, row));
+        self.scratch.words.set_rows(self.kernels, width, inputs.chunks_exact(width));
     }
 
-    fn normalize_rows(&mut self, norm: &Norm, residual: &[f32]) -> &[f32] {
-        let (EncoderConfig { width, norm_epsilon, .. }, [weights, biases]) = (*self.config, &norm.0);
-        let inputs = reserve_values(&mut self.scratch.inputs, residual.len());
-        for (row, target) in residual.chunks_exact(width).zip(inputs.chunks_exact_mut(width)) {
-            self.kernels.apply_layer_norm(row, [weights, biases], norm_epsilon, target);
+    fn set_normalized_inputs(&mut self, norm: &Norm, residual: &[f32]) {
+        let (kernels, width) = (self.kernels, self.config.width);
+        self.set_inputs(residual.len() / width, width, |index, row| {
+            row.copy_from_slice(&residual[index * width..][..width]);
+            norm.normalize_row(kernels, row);
+        });
+    }
+
+    /// Writes the output rows of `stage` to `products`, with the stride of its matrix, and returns their total length.
+    fn run_stage(&mut self, stage: &Stage) -> usize {
+        let (kernels, stride, Scratch { words, products, .. }) =
+            (self.kernels, stage.matrix.get_output_stride(), &mut *self.scratch);
+        let products = reserve_values(products, words.get_row_count() * stride);
+        kernels.multiply_words(words, &stage.matrix, products);
+        for row in products.chunks_exact_mut(stride) {
+            let (outputs, later_values) = row.split_at_mut(stage.get_output_count());
+            stage.norm.iter().for_each(|norm| norm.normalize_row(kernels, outputs));
+            match stage.activation {
+                Activation::None => {}
+                Activation::TanhGelu => kernels.apply_tanh_gelu(outputs),
+                Activation::ExactGelu => outputs.iter_mut().for_each(|value| {
+                    *value = (0.5 * f64::from(*value) * libm::erfc(-f64::from(*value) * FRAC_1_SQRT_2)) as f32;
+                }),
+                Activation::Gate => kernels.apply_gates(outputs, later_values, self.config.gate_limit),
+            }
         }
-        inputs
+        products.len()
     }
 
-    fn add_product(&mut self, matrix: &WordMatrix, residual: &mut [f32]) {
-        let (width, stride) = (self.config.width, matrix.get_output_stride());
-        let products = reserve_values(&mut self.scratch.products, residual.len() / width * stride);
-        self.kernels.multiply_words(&self.scratch.words, matrix, products);
-        add_rows(residual, width, products.chunks_exact(stride));
+    fn add_stage(&mut self, stage: &Stage, residual: &mut [f32]) {
+        self.run_stage(stage);
+        add_rows(residual, self.config.width, self.scratch.products.chunks_exact(stage.matrix.get_output_stride()));
     }
 
     /// `residual` is zero, and has the rows of the patches from `first_patch` on.
-    pub fn embed_patches(&mut self, raster: &Raster, first_patch: usize, residual: &mut [f32]) {
-        let EncoderConfig { width, patch_size, .. } = *self.config;
-        let (row_count, column_count, input_count) =
-            (residual.len() / width, raster.width / patch_size, 3 * patch_size.pow(2));
-        let inputs = reserve_values(&mut self.scratch.inputs, row_count * input_count);
-        for (patch, input) in (first_patch..).zip(inputs.chunks_exact_mut(input_count)) {
-            let corner = (patch / column_count * raster.width + patch % column_count) * patch_size;
-            for (line_index, line) in input.chunks_exact_mut(patch_size).enumerate() {
-                let samples =
-                    &raster.get_plane(line_index / patch_size)[corner + line_index % patch_size * raster.width..];
-                line.iter_mut().zip(samples).for_each(|(value, &sample)| *value = f32::from(sample) / 127.5 - 1.0);
+    pub fn embed_patches(&mut self, first_patch: usize, residual: &mut [f32]) {
+        let (width, grid, EncoderWeights { patch_embedding, position_embedding, .. }) =
+            (self.config.width, self.grid, self.weights);
+        let input_count = patch_embedding.matrix.get_width();
+        self.set_inputs(residual.len() / width, input_count, |index, row| grid.read_patch(first_patch + index, row));
+        self.add_stage(patch_embedding, residual);
+        add_rows(residual, width, position_embedding.chunks_exact(width).skip(first_patch));
+    }
+
+    /// `residual` and `qkv` have the rows of the patches from `first_patch` on.
+    pub fn project_qkv(&mut self, layer: &LayerWeights, first_patch: usize, residual: &[f32], qkv: &mut [f32]) {
+        let EncoderConfig { width, head_count, .. } = *self.config;
+        self.set_normalized_inputs(&layer.attention_norm, residual);
+        self.kernels.multiply_words(&self.scratch.words, &layer.qkv.matrix, qkv);
+        for (patch, row) in (first_patch..).zip(qkv.chunks_exact_mut(layer.qkv.matrix.get_output_stride())) {
+            for (index, head) in row[..2 * width].chunks_exact_mut(width / head_count).enumerate() {
+                layer
+                    .head_norms
+                    .get(index / head_count)
+                    .into_iter()
+                    .for_each(|norm| norm.normalize_row(self.kernels, head));
+                self.grid.rotate_head(patch, head);
             }
         }
-        self.quantize_inputs(row_count, input_count);
-        self.add_product(&self.weights.patch_embedding, residual);
-        add_rows(residual, width, self.weights.position_embedding[first_patch * width..].chunks_exact(width));
     }
 
-    pub fn project_qkv(&mut self, layer: &LayerWeights, residual: &[f32], qkv: &mut [f32]) {
-        self.normalize_rows(&layer.attention_norm, residual);
-        self.quantize_inputs(residual.len() / self.config.width, self.config.width);
-        self.kernels.multiply_words(&self.scratch.words, &layer.qkv, qkv);
-    }
-
-    /// `qkv` has a row of `stride` values for every patch.
-    pub fn pack_head(&mut self, qkv: &[f32], stride: usize, head_index: usize, head: &mut HeadMatrices) {
-        let (width, patch_count) = (self.config.width, qkv.len() / stride);
-        let head_size = width / self.config.head_count;
+    /// `qkv` has a row for every patch.
+    pub fn pack_head(&mut self, qkv: &[f32], head_index: usize, head: &mut HeadMatrices) {
+        let (width, patch_count) = (self.config.width, self.grid.count_patches());
+        let (head_size, stride) = (width / self.config.head_count, qkv.len() / patch_count);
         let list_rows =
             |offset: usize| qkv.chunks_exact(stride).map(move |row| &row[offset + head_index * head_size..]);
         let Scratch { words, inputs, .. } = self.scratch;
@@ -115,27 +146,22 @@ impl TaskRunner<'_> {
         head.values.write_rows(0, words);
     }
 
-    /// Writes the attention of the queries in `qkv` to `inputs`.
+    /// Makes the attention of the queries in `qkv` the input of the next product.
     fn attend_to_heads(&mut self, heads: &[HeadMatrices], qkv: &[f32], stride: usize) {
         let (kernels, width, Scratch { words, inputs, products, scores }) =
             (self.kernels, self.config.width, &mut *self.scratch);
-        let head_size = width / heads.len();
+        let (head_size, patch_count) = (width / heads.len(), self.grid.count_patches());
         let outputs = reserve_values(inputs, qkv.len() / stride * width);
         for (first_channel, HeadMatrices { keys, values }) in (0..).step_by(head_size).zip(heads) {
             let [score_stride, value_stride] = [keys, values].map(WordMatrix::get_output_stride);
             for (qkv, outputs) in qkv.chunks(SCORE_ROW_COUNT * stride).zip(outputs.chunks_mut(SCORE_ROW_COUNT * width))
             {
-                let (row_count, patch_count) = (qkv.len() / stride, keys.get_output_count());
+                let row_count = qkv.len() / stride;
                 words.set_rows(kernels, head_size, qkv.chunks_exact(stride).map(|row| &row[first_channel..]));
-                words.scale_rows(std::iter::repeat(1.0 / (head_size as f32).sqrt()));
+                words.scale_rows(std::f32::consts::LOG2_E / (head_size as f32).sqrt());
                 let scores = reserve_values(scores, row_count * score_stride);
                 kernels.multiply_words(words, keys, scores);
-                let mut factors = [0.0; SCORE_ROW_COUNT];
-                for (row, factor) in scores.chunks_exact_mut(score_stride).zip(&mut factors) {
-                    *factor = 1.0 / kernels.exponentiate_scores(&mut row[..patch_count]);
-                }
-                words.set_rows(kernels, patch_count, scores.chunks_exact(score_stride));
-                words.scale_rows(factors);
+                words.set_softmax_rows(kernels, patch_count, scores.chunks_exact_mut(score_stride));
                 let products = reserve_values(products, row_count * value_stride);
                 kernels.multiply_words(words, values, products);
                 for (output, product) in outputs.chunks_exact_mut(width).zip(products.chunks_exact(value_stride)) {
@@ -143,48 +169,43 @@ impl TaskRunner<'_> {
                 }
             }
         }
+        words.set_rows(kernels, width, outputs.chunks_exact(width));
     }
 
     /// Adds the attention and the MLP of `layer` to `residual`. `qkv` has the same rows.
     pub fn complete_layer(&mut self, layer: &LayerWeights, heads: &[HeadMatrices], qkv: &[f32], residual: &mut [f32]) {
-        let EncoderConfig { width, mlp_width, .. } = *self.config;
-        let (row_count, stride) = (residual.len() / width, layer.up.get_output_stride());
-        self.attend_to_heads(heads, qkv, layer.qkv.get_output_stride());
-        self.quantize_inputs(row_count, width);
-        self.add_product(&layer.output, residual);
-
-        self.normalize_rows(&layer.mlp_norm, residual);
-        self.quantize_inputs(row_count, width);
-        let products = reserve_values(&mut self.scratch.products, row_count * stride);
-        self.kernels.multiply_words(&self.scratch.words, &layer.up, products);
-        self.kernels.apply_tanh_gelu(products);
-        self.scratch.words.set_rows(self.kernels, mlp_width, products.chunks_exact(stride));
-        self.add_product(&layer.down, residual);
+        self.attend_to_heads(heads, qkv, layer.qkv.matrix.get_output_stride());
+        self.add_stage(&layer.output, residual);
+        self.set_normalized_inputs(&layer.mlp_norm, residual);
+        let length = self.run_stage(&layer.up);
+        let Scratch { words, products, .. } = self.scratch;
+        words.set_rows(
+            self.kernels,
+            layer.up.get_output_count(),
+            products[..length].chunks_exact(layer.up.matrix.get_output_stride()),
+        );
+        self.add_stage(&layer.down, residual);
     }
 
     pub fn apply_output_norm(&mut self, residual: &mut [f32]) {
-        let values = self.normalize_rows(&self.weights.output_norm, residual);
-        residual.copy_from_slice(values);
+        residual
+            .chunks_exact_mut(self.config.width)
+            .for_each(|row| self.weights.output_norm.normalize_row(self.kernels, row));
     }
 
-    /// Writes the rows from `first_row` on. `states` has every patch of a grid with `column_count` columns.
-    pub fn project_output(&mut self, states: &[f32], column_count: usize, first_row: usize, output: &mut [f32]) {
-        let EncoderConfig { width, merge_size, output_size, .. } = *self.config;
-        let (row_count, input_count) = (output.len() / output_size, merge_size.pow(2) * width);
-        let inputs = reserve_values(&mut self.scratch.inputs, row_count * input_count);
-        let cell_column_count = column_count / merge_size;
-        for (cell, input) in (first_row..).zip(inputs.chunks_exact_mut(input_count)) {
-            let corner = (cell / cell_column_count * column_count + cell % cell_column_count) * merge_size;
-            for (line_index, line) in input.chunks_exact_mut(merge_size * width).enumerate() {
-                line.copy_from_slice(&states[(corner + line_index * column_count) * width..][..line.len()]);
-            }
-        }
-        self.quantize_inputs(row_count, input_count);
-        let stride = self.weights.projection.get_output_stride();
-        let products = reserve_values(&mut self.scratch.products, row_count * stride);
-        self.kernels.multiply_words(&self.scratch.words, &self.weights.projection, products);
-        for (row, product) in output.chunks_exact_mut(output_size).zip(products.chunks_exact(stride)) {
-            row.copy_from_slice(&product[..output_size]);
-        }
+    /// Writes the rows of the cells from `first_cell` on. `input` is the whole output of the previous stage, or of the layers.
+    pub fn run_output_stage(&mut self, stage_index: usize, input: &[f32], first_cell: usize, output: &mut [f32]) {
+        let (stage, grid) = (&self.weights.output_stages[stage_index], self.grid);
+        let (input_count, output_count) = (stage.matrix.get_width(), stage.get_output_count());
+        self.set_inputs(output.len() / output_count, input_count, |index, row| match stage_index {
+            0 => grid.gather_cell(input, first_cell + index, row),
+            _ => row.copy_from_slice(&input[(first_cell + index) * input_count..][..input_count]),
+        });
+        self.run_stage(stage);
+        let products = self.scratch.products.chunks_exact(stage.matrix.get_output_stride());
+        output
+            .chunks_exact_mut(output_count)
+            .zip(products)
+            .for_each(|(row, product)| row.copy_from_slice(&product[..output_count]));
     }
 }
