@@ -154,23 +154,6 @@ impl Checkpoint {
         Ok(manifest)
     }
 
-    /// Like [`Self::get_content_hash`], but depends only on the files, and not on the quantization option or the release.
-    pub fn hash_weight_files(&self, cache_directory: Option<&Path>) -> Result<[u8; 32]> {
-        Ok(blake3::hash(self.get_digests(cache_directory)?.1.as_flattened()).into())
-    }
-
-    /// The result is empty for a GGUF model.
-    pub fn list_text_file_names(&self) -> Vec<String> {
-        let TokenizerSource::Directory(text_files) = &self.model.tokenizer else { return Vec::new() };
-        text_files.contents.keys().cloned().collect()
-    }
-
-    /// Returns the name of a text file that only `previous` has.
-    pub fn find_lost_text_file<'a>(&self, previous: &'a Manifest) -> Option<&'a str> {
-        let TokenizerSource::Directory(text_files) = &self.model.tokenizer else { return None };
-        previous.text_files.keys().map(String::as_str).find(|&name| !text_files.contents.contains_key(name))
-    }
-
     /// Opens a model without its files. Reads of tensors need [`Self::with_row_source`].
     pub fn open_manifest(manifest: &Manifest, options: OpenOptions) -> Result<Self> {
         // The path only selects an entry of the manifest, and appears in error messages.
@@ -204,21 +187,6 @@ impl Checkpoint {
         self.has_files()
             && self.model.files.iter().all(|file| file.source.is_at_path())
             && self.verify_unchanged().is_ok()
-    }
-
-    /// Returns a value for the weights and one for the text files. Each changes when one of its files is written, added or
-    /// removed, but not when its disk damages it.
-    pub fn hash_modification_times(&self) -> [[u8; 16]; 2] {
-        let weight_times =
-            Vec::from_iter(self.model.files.iter().filter_map(|file| file.source.get_modification_time()));
-        let text_times = match &self.model.tokenizer {
-            TokenizerSource::Directory(text_files) => text_files.modification_times.clone(),
-            _ => Vec::new(),
-        };
-        [weight_times, text_times].map(|times| {
-            let bytes = times.into_iter().flat_map(<[i64; 2]>::from).flat_map(i64::to_le_bytes);
-            *blake3::hash(&Vec::from_iter(bytes)).as_bytes().first_chunk().expect("a hash has 32 bytes")
-        })
     }
 
     /// Returns each tensor once, those of the multi-token-prediction layer and the image encoder included.

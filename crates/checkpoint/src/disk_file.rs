@@ -95,10 +95,6 @@ impl ByteSource for DiskFile {
         get_file_sha256(self, cache_directory)
     }
 
-    fn get_modification_time(&self) -> Option<(i64, i64)> {
-        Some(self.identity.mtime)
-    }
-
     fn is_at_path(&self) -> bool {
         let get_inode = |status: Metadata| (status.dev(), status.ino());
         let inodes = [self.path.metadata(), self.file.metadata()].map(|status| status.map(get_inode));

@@ -25,10 +25,6 @@ pub(crate) trait ByteSource: Debug + Send + Sync {
     fn get_sha256(&self, cache_directory: Option<&Path>) -> Result<Digest>;
     /// Fails if the content was modified after the source was opened.
     fn verify_unchanged(&self) -> Result<()>;
-    /// Returns the mtime of a file on disk when it was opened, in seconds and nanoseconds.
-    fn get_modification_time(&self) -> Option<(i64, i64)> {
-        None
-    }
     /// Returns false if the source's path now names another file, or none.
     fn is_at_path(&self) -> bool {
         true

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::error::{CheckpointError, Result};
@@ -31,8 +30,6 @@ pub struct TextFiles {
     pub(crate) directory: PathBuf,
     /// By name.
     pub(crate) contents: BTreeMap<String, Vec<u8>>,
-    /// In seconds and nanoseconds. It is empty for the files of a manifest.
-    pub(crate) modification_times: Vec<(i64, i64)>,
 }
 
 impl TextFiles {
@@ -41,12 +38,10 @@ impl TextFiles {
     }
 
     pub(crate) fn read_files(directory: &Path, extra_names: &[&str]) -> Result<Self> {
-        let (mut contents, mut modification_times) = (BTreeMap::new(), Vec::new());
+        let mut contents = BTreeMap::new();
         for &name in TEXT_FILE_NAMES.iter().chain(extra_names) {
             let path = directory.join(name);
             let read_file = |mut file: File| -> io::Result<()> {
-                let status = file.metadata()?;
-                modification_times.push((status.mtime(), status.mtime_nsec()));
                 file.read_to_end(contents.entry(name.to_owned()).or_default()).map(drop)
             };
             match File::open(&path) {
@@ -55,7 +50,7 @@ impl TextFiles {
                 result => result.and_then(read_file).map_err(CheckpointError::from_io(&path))?,
             }
         }
-        Ok(Self { directory: directory.to_owned(), contents, modification_times })
+        Ok(Self { directory: directory.to_owned(), contents })
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -62,11 +62,9 @@ pub(crate) fn open_model(directory: &Path, content: WeightContent) -> Result<Mod
         files.push(file);
     }
     let text_files = match content {
-        WeightContent::Excerpts(manifest) => TextFiles {
-            directory: directory.to_owned(),
-            contents: manifest.text_files.clone(),
-            modification_times: Vec::new(),
-        },
+        WeightContent::Excerpts(manifest) => {
+            TextFiles { directory: directory.to_owned(), contents: manifest.text_files.clone() }
+        }
         _ => TextFiles::read_files(directory, encoders::list_processor_files(&json))?,
     };
     ensure!(
