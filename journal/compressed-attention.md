@@ -15,7 +15,9 @@ so they are never exchanged, and pages without a candidate are not read.
 
 **Oracle.** Transformers lacks the model, so `tests/oracle/deepseek_v41_equations.py` states it in NumPy. It differs from mlx-vlm 0.8.6
 by at most 3.5e-6 on four random configurations and on FP8 and MXFP4 files. Caldera's median error against it is 1.9e-4 to 4.5e-4.
-No published weights were run.
+With standard precision, the median differs from high precision's by 0.014 for one indexer, and by 0.03 for eight layers that select
+everything. With 12 entries and 3 of 12 experts it is 0.31, because random scores exchange entries and experts that matter as much as any.
+No published weights were run, so that effect on them is unknown.
 
 **What failed.** A limit on the error of every early position failed where two experts' keys differed by 8e-5, so rounding changed
 the selection. The test now limits every position only in a configuration that selects all experts and entries.

@@ -25,6 +25,8 @@ from implementations import compute_caldera_logits, compute_relative_errors
 TOLERANCE = 1e-3
 # For each position, where no choice is close.
 STRICT_TOLERANCE = 3e-3
+# For the median error with 8-bit activations.
+STANDARD_TOLERANCE = 0.03
 KERNEL_SETS = ["portable", "avx2" if platform.machine() == "x86_64" else "neon"]
 
 
@@ -56,6 +58,25 @@ def test_every_position_matches_if_all_experts_and_entries_are_selected(tmp_path
     logits = compute_caldera_logits(write_checkpoint(tmp_path, config, tensors), [TOKEN_IDS])
     expected = Model(config, tensors, TOKEN_CLASSES).compute_logits(TOKEN_IDS)
     assert compute_relative_errors(logits, expected).max() < STRICT_TOLERANCE
+
+
+@pytest.mark.parametrize("ratio", [1, 2])
+def test_standard_precision_matches_the_equations_with_one_indexer(ratio: int, tmp_path: Path) -> None:
+    """With more indexers or a choice of experts, rounding changes some selection before most positions."""
+    config = create_config(
+        n_routed_experts=3,
+        compress_ratios=[0, ratio],
+        kv_source_layer_ids=[1],
+        index_source_layer_ids=[1],
+        candidate_source_layer_id=-1,
+        engram_layer_ids=[1],
+    )
+    tensors = generate_tensors(config)
+    options = ("--quantize", "q8_0", "--precision", "standard")
+    logits = compute_caldera_logits(write_checkpoint(tmp_path, config, tensors), [TOKEN_IDS], *options)
+    errors = compute_relative_errors(logits, Model(config, tensors, TOKEN_CLASSES).compute_logits(TOKEN_IDS))
+    print(f"median error {np.median(errors):.1e}")
+    assert np.median(errors) < STANDARD_TOLERANCE
 
 
 @pytest.mark.parametrize(
