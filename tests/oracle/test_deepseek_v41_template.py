@@ -34,9 +34,11 @@ CALLS = [
 SYSTEM, QUESTION = {"role": "system", "content": "Be brief."}, {"role": "user", "content": " Which claim?\n"}
 REPLY = {"role": "assistant", "content": "Claim 1.", "reasoning_content": "Compare them."}
 RESULTS = [{"role": "tool", "tool_call_id": name, "content": f"The {name} result"} for name in ("second", "first")]
+PARTS = [{"type": "text", "text": text} for text in ("Claim 1", "Claim 2")]
 CONVERSATIONS: dict[str, list[dict[str, Any]]] = {
     "question": [QUESTION],
     "turns": [SYSTEM, QUESTION, REPLY, QUESTION, QUESTION],
+    "parts": [{**message, "content": PARTS} for message in (SYSTEM, QUESTION, REPLY, QUESTION)],
     "later-system": [QUESTION, REPLY, SYSTEM, QUESTION],
     "calls": [SYSTEM, QUESTION, {**REPLY, "tool_calls": CALLS}, *RESULTS],
     "calls-without-text": [QUESTION, {**REPLY, "content": None, "tool_calls": CALLS}, *RESULTS, QUESTION],

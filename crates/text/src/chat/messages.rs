@@ -17,7 +17,6 @@ use crate::escape::{TEMPLATE_SWITCHES, break_embedded_switches, break_tag};
 use crate::output::{CallMarkers, DEEPSEEK_MARKERS, REASONING_END, REASONING_START, ToolCallFormat};
 
 const REASONING_TAGS: [&str; 2] = [REASONING_START, REASONING_END];
-const PART_SEPARATOR: &str = "\n";
 /// Precedes the text of a system message inside a message of another role.
 const SYSTEM_LABEL: &str = "[System message]";
 
@@ -95,9 +94,9 @@ pub(super) fn parse_messages<'a>(
         };
         let is_assistant = role == "assistant";
         let mut content = match is_assistant {
-            false => escape_input(message, index, template.image_placeholder.as_deref(), converter)?,
+            false => escape_input(message, index, template, converter)?,
             true => {
-                let text = join_content(message, true, &path)?;
+                let text = join_content(message, true, template, &path)?;
                 // The template may have opened the reasoning of a continued message.
                 let has_reasoning = continues_final_message && index + 1 == messages.len()
                     || message[VERBATIM_MEMBER] != true && starts_with_reasoning_tag(&text);
@@ -297,38 +296,45 @@ impl ToolCallFields {
 fn escape_input(
     message: &Value,
     index: usize,
-    image_placeholder: Option<&str>,
+    template: &ChatTemplate,
     converter: &ValueConverter,
 ) -> Result<String, TextError> {
     let path = format!("messages[{index}]");
-    let Some((placeholder, parts)) = image_placeholder.zip(message["content"].as_array()) else {
-        return Ok(converter.escape_text(&join_content(message, false, &path)?, &[]));
+    let Some((placeholder, parts)) = template.image_placeholder.as_deref().zip(message["content"].as_array()) else {
+        return Ok(converter.escape_text(&join_content(message, false, template, &path)?, &[]));
     };
     let (mut content, mut first_index) = (String::new(), 0_usize);
     for run in parts.split(|part| part["type"] == IMAGE_PART_TYPE) {
         content.extend(first_index.checked_sub(1).map(|part_index| create_marker(placeholder, index, part_index)));
-        content += &converter.escape_text(&join_parts(run, first_index, &path)?, &[]);
+        content += &converter.escape_text(&join_parts(run, first_index, template, &path)?, &[]);
         first_index += run.len() + 1;
     }
     Ok(content)
 }
 
 /// `parts` are those from `first_index` on of the message at `path`.
-fn join_parts(parts: &[Value], first_index: usize, path: &str) -> Result<String, TextError> {
+fn join_parts(parts: &[Value], first_index: usize, template: &ChatTemplate, path: &str) -> Result<String, TextError> {
     let texts = (first_index..).zip(parts).map(|(index, part)| {
         part["text"].as_str().filter(|_| part["type"] == "text").ok_or_else(|| {
             let problem = "must be a text part; images, audio and files are not supported";
             TextError::for_parameter(format!("{path}.content[{index}]"), problem)
         })
     });
-    Ok(texts.collect::<Result<Vec<_>, _>>()?.join(PART_SEPARATOR))
+    // The renderer of DeepSeek V4.1's publisher leaves an empty line.
+    let separator = if template.tool_call_format == Some(ToolCallFormat::SpacedDsml) { "\n\n" } else { "\n" };
+    Ok(texts.collect::<Result<Vec<_>, _>>()?.join(separator))
 }
 
-fn join_content<'a>(message: &'a Value, is_optional: bool, path: &str) -> Result<Cow<'a, str>, TextError> {
+fn join_content<'a>(
+    message: &'a Value,
+    is_optional: bool,
+    template: &ChatTemplate,
+    path: &str,
+) -> Result<Cow<'a, str>, TextError> {
     match &message["content"] {
         Value::String(text) => Ok(text.into()),
         Value::Null if is_optional => Ok("".into()),
-        Value::Array(parts) => Ok(join_parts(parts, 0, path)?.into()),
+        Value::Array(parts) => Ok(join_parts(parts, 0, template, path)?.into()),
         _ => Err(TextError::for_parameter(format!("{path}.content"), "must be a string or an array of text parts")),
     }
 }
