@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use caldera_text::ToolCallFormat::{DeepSeek, Dsml, Glm, Granite, Hermes, Kimi, Llama3, QwenCoder};
+use caldera_text::ToolCallFormat::{DeepSeek, Dsml, Glm, Granite, Hermes, Kimi, Llama3, QwenCoder, SpacedDsml};
 use caldera_text::*;
 
 const MARKUP: &[&str] = &[
@@ -38,10 +38,16 @@ const MARKUP: &[&str] = &[
     DEEPSEEK_MARKERS.end,
     "<｜DSML｜function_calls>",
     "</｜DSML｜function_calls>",
-    DSML_INVOKE_START,
-    DSML_INVOKE_END,
-    DSML_PARAMETER_START,
-    DSML_PARAMETER_END,
+    DSML_TAGS.invoke_start,
+    DSML_TAGS.invoke_end,
+    DSML_TAGS.parameter_start,
+    DSML_TAGS.parameter_end,
+    "<｜DSML｜ calls>",
+    "</｜DSML｜ calls>",
+    SPACED_DSML_TAGS.invoke_start,
+    SPACED_DSML_TAGS.invoke_end,
+    SPACED_DSML_TAGS.parameter_start,
+    SPACED_DSML_TAGS.parameter_end,
     "\" string=\"true\">",
     "\u{FDD0}",
     "\u{FDD1}",
@@ -76,11 +82,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let bytes: Vec<u8> = token_ids.iter().flat_map(|&id| MODEL.get_token_bytes(id)).copied().collect();
     let byte_ids: Vec<u32> = bytes.iter().copied().map(u32::from).collect();
 
+    let dsml = if selector & 64 == 0 { Dsml } else { SpacedDsml };
     let chat = ChatOutputOptions {
         parses_reasoning: true,
         starts_in_reasoning: selector >= 128,
         tool_call_format: Some(
-            [Hermes, Glm, QwenCoder, Granite, Llama3, Kimi, DeepSeek, Dsml][usize::from(selector) % 8],
+            [Hermes, Glm, QwenCoder, Granite, Llama3, Kimi, DeepSeek, dsml][usize::from(selector) % 8],
         ),
         has_json_content: selector & 8 != 0,
         ..ChatOutputOptions::default()
