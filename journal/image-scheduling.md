@@ -26,7 +26,8 @@ digests. A part of a page matches on the keys alone, so that needs at least 8 ro
 | **Each rank encodes whole tiles** | Chosen. It needs no collective, and survives any rank's loss. A single tile uses only one rank, and the two large models have one for each image |
 
 An encoding step has a deadline, and spends the time credit of prompt chunks. Each thread stops after the task in which the deadline
-passes, and the next such step continues. The leader collects the rows, and sends them with the chunk that needs them. It encodes at most
+passes, and the next such step continues. The time counts towards the account's fair share, as the rows that chunks would compute in it.
+The leader collects the rows, and sends them with the chunk that needs them. It encodes at most
 4,096 rows ahead of a prompt, which bounds its memory. Equal tiles, such as blank ones, are encoded once within a cache scope.
 
 On a busy machine, with three ranks of one thread, a stream's gaps had a median of 37 ms alone. While an A4 page was encoded and prefilled, the
@@ -34,7 +35,7 @@ median was 112 ms and the maximum 184 ms. A prompt of 20 drawings with low detai
 
 ## Limits
 
-- Encoding time is not charged to an owner's fair share, and the estimated wait omits it.
+- The estimated wait omits the encoding time.
 - A follow-up decodes and resizes its files again, to get their digests: about 0.2 s of one core for each A4 page.
 - The next turn of a chat with images is not prefilled.
 - A stored Responses conversation keeps the client's files, besides the tiles.

@@ -379,6 +379,7 @@ impl<'a> Scheduler<'a> {
                 if workload.has_batch() {
                     time_share.spend_chunk_credit(elapsed_ns as f64);
                 }
+                prefill_planner.record_encoding(workload, elapsed_ns as f64);
                 self.image_planner.complete_step(workload, outcome.finished_tiles);
             }
             StepWork::Batch(batch) => self.complete_batch(&batch, outcome, duration_ns, end_ns),

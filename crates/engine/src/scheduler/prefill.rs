@@ -261,6 +261,14 @@ impl<'a> PrefillPlanner<'a> {
         workload.sequences[*indexes.first()?].needs_encoding().then_some(indexes)
     }
 
+    /// Charges a step that encoded images to the first prompt's account, as the rows that chunks compute in `duration_ns`.
+    pub fn record_encoding(&mut self, workload: &Workload, duration_ns: f64) {
+        let Some(indexes) = self.find_prompts_to_encode(workload) else { return };
+        let row_count = workload.options.max_prefill_row_count;
+        let row_ns = self.costs.predict_ns(&StepLoad::default().add_prefill(0, row_count)) / row_count as f64;
+        self.queue.record_service(&workload.sequences[indexes[0]], (duration_ns / row_ns.max(1.0)).ceil() as usize);
+    }
+
     /// Returns the largest chunk of the next long prompts whose steps need not take more than `max_step_ns`.
     fn create_chunk(
         &self,

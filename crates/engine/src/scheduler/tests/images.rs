@@ -166,6 +166,17 @@ fn ranks_share_the_tiles_and_streams_continue_meanwhile() {
 }
 
 #[test]
+fn encoding_counts_as_service_so_a_longer_text_of_another_owner_passes() {
+    let tile_numbers = Vec::from_iter((0..80).map(|index| 3 * index + 1));
+    let mut simulation = Simulation::new(1000, disable_speculation());
+    simulation.submit_generation(create_image_generation(0, 2, &tile_numbers, &[7]).0);
+    simulation.submit_request(1, 1, &create_prompt(1, 500), 1);
+    simulation.run_until_idle();
+    let [image_ns, text_ns] = [0, 1].map(|id| simulation.records[&id].get_first_token_ns());
+    assert!(3 * text_ns < image_ns, "the text took {text_ns} ns, and the images {image_ns} ns");
+}
+
+#[test]
 fn ranks_discard_the_pixels_of_a_deleted_request() {
     let mut simulation = Simulation::new(100, disable_speculation());
     simulation.submit_generation(create_image_generation(0, 2, &[0, 3], &[7]).0);
