@@ -38,3 +38,26 @@ The noise is that of [subgroups](subgroups.md).
 | Half of the threads | 0.83 | 0.92 | 0.98 | 0.93 |
 
 On one machine, only subgroups beat the cost model.
+
+## On eight machines
+
+The same method on [eight separate machines](subgroups.md#on-eight-machines). The columns have 246, 102, 53 and 338 steps, so differences under 10% may be noise.
+
+| Variant | `short-16`, 16 rows | 32 rows | 64 rows | `peak-16`, 45 rows |
+|---|---|---|---|---|
+| Subgroups | **1.26** | **1.29** | **1.33** | **1.13** |
+| One micro-batch; two | 1.01; 1.01 | 0.95; 1.00 | 1.00; 1.02 | 0.95; 0.99 |
+| `direct`; `scatter`; scattered rows | 0.96; 0.90; 0.90 | 0.86; 1.05; 1.04 | 0.87; 0.83; 0.99 | 0.95; 0.97; 0.99 |
+| One range | 1.05 | 1.01 | 1.01 | 1.00 |
+| One thread for all links | 1.01 | 1.03 | 0.96 | 0.99 |
+| Long spin | 1.07 | 1.02 | 0.98 | 1.01 |
+| Half of the threads | **1.13** | 1.03 | 1.02 | 0.94 |
+
+The 1.35 times of the hand-picked settings did not recur. The tuner had two failures there:
+
+- Every new epoch discarded its estimates. They now outlive epochs.
+- It kept a wrong incumbent while its budget for trials was spent. A replacement now needs 1.5 standard deviations, where it needed one.
+
+**The budget bounds the estimated loss, and the true loss can be higher.** In a simulation with 60 seeds in which no variant gains, 2,000 steps lose 0.8% with 5% of noise. With 25% of noise, they lose
+3.8%, 2.6% and 2.1% for thresholds of 1, 1.5 and 2. Where variants do gain, such noisy steps are 21%, 14% and 7% slower than the optimum after 100, 400 and 2,000 steps, with every threshold.
+Neither a pessimistic account of the loss nor a memory of 300 s helped.

@@ -43,3 +43,20 @@ Three cells pass. Subgroups read more expert bytes, so they lose 5% on quiet, fa
 **Question, written before the machines started:** do subgroups and live choices raise the slowest rate of `peak-16` to 1.5 times that of 0.8.0 on
 eight separate machines, and which choices gain there? One machine cannot answer it, because it does not emulate a shared adapter or tunnels that
 compete for the cores.
+
+**No: the slowest rate rose 1.00, 1.20 and 1.12 times.** Each machine had 8 AMD EPYC vCPUs with AVX-512 and 0.7% to 3.2% of steal. The runs alternated
+with 0.8.0, and the build had neither the later fixes of false faults nor a tuner that outlives epochs. Eleven records with 4,154 tokens equal the reference.
+
+| `peak-16`, three runs | 0.8.0 | Subgroups and live choices |
+|---|---|---|
+| Prefill, s | 256 | 225 |
+| Slowest request, tokens/s | 12.3, 10.3, 13.7 | 12.3, 12.3, 15.3 |
+| Median request, tokens/s | 12.8, 12.2, 14.5 | 13.8, 13.4, 17.4 |
+| Gap between tokens: p99; maximum, ms | 257, 288, 203; 1,251, 1,040, 1,033 | 338, 273, 222; 1,185, 509, 351 |
+| A rank's step: computing; waiting, ms | 72, 72, 69; 79, 94, 66 | 74, 90, 73; 60, 53, 43 |
+| Refused requests | 0 | 1 |
+| Ended epochs: all; after a connection was silent for a second | 27; 8 | 13; 9 |
+
+The leader chose subgroups in 92% to 96% of the steps. A bare exchange took 2.0 ms among four machines and 1.9 to 2.8 ms among eight, so a step has a floor of about 40 ms
+on this network, which the best run's waiting almost reaches. **What remains is that 72 ms of computing do not overlap with that floor.** In the second run, the
+tuner kept half of the threads for 110 steps, which was [a mistake](live-choices.md#on-eight-machines). Prefill has no subgroups yet, though they would cut its bytes about 2.3 times.
