@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Group, assert_expected_tokens};
 use crate::model::{MODEL_NAMES, TestModel, Token, create_generation};
+use crate::subgroups::enable_subgroups;
 
 const RANK_COUNT: usize = 4;
 
@@ -92,6 +93,47 @@ fn random_flips_in_every_kind_of_memory_give_no_wrong_token() {
         }
     }
     assert!(detected_counts.iter().all(|&count| count >= 4), "{detected_counts:?}");
+}
+
+/// A rank's KV may have been computed by its mirror, and is read by either subgroup or, after the mirror's loss, by the rank.
+#[test]
+fn random_flips_with_subgroups_give_no_wrong_token() {
+    let (mut generator, mut detected_counts) = (ChaCha8Rng::seed_from_u64(1), [0; 2]);
+    let topology = Topology::mesh(RANK_COUNT).unwrap();
+    for model in MODEL_NAMES.map(TestModel::generate) {
+        let mut group = Group::load_edited(&model, topology.clone(), 16, |group| {
+            enable_subgroups(group, &topology);
+            group.scheduler_options.choice_policy = group.scheduler_options.choice_policy.force_subgroups();
+            group.disk_byte_count = 1 << 30;
+        });
+        let generations = [1, 2].map(|id| create_generation(id, 70, 8));
+        let expected_tokens = model.list_expected_tokens(&generations);
+        assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+        let mut has_used_subgroups = false;
+        for kind in (0..2).cycle().take(8) {
+            let rank_index = generator.random_range(0..RANK_COUNT);
+            let bytes = match kind {
+                0 => group.ranks[rank_index].get_weights().list_buffers()[1],
+                _ => draw_page_bytes(&group.ranks[rank_index], generator.random_range(0..4), &mut generator),
+            };
+            flip_random_bit(bytes, &mut generator);
+            let streams = group.run_generations(&generations);
+            for (stream, tokens) in streams.iter().zip(&expected_tokens) {
+                assert!(stream.failure.is_none() && tokens.starts_with(&stream.tokens));
+            }
+            detected_counts[kind] += usize::from(streams.iter().any(|stream| !stream.is_finished));
+            group.absent_ranks = NodeSet::from_node(rank_index ^ 1);
+            for (generation, tokens) in generations.iter().zip(&expected_tokens) {
+                run_with_resumption(&mut group, generation, tokens);
+            }
+            group.restart_rank(&model, rank_index);
+            group.absent_ranks = NodeSet::EMPTY;
+            assert_expected_tokens(&group.run_generations(&generations), &expected_tokens);
+            has_used_subgroups |= group.get_statistics().subgroup_step_total > 0;
+        }
+        assert!(has_used_subgroups);
+    }
+    assert!(detected_counts.iter().all(|&count| count >= 2), "{detected_counts:?}");
 }
 
 #[test]

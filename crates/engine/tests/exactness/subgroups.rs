@@ -63,15 +63,16 @@ fn the_kv_of_a_subgroup_survives_the_loss_of_any_of_its_ranks() {
             force_subgroups(group);
             group.scheduler_options.is_speculation_enabled = false;
         });
-        let generations = [1, 2].map(|id| create_generation(id, 60, 70));
-        let streams = group.run_generations(&generations);
-        assert!(group.get_statistics().subgroup_step_total >= 30);
+        // A step needs two requests for subgroups. The first outlasts the others, however late the scheduler receives them.
+        let generations = [create_generation(0, 1, 1000), create_generation(1, 60, 70), create_generation(2, 60, 70)];
+        let streams = group.run_epoch(|client| client.run_until(&generations, |stream| stream.tokens.len() >= 70));
+        assert!(group.get_statistics().subgroup_step_total >= 60, "{:?}", group.get_statistics());
         let create_follow_up = |index: usize| {
             let reply = streams[index].tokens.iter().map(|&(token_id, _)| token_id);
             let prompt = generations[index].prompt.iter().copied().chain(reply).chain(create_token_ids(9, 3));
             Generation { prompt: prompt.collect(), ..create_generation(10 + index as u64, 0, 8) }
         };
-        let follow_ups = [0, 1].map(create_follow_up);
+        let follow_ups = [1, 2].map(create_follow_up);
         group.absent_ranks = NodeSet::from_node(absent_rank);
         let streams = group.run_generations(&follow_ups);
         assert_expected_tokens(&streams, &model.list_expected_tokens(&follow_ups));
