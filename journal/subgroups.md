@@ -60,3 +60,12 @@ with 0.8.0, and the build had neither the later fixes of false faults nor a tune
 The leader chose subgroups in 92% to 96% of the steps. A bare exchange took 2.0 ms among four machines and 1.9 to 2.8 ms among eight, so a step has a floor of about 40 ms
 on this network, which the best run's waiting almost reaches. **What remains is that 72 ms of computing do not overlap with that floor.** In the second run, the
 tuner kept half of the threads for 110 steps, which was [a mistake](live-choices.md#on-eight-machines). Prefill has no subgroups yet, though they would cut its bytes about 2.3 times.
+
+## Faults
+
+`run_faults.py --no-speed-limits --topology cliques --setting 'subgroups="2"' --setting max_missing_nodes=1` ran once, on a busy machine. Its 42 faults and 819 requests gave no violation,
+and all 755 records equal the reference. The exactness tests also flip bits in mirror copies and KV, and remove a rank after steps in subgroups.
+
+## Not measured yet
+
+Served rates on one machine against 0.8.0, on `cliques`, the quiet mesh and narrow-96, for which the tables above have only step times. Also the gap when a machine dies at the peak with subgroups.
