@@ -182,7 +182,8 @@ impl Dispatcher<'_> {
             context.record_part(|times| &mut times.wait_ns);
             return poll;
         }
-        let reads = UpcomingReads { shard, states: self.states, mixers, rows: &input.rows, stage };
+        let router_rows = &input.rows[scattered_rows.as_ref().map_or(0..input.rows.len(), |rows| rows.get_own_rows())];
+        let reads = UpcomingReads { shard, states: self.states, mixers, rows: &input.rows, router_rows, stage };
         let prefetch = |thread_index| prefetcher.prefetch_next_bytes(&reads, thread_index);
         let wait = if is_interleaved { Wait::None } else { Wait::Blocking(&prefetch) };
         let poll = match scattered_rows {

@@ -109,6 +109,10 @@ impl MicroBatch {
         self.input.activations.set_float_form(has_float_reader);
         let checksum_difference = self.residual.add_and_normalize(context, stage, own_rows.clone(), &mut self.input);
         if let Stage::Mlp(layer_index) = stage {
+            debug_assert!(
+                self.prefetcher.matches_router_rows(stage, own_rows.len()),
+                "the router was prefetched for other rows"
+            );
             self.mlp.route_rows(context, layer_index, &self.input, own_rows.clone());
             self.experts.prefetch_experts(context, layer_index, &self.mlp.routes, own_rows, self.input.rows.len());
         }

@@ -25,6 +25,8 @@ pub struct UpcomingReads<'a> {
     pub states: &'a LayerStates,
     pub mixers: &'a LayerMixers,
     pub rows: &'a [u32],
+    /// The rows that this rank routes. Their count decides how the threads divide the router.
+    pub router_rows: &'a [u32],
     pub stage: Stage,
 }
 
@@ -42,6 +44,7 @@ fn load_next_bytes(queue: &mut PrefetchQueue, buffers: &[&[u8]]) -> bool {
 struct ThreadQueues {
     /// The stage for which the thread's own `PrefetchQueue`, which has the weights, was filled.
     stage: Option<Stage>,
+    router_row_count: usize,
     /// The layer for which `kv` was filled. It spans both reductions before that layer's attention.
     kv_layer_index: Option<usize>,
     kv: PrefetchQueue,
@@ -62,11 +65,20 @@ impl Prefetcher {
         }
     }
 
+    /// Returns whether each thread that has prefetched for `stage` has loaded its part of a product with `row_count` rows.
+    pub fn matches_router_rows(&mut self, stage: Stage, row_count: usize) -> bool {
+        self.threads.iter_mut().all(|queues| {
+            let queues = queues.get_mut().expect("a panic in a compute thread aborts");
+            queues.stage != Some(stage) || queues.router_row_count == row_count
+        })
+    }
+
     /// Works for about a microsecond on thread `thread_index`. Returns false if nothing is left to load.
     pub fn prefetch_next_bytes(&self, reads: &UpcomingReads, thread_index: usize) -> bool {
         let mut queues = self.threads[thread_index].lock().expect("a panic in a compute thread aborts");
         if queues.stage.replace(reads.stage) != Some(reads.stage) {
             let thread = PoolThread { index: thread_index, count: self.threads.len() };
+            queues.router_row_count = reads.router_rows.len();
             load_into_cache(bytemuck::cast_slice(reads.stage.get_norm_weight(reads.shard)));
             PrefetchQueue::with_thread_queue(|queue| reads.list_weights(thread, queue));
             reads.list_kv(thread, &mut queues);
@@ -96,7 +108,9 @@ impl UpcomingReads<'_> {
                 shard.kernels.visit_projection_bytes(inputs.len(), |job| inputs[job], index, count, &mut *push);
                 shard.kernels.visit_reduced_bytes(outputs.len(), |job| outputs[job], index, count, push);
             }
-            Stage::Mlp(layer_index) => MlpStage::visit_weight_bytes(shard, layer_index, rows, thread, push),
+            Stage::Mlp(layer_index) => {
+                MlpStage::visit_weight_bytes(shard, layer_index, (self.router_rows, rows), thread, push)
+            }
             Stage::OutputHead => {
                 let get_job = |_| Projection { matrix: &shard.weights.output, rows, output_column: 0 };
                 shard.kernels.visit_projection_bytes(1, get_job, thread.index, thread.count, push);

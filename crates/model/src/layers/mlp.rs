@@ -143,13 +143,13 @@ impl MlpStage {
     pub fn visit_weight_bytes(
         shard: &ModelShard,
         layer_index: usize,
-        rows: &[u32],
+        (router_rows, rows): (&[u32], &[u32]),
         PoolThread { index, count }: PoolThread,
         mut visit: &mut dyn FnMut(&[u8]),
     ) {
         let (kernels, layer) = (shard.kernels, &shard.weights.layers[layer_index]);
         if let Some(router) = &layer.router {
-            let get_job = |_| Projection { matrix: &router.matrix, rows, output_column: 0 };
+            let get_job = |_| Projection { matrix: &router.matrix, rows: router_rows, output_column: 0 };
             kernels.visit_projection_bytes(1, get_job, index, count, &mut visit);
         }
         if let Some(mlp) = &layer.dense {
