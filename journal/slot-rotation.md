@@ -31,6 +31,7 @@ others in every second one. The order now includes the rank within that step.
 A burst needs a further rule. With 256 decode rows in each step, 2,000 prompts of 32 tokens get only half of the rows. So the burst's own streams wait after their first
 token, until its prompts are done. That moves waiting from before the first token to after it, and adds no throughput. Established streams are exempt, and 16
 simultaneous follow-ups are no burst.
+The first version gave each such stream a token every 2 s without a limit on their rows. On overloaded cores that made 1,000 tokens/s in all, that took the prompts' time, and the last first token came after 49 s.
 
 **Admission** now takes all requests of equal rank in one pass over the sequences. The victims of a preemption and the blocked requests are computed once for a pass,
 instead of once for each waiting request.
@@ -47,5 +48,5 @@ memory waits for it as before, since rotating memory would recompute contexts.
   An owner also gets at least an eighth of its slots.
 - A step has at most 256 interactive rows, or `peak_sessions`. They go to one stream of each owner, then to a second one, and so on, and the owner that has waited longest goes first.
 - A follow-up passes its owner's new requests that arrived up to 30 s earlier. An interrupted stream passes both.
-- A burst is more than `peak_sessions` short prompts with more rows than a step has. Meanwhile a stream with fewer than four tokens gets one every 2 s.
+- A burst is more than `peak_sessions` short prompts with more rows than a step has. Meanwhile a stream with fewer than four tokens gets at most one every 2 s, and such streams get at most 32 rows of a step.
 - If draft contexts are short, rotating streams give theirs up.

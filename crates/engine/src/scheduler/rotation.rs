@@ -12,9 +12,11 @@ use crate::cost_model::{CostModel, StepLoad};
 
 /// A sequence decodes at least once in this many steps, if they have enough rows.
 const MAX_ROTATION_STEP_COUNT: usize = 8;
-/// During a burst, a sequence with fewer tokens than this gets one in each `BURST_TOKEN_INTERVAL_NS`.
+/// During a burst, a sequence with fewer tokens than this gets at most one in each `BURST_TOKEN_INTERVAL_NS`.
 const ESTABLISHED_TOKEN_COUNT: usize = 4;
 const BURST_TOKEN_INTERVAL_NS: u64 = 2_000_000_000;
+/// Those sequences get one in this many rows of a step, or on a slow group they would take all the time of the prompts.
+const BURST_ROW_DIVISOR: usize = 32;
 
 /// Some sequences with a slot.
 #[derive(Clone, Copy, Default)]
@@ -77,7 +79,10 @@ pub fn select_decode_rows(
     let is_due = |index: usize| {
         sequences[index].last_token_ns.is_none_or(|time_ns| workload.now_ns >= time_ns + BURST_TOKEN_INTERVAL_NS)
     };
-    indexes.retain(|&index| !is_in_burst(index) || is_due(index));
+    let mut due_indexes =
+        Vec::from_iter(indexes.extract_if(.., |index| is_in_burst(*index)).filter(|&index| is_due(index)));
+    due_indexes.sort_by_key(|&index| sequences[index].last_turn);
+    indexes.extend(due_indexes.into_iter().take(workload.options.max_step_row_count.div_ceil(BURST_ROW_DIVISOR)));
     let (mut batch_indexes, interactive_indexes): (Vec<_>, Vec<_>) =
         indexes.into_iter().partition(|&index| sequences[index].is_batch());
     let mut indexes = select_interactive_rows(workload, costs, interactive_indexes);

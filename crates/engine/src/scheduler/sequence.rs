@@ -247,7 +247,7 @@ impl Sequence {
 
     pub fn record_preemption(&mut self) {
         self.max_hit_count = self.max_hit_count.min(self.cached_token_count);
-        (self.start, self.has_slot, self.has_had_chunk) = (None, false, false);
+        (self.start, self.has_slot, self.has_had_chunk, self.is_expedited) = (None, false, false, None);
         (self.computed_count, self.last_token_ns, self.lookahead) = (0, None, Lookahead::default());
     }
 

@@ -97,12 +97,12 @@ impl Workload {
         self.sequences.iter().any(|sequence| sequence.has_slot && !sequence.is_batch())
     }
 
-    /// A batch prompt is expedited only beside batch streams.
+    /// A batch prompt is expedited only beside batch streams. One that waits for a slot needs no prefill time.
     pub fn has_expedited_prompt(&self) -> bool {
         let has_interactive_slot = self.has_interactive_slot();
         self.sequences.iter().any(|sequence| {
             sequence.is_expedited == Some(true)
-                && sequence.is_running()
+                && !sequence.needs_slot()
                 && !(sequence.is_batch() && has_interactive_slot)
         })
     }

@@ -269,9 +269,14 @@ impl TokenLog {
     /// Erases the runs that `updates` supersede, which the store must have committed in full. A deletion's are off the disk
     /// when it returns.
     pub(super) fn erase_saved_runs<'a>(&self, updates: impl IntoIterator<Item = &'a Update>) -> io::Result<()> {
-        let updates = Vec::from_iter(updates);
+        let mut updates = Vec::from_iter(updates);
+        updates.sort_by_key(|update| update.id);
         let has_deletion = updates.iter().any(|update| update.state.is_tombstone());
-        self.erase_runs(|_, run| updates.iter().any(|update| run.is_superseded_by(update)), has_deletion)
+        let is_superseded = |_, run: &TokenRun| {
+            let later_updates = updates[updates.partition_point(|update| update.id < run.id)..].iter();
+            later_updates.take_while(|update| update.id == run.id).any(|update| run.is_superseded_by(update))
+        };
+        self.erase_runs(is_superseded, has_deletion)
     }
 
     /// `is_selected` takes the batch number and the run.

@@ -65,6 +65,19 @@ fn batch_prompts_are_not_expedited_beside_interactive_streams() {
 }
 
 #[test]
+fn a_computed_prompt_that_waits_for_a_slot_expedites_no_document() {
+    let mut simulation = start_streams(16);
+    simulation.scheduler.workload.options.peak_session_count = 1;
+    simulation.submit_request(0, 100, &create_prompt(0, 1000), 1);
+    simulation.run_for(3 * SECOND_NS);
+    simulation.submit_request(1, 1, &create_prompt(1, 30_000), 1);
+    let previous_count = simulation.records[&101].token_ids.len();
+    simulation.run_for(5 * SECOND_NS);
+    assert!(simulation.records[&0].token_ids.is_empty());
+    assert!(simulation.records[&101].token_ids.len() > previous_count + 5 * 18);
+}
+
+#[test]
 fn a_follow_up_passes_shorter_new_prompts_of_a_burst() {
     let mut simulation = start_streams(16);
     (0..10).for_each(|id| simulation.submit_request(id, id as u8, &create_prompt(id, 2000), 1));

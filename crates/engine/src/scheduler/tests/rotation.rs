@@ -94,14 +94,19 @@ fn slots_of_a_burst_double_while_the_rate_holds() {
 
 #[test]
 fn a_burst_of_2000_streams_starts_within_its_prefill_time_and_has_bounded_gaps() {
-    let mut simulation = Simulation::new(8000, disable_speculation());
-    (simulation.fixed_step_ns, simulation.row_ns) = (1_000_000, 50_000);
-    (0..2000).for_each(|id| simulation.submit_generation(create_owned_generation(id, id % 500, 32, 20)));
-    simulation.run_until_idle();
-    let first_token_ns = simulation.records.values().map(Record::get_first_token_ns).max().unwrap();
-    let gap_ns = simulation.records.values().map(Record::get_max_gap_ns).max().unwrap();
-    // The prompts' rows alone take 3.2 s.
-    assert!(first_token_ns < 3_700_000_000 && gap_ns < 2_300_000_000, "{first_token_ns} ns and {gap_ns} ns");
+    // On the slow group, the first streams become established during the burst, and prompts then have two thirds of the time.
+    for (row_ns, max_ratio) in [(50_000, 1.15), (500_000, 1.6)] {
+        let mut simulation = Simulation::new(8000, disable_speculation());
+        (simulation.fixed_step_ns, simulation.row_ns) = (1_000_000, row_ns);
+        (0..2000).for_each(|id| simulation.submit_generation(create_owned_generation(id, id % 500, 32, 20)));
+        simulation.run_until_idle();
+        let [first_token_ratio, gap_ratio] = [Record::get_first_token_ns, Record::get_max_gap_ns]
+            .map(|get_ns| simulation.records.values().map(get_ns).max().unwrap() as f64 / (2000 * 32 * row_ns) as f64);
+        assert!(
+            first_token_ratio < max_ratio && gap_ratio < 0.75,
+            "{first_token_ratio} and {gap_ratio} at {row_ns} ns"
+        );
+    }
 }
 
 #[test]
