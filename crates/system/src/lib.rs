@@ -1,5 +1,7 @@
 //! Thin system wrappers: the compute thread pool and its placement, huge-page memory, the monotonic clock and cache prefetch.
 
+#[allow(unsafe_code)]
+mod adoption;
 mod affinity;
 mod aligned_buffer;
 mod bad_blocks;
@@ -34,6 +36,7 @@ mod write_prefetch;
 
 use std::ops::Range;
 
+pub use adoption::switch_tasks;
 pub use affinity::{SystemThread, lower_thread_priority, restrict_service_threads, restrict_unpinned_threads};
 pub use aligned_buffer::AlignedBuffer;
 pub use bad_blocks::{is_unreadable_block, overwrite_blocks};

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use crossbeam_utils::CachePadded;
 
+use crate::adoption::{AdoptableTasks, run_with_adoption};
 use crate::affinity::pin_current_thread;
 use crate::barrier::Barrier;
 use crate::sync::atomic::{AtomicU64, AtomicUsize, Ordering, fence};
@@ -43,21 +44,48 @@ struct Dispatch {
     generation: AtomicU64,
     /// `None` terminates the workers.
     task: UnsafeCell<Option<Task<'static>>>,
+    /// Whether a thread may claim the index of another.
+    can_adopt: UnsafeCell<bool>,
 }
 
-// SAFETY: only the driver writes `task`, and only while every active worker has completed the current generation. A
-// worker reads it only after it observes a later generation in which it is active.
+// SAFETY: only the driver writes the cells, and only while every index of the current generation is completed. A worker
+// reads them only between its claim of an index and the completion of that index.
 unsafe impl Sync for Dispatch {}
 
 struct SharedState {
     dispatch: CachePadded<Dispatch>,
     parked_count: CachePadded<AtomicUsize>,
-    /// The last generation that each worker completed.
+    /// For each worker's index, the last generation in which a thread claimed it, and the last in which it was completed.
+    claimed_generations: Vec<CachePadded<AtomicU64>>,
     completed_generations: Vec<CachePadded<AtomicU64>>,
     barrier: Barrier,
 }
 
-/// Runs one closure on all of its threads. The calling thread, the driver, is thread 0.
+/// One generation, as the threads that take part in it see it.
+struct ForkJoin<'a> {
+    state: &'a SharedState,
+    generation: u64,
+}
+
+impl AdoptableTasks for ForkJoin<'_> {
+    /// It fails once the generation has ended, since all of its indexes were claimed by then.
+    fn claim_task(&self, index: usize) -> bool {
+        (index as u64) < self.generation % GENERATION_STRIDE
+            && self.state.claimed_generations[index - 1].fetch_max(self.generation, Ordering::Relaxed) < self.generation
+    }
+
+    fn run_task(&self, index: usize) {
+        // SAFETY: the driver wrote `task` before `generation`, and does not write it again before the store below.
+        let task = self.state.dispatch.task.with(|slot| unsafe { *slot });
+        run_or_abort(task.expect("the last generation has no adoption"), index);
+        self.state.completed_generations[index - 1].store(self.generation, Ordering::Release);
+    }
+}
+
+/// Runs one closure for the index of each of its threads. The calling thread, the driver, has index 0.
+///
+/// With `WaitPolicy::Spin`, a waiting thread adopts the next index if that one's thread has not started, so a stalled
+/// thread delays only the call in which its stall begins. See `switch_tasks` for what that requires of a task's waits.
 ///
 /// A panic in a task aborts the process, because other threads may still borrow from the driver's stack.
 pub struct ThreadPool {
@@ -69,6 +97,7 @@ pub struct ThreadPool {
     active_thread_count: Cell<usize>,
     /// Detects a task on the driver that calls `run` again, for example through a thread-local pool.
     is_running: Cell<bool>,
+    can_adopt: Cell<bool>,
 }
 
 impl ThreadPool {
@@ -78,6 +107,7 @@ impl ThreadPool {
         let state = Arc::new(SharedState {
             dispatch: CachePadded::default(),
             parked_count: CachePadded::default(),
+            claimed_generations: (1..options.thread_count).map(|_| CachePadded::default()).collect(),
             completed_generations: (1..options.thread_count).map(|_| CachePadded::default()).collect(),
             barrier: Barrier::new(options.thread_count, options.wait_policy),
         });
@@ -99,9 +129,10 @@ impl ThreadPool {
             generation: Cell::new(0),
             active_thread_count: Cell::new(options.thread_count),
             is_running: Cell::new(false),
+            can_adopt: Cell::new(options.wait_policy == WaitPolicy::Spin),
         };
         // Waits until every worker has pinned itself.
-        pool.run(|_| {});
+        pool.disable_adoption(|| pool.run(|_| {}));
         pool
     }
 
@@ -126,6 +157,14 @@ impl ThreadPool {
         result
     }
 
+    /// Calls `work` while each index runs on its own thread, for tasks that concern the threads themselves.
+    pub fn disable_adoption<T>(&self, work: impl FnOnce() -> T) -> T {
+        let could_adopt = self.can_adopt.replace(false);
+        let result = work();
+        self.can_adopt.set(could_adopt);
+        result
+    }
+
     fn set_active_thread_count(&self, thread_count: usize) {
         assert!(!self.is_running.get(), "a task changed the thread count of its own pool");
         if self.active_thread_count.replace(thread_count) != thread_count {
@@ -143,7 +182,7 @@ impl ThreadPool {
         &self.state.barrier
     }
 
-    /// Calls `task(thread_index)` on every thread, and returns when all calls have returned.
+    /// Calls `task(thread_index)` once for every thread, and returns when all calls have returned.
     ///
     /// A task must not call `run` on its own pool. If the pool has workers, that call panics.
     #[inline]
@@ -151,7 +190,7 @@ impl ThreadPool {
         if self.workers.is_empty() { task(0) } else { self.run_parallel(&task) }
     }
 
-    /// Calls `task(i, item i)` on thread `i`. Panics if there are more items than threads.
+    /// Calls `task(i, item i)` for each item. Panics if there are more items than threads.
     pub fn run_with<T: Send>(&self, items: impl IntoIterator<Item = T>, task: impl Fn(usize, T) + Sync) {
         match self.get_thread_count() {
             ..=4 => self.run_with_slots::<T, 4>(items, task),
@@ -182,13 +221,15 @@ impl ThreadPool {
         assert!(!self.is_running.replace(true), "a task called ThreadPool::run on its own pool");
         // SAFETY: this function does not return or unwind before every worker has finished with `task`.
         let generation = self.publish_task(Some(unsafe { std::mem::transmute::<Task<'_>, Task<'static>>(task) }));
-        run_or_abort(task, 0);
-        let mut backoff = Backoff::new(self.options.wait_policy);
-        for completed_generation in &self.state.completed_generations[..self.get_thread_count() - 1] {
-            while completed_generation.load(Ordering::Acquire) != generation {
-                backoff.wait();
+        run_with_adoption(&ForkJoin { state: &self.state, generation }, self.can_adopt.get().then_some(1), || {
+            run_or_abort(task, 0);
+            let mut backoff = Backoff::new(self.options.wait_policy);
+            for completed_generation in &self.state.completed_generations[..self.get_thread_count() - 1] {
+                while completed_generation.load(Ordering::Acquire) != generation {
+                    backoff.wait();
+                }
             }
-        }
+        });
         self.is_running.set(false);
     }
 
@@ -196,9 +237,11 @@ impl ThreadPool {
         let (previous_generation, thread_count) = (self.generation.get(), self.get_thread_count());
         let generation = (previous_generation / GENERATION_STRIDE + 1) * GENERATION_STRIDE + thread_count as u64;
         self.generation.set(generation);
-        // SAFETY: the pool is `!Sync`, `is_running` excludes re-entry, and the previous `run_parallel` waited for its
-        // workers, so none reads `task`.
+        // SAFETY: the pool is `!Sync`, `is_running` excludes re-entry, and the previous `run_parallel` waited for all
+        // indexes, so no worker reads the cells.
         self.state.dispatch.task.with_mut(|slot| unsafe { *slot = task });
+        // SAFETY: as above.
+        self.state.dispatch.can_adopt.with_mut(|slot| unsafe { *slot = self.can_adopt.get() && task.is_some() });
         self.state.dispatch.generation.store(generation, Ordering::Release);
         // With the fence in `run_worker`: either the worker sees the generation or we see it as parked.
         fence(Ordering::SeqCst);
@@ -230,17 +273,17 @@ fn run_or_abort(task: Task<'_>, thread_index: usize) {
 fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
     let poll_limit = if policy == WaitPolicy::Spin { SPIN_POLL_COUNT } else { PARK_POLL_COUNT };
     let (read_generation, mut generation) = (|| state.dispatch.generation.load(Ordering::Acquire), 0);
-    loop {
-        let is_published = || read_generation() != generation;
+    let poll_for_successor = |generation| {
         let mut backoff = Backoff::new(policy);
-        while !is_published() {
-            if backoff.get_wait_count() < poll_limit {
-                backoff.wait();
-                continue;
-            }
+        while read_generation() == generation && backoff.get_wait_count() < poll_limit {
+            backoff.wait();
+        }
+    };
+    loop {
+        if read_generation() == generation {
             state.parked_count.fetch_add(1, Ordering::Relaxed);
             fence(Ordering::SeqCst);
-            while !is_published() {
+            while read_generation() == generation {
                 thread::park();
             }
             state.parked_count.fetch_sub(1, Ordering::Relaxed);
@@ -251,9 +294,20 @@ fn run_worker(state: &SharedState, thread_index: usize, policy: WaitPolicy) {
             thread::park();
             generation = read_generation();
         }
-        // SAFETY: the driver wrote `task` before `generation`, and does not write it again before the store below.
-        let Some(task) = state.dispatch.task.with(|slot| unsafe { *slot }) else { return };
-        run_or_abort(task, thread_index);
-        state.completed_generations[thread_index - 1].store(generation, Ordering::Release);
+        let fork_join = ForkJoin { state, generation };
+        if !fork_join.claim_task(thread_index) {
+            poll_for_successor(generation);
+            continue;
+        }
+        let Dispatch { task, can_adopt, .. } = &*state.dispatch;
+        // SAFETY: the driver wrote both before `generation`, and does not write them again before the index is completed.
+        let (has_task, can_adopt) = unsafe { (task.with(|slot| (*slot).is_some()), can_adopt.with(|slot| *slot)) };
+        if !has_task {
+            return;
+        }
+        run_with_adoption(&fork_join, can_adopt.then_some(thread_index + 1), || {
+            fork_join.run_task(thread_index);
+            poll_for_successor(generation);
+        });
     }
 }

@@ -44,7 +44,7 @@ impl WorkCounters {
     /// Must be called on the thread that drives `pool`.
     pub fn from_pool(pool: &ThreadPool) -> Self {
         let mut counters = vec![SharedCounters::default(); pool.get_thread_count()];
-        pool.run_with(&mut counters, |_, counter| *counter = COUNTERS.with(Arc::clone));
+        pool.disable_adoption(|| pool.run_with(&mut counters, |_, counter| *counter = COUNTERS.with(Arc::clone)));
         Self(counters)
     }
 

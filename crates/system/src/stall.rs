@@ -102,7 +102,7 @@ pub fn inject_thread_stalls(pool: &ThreadPool, share: f64) -> io::Result<()> {
         return Ok(());
     }
     let mut results: Vec<_> = (0..pool.get_thread_count()).map(|_| Ok(())).collect();
-    pool.run_with(&mut results, |_, result| *result = stall_current_thread(share));
+    pool.disable_adoption(|| pool.run_with(&mut results, |_, result| *result = stall_current_thread(share)));
     results.into_iter().collect()
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::adoption::switch_tasks;
 use crate::clock::get_monotonic_ns;
 use crate::contention::avoid_contended_core;
 use crate::prefetch_queue::prefetch_queued_lines;
@@ -56,6 +57,7 @@ impl Backoff {
     #[inline]
     pub fn wait(&mut self) {
         self.wait_count = self.wait_count.wrapping_add(1);
+        switch_tasks();
         match self.policy {
             WaitPolicy::Spin if !self.wait_count.is_multiple_of(SPINS_PER_YIELD) => {
                 prefetch_queued_lines();

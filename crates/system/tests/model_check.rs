@@ -17,6 +17,25 @@ mod affinity {
     pub fn pin_current_thread(_core: Option<usize>) {}
 }
 
+/// With `IS_ENABLED`, a thread tries to adopt one task before its own. `loom` runs all threads on that of the test.
+mod adoption {
+    use std::cell::Cell;
+
+    thread_local!(pub static IS_ENABLED: Cell<bool> = const { Cell::new(false) });
+
+    pub trait AdoptableTasks {
+        fn claim_task(&self, index: usize) -> bool;
+        fn run_task(&self, index: usize);
+    }
+
+    pub fn run_with_adoption(tasks: &dyn AdoptableTasks, first_index: Option<usize>, work: impl FnOnce()) {
+        if let Some(index) = first_index.filter(|&index| IS_ENABLED.get() && tasks.claim_task(index)) {
+            tasks.run_task(index);
+        }
+        work();
+    }
+}
+
 mod wait {
     pub use caldera_system::WaitPolicy;
 
@@ -78,6 +97,16 @@ fn fork_and_join_order_the_accesses_of_driver_and_workers_and_lose_no_wakeup() {
             assert!(cells.iter().all(|cell| cell.read_value() == 11));
         });
     }
+}
+
+#[test]
+fn each_index_runs_once_whichever_thread_claims_it() {
+    adoption::IS_ENABLED.set(true);
+    check_model(2, WaitPolicy::Spin, |pool, cells| {
+        (0..2).for_each(|_| pool.run(|thread_index| cells[thread_index].add_value(1)));
+        assert!(cells.iter().all(|cell| cell.read_value() == 2));
+    });
+    adoption::IS_ENABLED.set(false);
 }
 
 #[test]

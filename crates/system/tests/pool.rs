@@ -62,3 +62,31 @@ fn a_limited_pool_runs_and_synchronizes_only_its_first_threads() {
         }
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn waiting_threads_adopt_the_indexes_of_stalled_ones_across_barriers_unless_that_is_disabled() {
+    use std::time::{Duration, Instant};
+
+    let pool = ThreadPool::new(&PoolOptions { thread_count: 4, wait_policy: WaitPolicy::Spin, cores: Vec::new() });
+    caldera_system::inject_thread_stalls(&pool, 0.3).unwrap();
+    let count_threads = || {
+        let (barrier, counter, mut thread_ids) = (pool.get_barrier(), AtomicUsize::new(0), [None; 4]);
+        pool.run_with(&mut thread_ids, |_, thread_id| {
+            *thread_id = Some(std::thread::current().id());
+            for phase in 1..=2 {
+                counter.fetch_add(1, Ordering::Relaxed);
+                barrier.wait();
+                assert_eq!(counter.load(Ordering::Relaxed), 4 * phase);
+                barrier.wait();
+            }
+        });
+        thread_ids.map(Option::unwrap).into_iter().collect::<std::collections::HashSet<_>>().len()
+    };
+    let (deadline, mut adoption_count) = (Instant::now() + Duration::from_secs(120), 0);
+    while adoption_count < 100 {
+        assert!(Instant::now() < deadline, "{adoption_count} calls had an adoption");
+        adoption_count += usize::from(count_threads() < 4);
+    }
+    pool.disable_adoption(|| (0..10).for_each(|_| assert_eq!(count_threads(), 4)));
+}

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use caldera_system::{Backoff, MAX_RANK_COUNT, WaitPolicy, get_monotonic_ns, record_network_poll};
+use caldera_system::{Backoff, MAX_RANK_COUNT, WaitPolicy, get_monotonic_ns, record_network_poll, switch_tasks};
 use crossbeam_utils::CachePadded;
 
 use super::connection::Connection;
@@ -117,7 +117,7 @@ impl<'a> Waiter<'a> {
     ) -> Result<(), CollectiveError> {
         self.context.check_running()?;
         record_network_poll();
-        if self.run_idle() {
+        if switch_tasks() || self.run_idle() {
             return Ok(());
         }
         let is_spinning = self.context.policy == WaitPolicy::Spin
@@ -140,7 +140,7 @@ impl<'a> Waiter<'a> {
     /// Spends the time until the next check of such a condition.
     pub(crate) fn pause_for_threads(&self, wait: &mut LinkWait) -> Result<(), CollectiveError> {
         self.context.check_running()?;
-        if !self.run_idle() {
+        if !switch_tasks() && !self.run_idle() {
             match get_monotonic_ns() - wait.start_ns {
                 elapsed_ns if elapsed_ns < self.context.get_spin_duration_ns() => wait.backoff.wait(),
                 elapsed_ns => std::thread::sleep(Duration::from_nanos((elapsed_ns / 64).min(MAX_SLEEP_NS))),

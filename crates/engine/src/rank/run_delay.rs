@@ -10,7 +10,7 @@ pub(super) struct RunDelayMeter(Vec<RunDelayCounter>);
 impl RunDelayMeter {
     pub fn new(pool: &ThreadPool) -> Self {
         let mut counters: Vec<_> = (0..pool.get_thread_count()).map(|_| None).collect();
-        pool.run_with(&mut counters, |_, counter| *counter = RunDelayCounter::open());
+        pool.disable_adoption(|| pool.run_with(&mut counters, |_, counter| *counter = RunDelayCounter::open()));
         Self(counters.into_iter().flatten().collect())
     }
 

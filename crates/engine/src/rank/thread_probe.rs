@@ -26,11 +26,12 @@ impl ThreadProbe {
     pub fn measure_undisturbed_ns(&mut self, pool: &ThreadPool) -> u64 {
         let start_ns = get_monotonic_ns();
         if start_ns >= self.next_probe_ns {
+            let join_threads = || pool.disable_adoption(|| pool.run(|_| {}));
             // Waking the workers is no stall.
-            pool.run(|_| {});
+            join_threads();
             let (mut end_ns, mut is_disturbed) = (get_monotonic_ns(), false);
             while !is_disturbed && end_ns - start_ns < PROBE_DURATION_NS {
-                pool.run(|_| {});
+                join_threads();
                 let previous_ns = std::mem::replace(&mut end_ns, get_monotonic_ns());
                 is_disturbed = end_ns - previous_ns >= MIN_STALL_NS;
             }

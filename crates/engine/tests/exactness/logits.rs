@@ -66,6 +66,8 @@ struct Scenario {
     /// Rank `r` uses entry `r % len`.
     kernel_names: Vec<&'static str>,
     thread_count: usize,
+    /// Whether the threads spin, and so prefetch and adopt tasks, and are stalled at random.
+    has_stalls: bool,
     chunk_row_count: usize,
     /// Whether a step takes a chunk of every sequence, or of one.
     is_batched: bool,
@@ -84,6 +86,12 @@ struct Scenario {
     is_layer_wise: bool,
 }
 
+impl Scenario {
+    fn get_wait_policy(&self) -> WaitPolicy {
+        if self.has_stalls { WaitPolicy::Spin } else { WaitPolicy::Park }
+    }
+}
+
 impl Default for Scenario {
     fn default() -> Self {
         Self {
@@ -92,6 +100,7 @@ impl Default for Scenario {
             topology: TopologyKind::Mesh,
             kernel_names: vec![Kernels::detect().get_name()],
             thread_count: 1,
+            has_stalls: false,
             chunk_row_count: 100,
             is_batched: true,
             is_prefix_cached: false,
@@ -201,7 +210,9 @@ fn plan_steps<'a>(
 /// Returns the rank's share of each output row, ordered by sequence and position.
 fn run_rank(shard: &ModelShard, scenario: &Scenario, steps: &[Step], communicator: &mut Communicator) -> Vec<Vec<f32>> {
     let (thread_count, page_count) = (scenario.thread_count, SEQUENCE_LENGTHS.len() * PAGES_PER_SEQUENCE);
-    let pool = ThreadPool::new(&PoolOptions { thread_count, wait_policy: WaitPolicy::Park, cores: Vec::new() });
+    let pool =
+        ThreadPool::new(&PoolOptions { thread_count, wait_policy: scenario.get_wait_policy(), cores: Vec::new() });
+    caldera_system::inject_thread_stalls(&pool, if scenario.has_stalls { 0.2 } else { 0.0 }).unwrap();
     let mut states = LayerStates::with_state_pages(shard, page_count + 1, 2 * page_count + 1).unwrap();
     (0..page_count as u32).for_each(|page| states.poison_page(page));
     // Randomizes the order in which the ranks' partial sums arrive.
@@ -288,7 +299,7 @@ fn compute_group_logits(
     let linked_ranks = if scenario.is_excluded { NodeSet::from_count(rank_count) } else { members };
     let topology = scenario.topology.build_topology(rank_count).unwrap().select_members(linked_ranks).unwrap();
     let (mut communicators, _excluded): (Vec<_>, Vec<_>) =
-        connect_local_group(&topology, LinkEmulation::default(), WaitPolicy::Park)
+        connect_local_group(&topology, LinkEmulation::default(), scenario.get_wait_policy())
             .into_iter()
             .partition(|communicator| members.contains(communicator.get_rank()));
     for communicator in &mut communicators {
@@ -388,6 +399,21 @@ fn logits_do_not_depend_on_the_kernel_set() {
 fn logits_do_not_depend_on_the_thread_count() {
     let create_scenario = |(rank_count, thread_count)| Scenario { rank_count, thread_count, ..Scenario::default() };
     assert_golden_logits([(1, 2), (1, 7), (3, 3), (8, 4)].map(create_scenario));
+}
+
+/// With scattered rows, the forward pass also asserts that it has prefetched the router for the rows that it routes.
+#[cfg(target_os = "linux")]
+#[test]
+fn logits_do_not_depend_on_the_thread_that_runs_a_task() {
+    assert_golden_logits([(1, 4, false), (2, 3, true)].map(|(rank_count, thread_count, has_scattered_rows)| {
+        Scenario {
+            rank_count,
+            thread_count,
+            has_stalls: true,
+            layout: BatchLayout { has_scattered_rows, ..BatchLayout::default() },
+            ..Scenario::default()
+        }
+    }));
 }
 
 #[test]
@@ -571,6 +597,7 @@ fn high_precision_logits_do_not_depend_on_the_rank_count() {
 #[test]
 fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
     assert_golden_logits(Precision::ALL.map(|precision| Scenario {
+        has_stalls: false,
         is_excluded: false,
         precision,
         rank_count: 8,
