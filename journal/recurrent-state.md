@@ -35,5 +35,6 @@ other dimensions. A head takes 72.9 KB in each layer.
 ## Limits
 
 - The first request that shares only part of a cached prompt recomputes up to 2,047 tokens of it. It leaves a snapshot there for later ones.
-- The cost model counts the replay's arithmetic, but not the bytes of the state.
+- The cost model divides a replay among three rows and omits the bytes of the state. Without drafts it therefore counts about a
+  third of the delta rule's arithmetic.
 - The multi-token-prediction layer is not compared with an oracle, since Transformers lacks it. It only drafts, so it changes no token.

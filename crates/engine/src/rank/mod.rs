@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use caldera_checkpoint::Checkpoint;
 use caldera_collective::{Communicator, LinkModel};
-use caldera_kernels::{Kernels, KvCache};
+use caldera_kernels::{Kernels, KvCache, StateCache};
 use caldera_model::{
     LoadOptions, MirrorPairing, Mirroring, ModelError, Numerics, Partition, RankWeights, StandbyWeights,
 };
@@ -222,6 +222,10 @@ impl Rank {
 
     pub fn get_kv_cache(&self) -> &KvCache {
         self.executor.get_kv_store().get_states().get_kv_cache()
+    }
+
+    pub fn get_state_cache(&self) -> Option<&StateCache> {
+        self.executor.get_kv_store().get_states().get_state_cache()
     }
 
     /// Call it before each `join_epoch`, with the checkpoint of `load`. It does nothing unless there was a memory error.

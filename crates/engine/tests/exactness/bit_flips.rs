@@ -166,6 +166,32 @@ fn damaged_page_reaches_no_replica_and_no_disk() {
 }
 
 #[test]
+fn damaged_snapshot_gives_no_wrong_token_and_comes_from_its_replica() {
+    let (model, mut generator) = (TestModel::generate("tiny-delta"), ChaCha8Rng::seed_from_u64(1));
+    let (mut group, generation) = (load_group(&model, true), create_generation(1, 150, 6));
+    let expected_tokens = model.compute_expected_tokens(&generation);
+    assert!(!run_with_resumption(&mut group, &generation, &expected_tokens));
+    for rank_index in 0..RANK_COUNT {
+        let cache = group.ranks[rank_index].get_state_cache().unwrap();
+        let (page_byte_count, bit) = (cache.get_shape().get_page_byte_count(), generator.random_range(0..8));
+        let offset = generator.random_range(0..page_byte_count);
+        cache.get_bytes().chunks_exact(page_byte_count).for_each(|page| flip_bit(&page[offset], bit));
+        let previous_total = group.get_statistics().prefill_token_total;
+        // A step reads only the heads that it computes. The scan of an idle group finds the others.
+        if !run_with_resumption(&mut group, &generation, &expected_tokens) {
+            group.run_epoch(|client| while client.receive_event().is_some() {});
+            assert!(!run_with_resumption(&mut group, &generation, &expected_tokens));
+        }
+        assert_eq!(
+            list_error_totals(&group),
+            Vec::from_iter((0..RANK_COUNT).map(|index| u64::from(index <= rank_index)))
+        );
+        let row_count = group.get_statistics().prefill_token_total - previous_total;
+        assert!(row_count < 128, "{row_count} rows were computed after a flip on rank {rank_index}");
+    }
+}
+
+#[test]
 fn rank_with_a_stuck_bit_sends_no_token_and_refuses_the_fourth_epoch() {
     let model = TestModel::generate("tiny");
     let mut group = load_group(&model, true);

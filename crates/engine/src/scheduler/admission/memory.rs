@@ -28,6 +28,8 @@ pub struct Victims {
     page_counts: BTreeMap<Account, usize>,
     running_batch_count: usize,
     unreserved_count: usize,
+    /// Whether the state pages suffice for one more sequence.
+    has_state_pages: bool,
     /// In the order of preemption.
     entries: Vec<Victim>,
 }
@@ -64,7 +66,8 @@ impl Victims {
             start_ns: victim.start.expect("the sequence runs").time_ns,
         };
         let entries = victims.into_iter().map(describe_victim).collect();
-        Self { page_counts, running_batch_count, unreserved_count: blocks.count_unreserved_pages(), entries }
+        let (unreserved_count, has_state_pages) = (blocks.count_unreserved_pages(), blocks.can_reserve_state_pages());
+        Self { page_counts, running_batch_count, unreserved_count, has_state_pages, entries }
     }
 
     /// Returns the first one above its share, if the waiting `sequence` needs `page_count` pages.
@@ -88,7 +91,9 @@ pub fn free_memory_for(workload: &mut Workload, index: usize, victims: &mut Opti
     let (id, page_count) = (workload.sequences[index].generation.id, count_needed_pages(workload, index));
     while workload.blocks.count_unshared_pages(id, page_count)
         > victims.as_ref().map_or_else(|| workload.blocks.count_unreserved_pages(), |victims| victims.unreserved_count)
-        || !workload.blocks.can_reserve_state_pages()
+        || !victims
+            .as_ref()
+            .map_or_else(|| workload.blocks.can_reserve_state_pages(), |victims| victims.has_state_pages)
     {
         if preempt_spare_prefill(workload) {
             *victims = None;

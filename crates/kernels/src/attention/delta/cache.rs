@@ -120,6 +120,11 @@ impl StateCache {
         self.page_count
     }
 
+    /// Returns the memory of all pages, in their order.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.buffer
+    }
+
     /// A change of these bytes does not update the checksums.
     pub fn get_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.buffer
