@@ -38,3 +38,6 @@ other dimensions. A head takes 72.9 KB in each layer.
 - The cost model divides a replay among three rows and omits the bytes of the state. Without drafts it therefore counts about a
   third of the delta rule's arithmetic.
 - The multi-token-prediction layer is not compared with an oracle, since Transformers lacks it. It only drafts, so it changes no token.
+- State pages limit the running sequences, whatever their length. In the fault history's 8 MiB, five of 16 sessions of `tiny-delta` run. Every
+  token equals the reference, but new requests wait 30 s and more behind follow-ups, and the full queue fails the rule `no_reroute`.
+- A blocked request claims no state pages. A simulation of endless loads meets the same bound on overtaking with and without such a claim.

@@ -10,6 +10,7 @@ use super::disks::Disks;
 use super::simulation::*;
 use crate::api::ServiceClass::{Batch, Interactive};
 use crate::api::{Generation, SchedulingPolicy, ServiceClass};
+use crate::block_manager::SEQUENCE_STATE_PAGE_COUNT;
 use crate::protocol::GenerationId;
 use crate::scheduler::SchedulerOptions;
 
@@ -116,6 +117,22 @@ fn a_short_request_gets_a_slot_before_later_long_prompts_of_its_owner() {
 }
 
 #[test]
+fn random_endless_loads_do_not_starve_a_request_that_waits_for_state_pages() {
+    for seed in 0..4 {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let clients = create_random_clients(&mut generator, 20);
+        let options = SchedulerOptions {
+            peak_session_count: generator.random_range(1..5),
+            min_tokens_per_s: 1e5,
+            ..disable_speculation()
+        };
+        let state_page_count = SEQUENCE_STATE_PAGE_COUNT * generator.random_range(1..5);
+        let simulation = Simulation::with_state_pages(400, state_page_count, options);
+        assert_bounded_overtaking(simulation, &clients, seed);
+    }
+}
+
+#[test]
 fn owners_take_turns_in_the_only_batch_slot() {
     let mut clients = vec![Client::new(0, Batch, 2..3, 200..201)];
     clients.extend(vec![Client::new(1, Batch, 330..331, 3000..3001); 2]);
@@ -163,6 +180,15 @@ fn get_class_weight(overtaken: &Client, overtaking: &Client) -> f64 {
     (overtaken.policy.class.get_weight() / overtaking.policy.class.get_weight()).min(1.0)
 }
 
+fn assert_bounded_overtaking(simulation: Simulation, clients: &[Client], seed: u64) {
+    let counts = count_overtaking_requests(simulation, clients, 1000, get_class_weight);
+    for (count, client) in counts.into_iter().zip(clients) {
+        // A request also waits for the earlier ones of its owner.
+        let own_client_count = clients.iter().filter(|other| other.owner == client.owner).count();
+        assert!(count <= 120.0 * own_client_count as f64, "seed {seed}: {count} requests overtook one of {client:?}");
+    }
+}
+
 #[test]
 fn random_endless_loads_overtake_each_request_a_bounded_number_of_times() {
     // With seed 41, a prompt preempts the holders of all slots and still does not fit.
@@ -171,15 +197,7 @@ fn random_endless_loads_overtake_each_request_a_bounded_number_of_times() {
         let page_count = generator.random_range(101..130);
         let clients = create_random_clients(&mut generator, page_count);
         let simulation = create_simulation(page_count, generator.random_range(1..5));
-        let counts = count_overtaking_requests(simulation, &clients, 1000, get_class_weight);
-        for (count, client) in counts.into_iter().zip(&clients) {
-            // A request also waits for the earlier ones of its owner.
-            let own_client_count = clients.iter().filter(|other| other.owner == client.owner).count();
-            assert!(
-                count <= 120.0 * own_client_count as f64,
-                "seed {seed}: {count} requests overtook one of {client:?}"
-            );
-        }
+        assert_bounded_overtaking(simulation, &clients, seed);
     }
 }
 
