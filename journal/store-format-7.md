@@ -27,7 +27,7 @@ every one of these scans, and lacks two promises: that one disk suffices, and th
 | Objects | A row with `Phase::Object`, and one value in `chunks` | Built |
 | Attachments | A field of the body | Built |
 | History ID, final expiry | Fields of the metadata and of a state | Designed |
-| Keys of deleted calls | Objects of the kind `DeletedKey` | Designed |
+| Keys of deleted calls | Objects of the kind `DeletedKey` | Built, as [described](bug-nginx-saves-call-twice.md) |
 | Shared blocks | Values in `chunks`, and references in `indexes` | Designed |
 
 Two rules keep later changes cheap. A new field has a default and rewrites no record. Everything else is derived: a start
@@ -97,14 +97,6 @@ Still missing: `caldera store import` drops objects, they count in no disk share
 must stay below 960 bytes. Epoch markers are never pruned, since bundles will name them. Final expiry is a phase `Expiring`
 with content, and then a tombstone. The index lists it as active, so that a formation finds it. A held request must leave the
 entries of end times, or it would fill every batch.
-
-**Deleted calls.**
-
-1. The deletion of a choice 0 with an idempotency key adds a confirmed object to its own write: the kind `DeletedKey`, an ID
-   derived from the request's, the key's hash as its key, the body's hash as its content, and a retention of an hour.
-2. If `FindKey` finds no request, it returns the contents of those objects, by `LookupKey::from_object_key`.
-3. An equal body gets `RequestError::Deleted` after an empty write, since the deletion may be unconfirmed. Another body is a new call.
-4. The server's status for it, the manual's "free again", and the rules of the history checkers change with it.
 
 **Shared blocks.** They stay below `write_body` and `read_body`, so no join, digest or message changes. A body replaces its prompt,
 presentation and pixels by lists of block IDs, in new fields. A block has about 4,000 bytes, and its ID is a hash of the cache

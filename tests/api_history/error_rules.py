@@ -36,6 +36,9 @@ def has_cause(observations: Observations, error: Json, call: Call) -> bool:
             return drain_count > sum(command.ended_at < call.started_at for command in cancellations)
         case "idempotency_conflict":
             return call.operation == "conflict"
+        case "request_deleted" if error["param"] == "Idempotency-Key":
+            deletions = [*observations.list_calls(call.session, "delete"), *observations.label_deletions]
+            return any(other.owner == call.owner and other.started_at <= call.ended_at for other in deletions)
         case "invalid_parameter":
             return may_lose_cursor(observations, error, call)
         case "kv_capacity_exceeded":

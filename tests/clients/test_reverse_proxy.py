@@ -127,8 +127,7 @@ def test_call_that_nginx_repeats_is_saved_once_and_no_label_is_logged(tmp_path: 
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion frees the call's Idempotency-Key")
-def test_known_issue_nginx_does_not_save_a_deleted_call_again(tmp_path: Path) -> None:
+def test_nginx_does_not_save_a_deleted_call_again(tmp_path: Path) -> None:
     path = "/requests?metadata[matter]=P-1042"
     with (
         start_group(1, tmp_path / "group", "generated:tiny") as group,
@@ -137,7 +136,8 @@ def test_known_issue_nginx_does_not_save_a_deleted_call_again(tmp_path: Path) ->
     ):
         client = openai.OpenAI(base_url=f"{url}/v1", api_key="none", max_retries=0)
         body = {"prompt": "A method", "max_tokens": 2, "metadata": {"matter": "P-1042"}}
-        with contextlib.suppress(openai.APIStatusError):
+        with pytest.raises(openai.APIStatusError) as refusal:
             client.post("/completions", body=body, cast_to=object)
+        assert (refusal.value.status_code, refusal.value.code) == (410, "request_deleted")
         listing: Any = client.get(path, cast_to=object)
         assert listing["data"] == []

@@ -314,6 +314,9 @@ pub enum RequestError {
         "the saved requests of this owner fill its share of the disk space; delete some, or wait until they expire"
     )]
     DiskShareExceeded,
+    /// 410.
+    #[error("the call with this Idempotency-Key was deleted within the last hour; use a new key for a new call")]
+    DeletedKey,
 }
 
 impl RequestError {
@@ -333,7 +336,7 @@ impl RequestError {
             Self::DiskShareExceeded => "disk_share_exceeded",
             Self::IdempotencyConflict => "idempotency_conflict",
             Self::Cancelled => "request_cancelled",
-            Self::Deleted => "request_deleted",
+            Self::Deleted | Self::DeletedKey => "request_deleted",
             Self::ModelChanged => "model_changed",
             Self::CrashedGroup { .. } => "request_crashed_group",
             Self::Diverged { .. } => "output_diverged",
@@ -392,6 +395,7 @@ pub trait RequestBackend: Send + Sync {
     /// `submit` for choice 0 of a call. The `later_choices` are admitted and saved together with it, or all are refused.
     /// If the idempotency key of `request` is known, nothing is saved. Every ID must be new and random.
     /// It returns `Deleted` if the key is known, but only later choices of its call are still saved.
+    /// It returns `DeletedKey` for an hour after the deletion of the whole call.
     /// It returns `NotFound` if an epoch has ended as planned without saving the call.
     async fn submit_call(
         &self,

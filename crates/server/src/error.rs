@@ -179,6 +179,7 @@ impl From<RequestError> for ApiError {
         let (status, parameter) = match &error {
             Unavailable | Draining | DiskFull { .. } => (StatusCode::SERVICE_UNAVAILABLE, None),
             NotFound | Deleted => (StatusCode::NOT_FOUND, None),
+            DeletedKey => (StatusCode::GONE, Some("Idempotency-Key")),
             Refused(Refusal::QueueFull { .. }) | MemoryFull | DiskShareExceeded => {
                 (StatusCode::TOO_MANY_REQUESTS, None)
             }

@@ -2,15 +2,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::{BACKUP_INTERVAL, Leader, Pending, RankCall};
 use crate::api::{RequestError, RequestId};
 use crate::epoch::ClusterNodes;
 use crate::listing::RequestFilter;
 use crate::marker::Marker;
 use crate::message::{Message, Operation};
-use crate::record::{Phase, State, Update, Version};
+use crate::object::{NewObject, ObjectBody, ObjectId, ObjectKind};
+use crate::record::{Phase, State, Update, Version, encode_value};
 use crate::store::{BUCKET_COUNT, StoreCommand};
 use crate::tombstone::Erasure;
+
+/// The `proxy_read_timeout` of the manual's nginx settings, after which no gateway still holds the deleted call.
+const DELETED_KEY_RETENTION_S: u32 = 3600;
 
 /// Makes the expiry of the requests that `filter` selects permanent. A run on restored disks could otherwise revive them.
 pub(super) struct TombstoneDeletion {
@@ -22,7 +28,34 @@ pub(super) struct TombstoneDeletion {
 impl Leader {
     pub(super) fn erase_request(&mut self, id: RequestId, erasure: Erasure) {
         let update = self.apply_erasure(id, erasure);
-        self.start_write(vec![update], Vec::new());
+        let deleted_key = (erasure == Erasure::Deletion).then(|| self.create_deleted_key(id)).flatten();
+        self.start_write(vec![update], Vec::from_iter(deleted_key));
+    }
+
+    /// Returns the object that keeps a gateway from saving the call `id` again, if that has an idempotency key. It shares a
+    /// write with the tombstone, so it needs no provisional stage.
+    fn create_deleted_key(&mut self, id: RequestId) -> Option<Update> {
+        let request = &self.entries[&id].body.request;
+        let idempotency = request.idempotency.as_ref().filter(|_| request.metadata.get_first_choice_id().is_none())?;
+        let hash = blake3::derive_key("caldera deleted key", &encode_value(&(id, self.epoch.id)));
+        let object = NewObject {
+            id: ObjectId(*hash.first_chunk().expect("32 bytes hold 16")),
+            kind: ObjectKind::DeletedKey,
+            owner: request.owner,
+            body: ObjectBody {
+                key: Some(idempotency.key_hash),
+                retention_s: Some(DELETED_KEY_RETENTION_S),
+                content: Bytes::new(),
+            },
+        };
+        let (first_update, confirmation) = self.create_object_updates(object);
+        Some(Update { object_body: first_update.object_body, ..confirmation })
+    }
+
+    /// The leader's store may have shown a deletion that is not confirmed. A later write's confirmation covers it.
+    pub(super) fn refuse_deleted_key(&mut self, key_hash: [u8; 32]) {
+        let calls = self.key_calls.remove(&key_hash).unwrap_or_default();
+        self.replicator.start_write(Pending::RefuseDeletedKey(calls), Vec::new());
     }
 
     /// `start_second_write` confirms the expiry, unless the group may lack writes. See `crate::retention`.

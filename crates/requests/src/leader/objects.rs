@@ -83,7 +83,7 @@ impl Leader {
     }
 
     /// Returns the first write and the second. See `crate::marker`.
-    fn create_object_updates(&mut self, NewObject { id, kind, owner, body }: NewObject) -> (Update, Update) {
+    pub(super) fn create_object_updates(&mut self, NewObject { id, kind, owner, body }: NewObject) -> (Update, Update) {
         self.last_sequence += 1;
         let order = Version { epoch_counter: self.epoch.counter, sequence: self.last_sequence };
         let header = ObjectHeader { kind, owner_hash: owner.0, order, epoch_id: self.epoch.id };

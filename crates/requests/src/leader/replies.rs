@@ -6,7 +6,7 @@ use super::deletion::TombstoneDeletion;
 use super::objects::ObjectWrite;
 use super::resources::DiskSpace;
 use super::{Leader, RankCall};
-use crate::api::RequestId;
+use crate::api::{RequestError, RequestId};
 use crate::group_session::GroupSessionId;
 use crate::message::{Message, ProtocolError};
 use crate::replication::{Confirmation, CorrelationId, MergeResult};
@@ -35,6 +35,8 @@ pub(super) enum Pending {
     ReadObjects(RankCall),
     Load(Vec<RequestId>),
     FindKey([u8; 32]),
+    /// An empty write, which confirms the deletion that has made the key of these calls refused.
+    RefuseDeletedKey(Vec<RankCall>),
     FindDuplicates(RankCall),
     ListUsage(RankCall),
     FindOrder(RankCall),
@@ -99,6 +101,9 @@ impl Leader {
                 self.raise_release_limits();
                 self.start_loads();
             }
+            Pending::RefuseDeletedKey(calls) => {
+                calls.iter().for_each(|call| self.send_reply(call, Err(RequestError::DeletedKey)));
+            }
             Pending::WriteObjects { next_step, .. } => self.finish_object_write(next_step),
             Pending::SaveTokens { started_at } => self.schedule_next_save(started_at),
             Pending::DeleteTombstones { deletion, .. } => self.continue_tombstone_deletion(deletion),
@@ -115,6 +120,7 @@ impl Leader {
             (Pending::Load(ids), StoreReply::Records(records)) => self.finish_loads(ids, records),
             (Pending::ReadObjects(call), reply) => self.continue_object_call(call, reply)?,
             (Pending::FindKey(key_hash), StoreReply::Key(id)) => self.finish_key_lookup(key_hash, id),
+            (Pending::FindKey(key_hash), StoreReply::DeletedKey) => self.refuse_deleted_key(key_hash),
             (Pending::FindDuplicates(call), StoreReply::Duplicates { ids, marker_ids }) => {
                 self.delete_duplicates(call, ids, marker_ids);
             }

@@ -58,6 +58,7 @@ pub(crate) enum StoreCommand {
     /// Keeps tokens until a `Write` has them or the next epoch begins. Returns `TokensSynced`, unless a later one does.
     LogTokens(Vec<TokenRun>),
     /// Returns `Key` with the request that this idempotency key hash selects, or else a later choice of its call.
+    /// Without either, it returns `DeletedKey` if an object of that kind has the hash.
     FindKey([u8; 32]),
     /// Returns `Origin`. Unlike a `Read`, it keeps no body in memory until the end of its batch.
     FindOrigin(RequestId),
@@ -201,6 +202,7 @@ pub(crate) enum StoreReply {
     Summaries(Vec<Summary>),
     Records(Vec<Update>),
     Key(Option<RequestId>),
+    DeletedKey,
     Duplicates {
         /// The requests that the deleted one superseded under its idempotency key, followed by their later choices.
         ids: Vec<RequestId>,

@@ -6,6 +6,7 @@ use super::lookup::LookupKey;
 use super::{BUCKET_COUNT, Database, Row, Store, StoreReply, StoreResult};
 use crate::api::{Owner, RequestId};
 use crate::marker::{UPGRADE_MARKER_ID, compute_retry_marker_id};
+use crate::object::{MAX_OBJECT_PAGE_SIZE, ObjectFilter, ObjectKind};
 use crate::record::{Provenance, Version};
 
 impl<D: Database> Store<D> {
@@ -19,11 +20,14 @@ impl<D: Database> Store<D> {
         Ok(bindings)
     }
 
-    pub(super) fn find_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<Option<RequestId>> {
-        match self.list_key_bindings(key_hash)?.into_iter().max() {
-            Some((.., id)) => Ok(Some(id)),
-            None => Ok(self.find_requests(LookupKey::from_call_key(key_hash))?.pop()),
-        }
+    pub(super) fn find_key(&mut self, key_hash: &[u8; 32]) -> StoreResult<StoreReply> {
+        let id = match self.list_key_bindings(key_hash)?.into_iter().max() {
+            Some((.., id)) => Some(id),
+            None => self.find_requests(LookupKey::from_call_key(key_hash))?.pop(),
+        };
+        let filter = ObjectFilter { kind: ObjectKind::DeletedKey, owner: None, key: Some(*key_hash) };
+        let is_deleted = id.is_none() && !self.list_objects(filter, None, MAX_OBJECT_PAGE_SIZE)?.objects.is_empty();
+        Ok(if is_deleted { StoreReply::DeletedKey } else { StoreReply::Key(id) })
     }
 
     pub(super) fn find_duplicates(&mut self, id: RequestId, owner: Owner) -> StoreResult<StoreReply> {

@@ -295,7 +295,7 @@ impl<D: Database> Store<D> {
                 return Ok(StoreReply::Records(records));
             }
             StoreCommand::FindOrigin(id) => return self.find_origin(*id).map(StoreReply::Origin),
-            StoreCommand::FindKey(key_hash) => return self.find_key(key_hash).map(StoreReply::Key),
+            StoreCommand::FindKey(key_hash) => return self.find_key(key_hash),
             StoreCommand::FindDuplicates { id, owner } => return self.find_duplicates(*id, *owner),
             StoreCommand::InspectMarkers => return self.inspect_markers(),
             StoreCommand::ListDeletionMarkers => {

@@ -12,6 +12,7 @@ use crate::api::*;
 use crate::listing::RequestFilter;
 use crate::marker::Marker;
 use crate::message::Operation;
+use crate::object::ObjectKind;
 use crate::record::{CrashHistory, Phase, Update};
 use crate::store::memory::Disk;
 use crate::store::{StoreCommand, hash_id};
@@ -80,7 +81,7 @@ fn deletion_in_a_reduced_group_saves_no_hash() {
     let mut group = Group::start(3);
     form_without(&mut group, 0);
     delete_unrelated_request(&mut group);
-    assert_no_hash_is_saved(&group);
+    assert_no_hash_is_saved(&mut group);
 }
 
 #[test]
@@ -89,18 +90,29 @@ fn deletion_in_an_upgraded_installation_saves_no_hash() {
     save_upgrade_markers(&mut group);
     group.form_epoch();
     delete_unrelated_request(&mut group);
-    assert_no_hash_is_saved(&group);
+    assert_no_hash_is_saved(&mut group);
 }
 
-fn assert_no_hash_is_saved(group: &Group) {
-    for row in group.get_disk(0).rows.values() {
-        let has_no_hash = row.summary.state.is_tombstone()
-            || matches!(
-                row.summary.state.phase,
-                Phase::Marker(Marker::Epoch { .. } | Marker::Retention { .. } | Marker::UpgradeComplete)
-            );
-        assert!(has_no_hash, "the deletion saved a hash");
+/// Only the hash of a deleted idempotency key may remain, and only until its expiry.
+fn assert_no_hash_is_saved(group: &mut Group) {
+    for allows_deleted_key in [true, false] {
+        for row in group.get_disk(0).rows.values() {
+            let has_no_hash = match &row.summary.state.phase {
+                Phase::Object(object) => {
+                    object.header.kind == ObjectKind::DeletedKey && (allows_deleted_key || !object.has_body())
+                }
+                Phase::Marker(Marker::Epoch { .. } | Marker::Retention { .. } | Marker::UpgradeComplete) => true,
+                _ => row.summary.state.is_tombstone(),
+            };
+            assert!(has_no_hash, "the deletion saved a hash");
+        }
+        expire_deleted_keys(group);
     }
+}
+
+pub(super) fn expire_deleted_keys(group: &mut Group) {
+    group.advance_clock(Duration::from_secs(3700));
+    group.deliver_all();
 }
 
 /// The first write of each of three epochs reaches one node, and the last of them rejects the submission.
@@ -237,10 +249,10 @@ fn first_full_epoch_removes_the_retry_hashes_and_no_old_disk_brings_them_back() 
     group.readmit_node();
     group.restart_node(0, Some(Disk::default()));
     group.form_epoch();
-    assert_no_hash_is_saved(&group);
+    assert_no_hash_is_saved(&mut group);
     group.restart_node(0, Some(disk_with_hash));
     form_without(&mut group, 2);
-    assert_no_hash_is_saved(&group);
+    assert_no_hash_is_saved(&mut group);
     // A store verifies its checksum of all IDs when it opens.
     group.restart_node(0, None);
 }
@@ -288,6 +300,9 @@ fn deletion_erases_neither_the_request_that_superseded_it_nor_a_later_one_with_i
     let (mut group, mut id) = start_group_with_duplicate(vec![duplicate]);
     for deleted_id in [create_id(100), id] {
         group.call_operation(deleted_id, Operation::Delete).unwrap();
+        if deleted_id == id {
+            expire_deleted_keys(&mut group);
+        }
         (id, _) = group.submit_request(0, create_keyed_request()).unwrap();
         let mut disk = group.get_disk(0).clone();
         disk.rows.get_mut(&id).unwrap().summary.state.released_count = None;

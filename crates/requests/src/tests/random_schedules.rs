@@ -184,6 +184,11 @@ impl Simulation {
 
     fn check_reply(&mut self, client: &mut Client, reply: Reply) -> CheckResult {
         let snapshot = match reply {
+            Err(RequestError::DeletedKey) => {
+                let is_deleted = |history: &History| history.tag == client.tag && history.is_delete_sent;
+                check!(self.histories.values().any(is_deleted), "the key of a request without a deletion is refused");
+                return Ok(());
+            }
             Err(error) => return self.check_error(client.id, &error),
             Ok(Some(snapshot)) => snapshot,
             Ok(None) => {
@@ -196,9 +201,7 @@ impl Simulation {
         };
         let id = snapshot.info.id;
         check!(!client.was_deleted_at_start, "promise 3: {id} returned after its deletion");
-        let is_duplicate = |(other_id, other): (&RequestId, &History)| {
-            *other_id != id && other.tag == client.tag && !other.is_delete_sent
-        };
+        let is_duplicate = |(other_id, other): (&RequestId, &History)| *other_id != id && other.tag == client.tag;
         let is_first_reply = !self.histories.contains_key(&id);
         let has_duplicate = is_first_reply && self.histories.iter().any(is_duplicate);
         check!(!has_duplicate, "one idempotency key gave two requests");

@@ -41,6 +41,24 @@ fn backlog_of_several_batches_expires_without_waiting_for_the_timer() {
 }
 
 #[test]
+fn key_of_a_deleted_request_is_refused_for_an_hour_and_across_restarts() {
+    let mut group = Group::start(2);
+    let request = NewRequest { idempotency: Some(Idempotency::new(OWNER, b"key", b"")), ..create_request(1, 2) };
+    let (id, _) = group.submit_request(0, request.clone()).unwrap();
+    group.call_operation(id, Operation::Delete).unwrap();
+    (0..2).for_each(|rank| group.restart_node(rank, None));
+    group.form_epoch();
+    for (duration_s, expected_error) in [(3500, Some(RequestError::DeletedKey)), (200, None)] {
+        assert_eq!(count_requests_after(&mut group, duration_s), 0);
+        assert_eq!(group.submit_request(1, request.clone()).err(), expected_error);
+    }
+    // An expiry frees the key at once.
+    group.run_steps(10);
+    assert_eq!(count_requests_after(&mut group, RETENTION_S + 60), 0);
+    assert!(group.submit_request(1, request).is_ok());
+}
+
+#[test]
 fn own_retention_does_not_depend_on_a_change_of_the_setting() {
     for retention_s in [3600, 7 * RETENTION_S, u64::MAX] {
         let mut group = Group::start(2);

@@ -253,6 +253,8 @@ fn idempotency_key_is_bound_to_its_owner_and_body() {
     assert_eq!(submit_request(OWNER, b"b"), Err(RequestError::IdempotencyConflict));
     assert_ne!(submit_request(Owner([2; 32]), b"a").unwrap(), ids[0]);
     group.call_operation(ids[0], Operation::Delete).unwrap();
+    assert_eq!(group.submit_request(1, create_keyed_request(OWNER, b"b")).err(), Some(RequestError::DeletedKey));
+    super::old_disks::expire_deleted_keys(&mut group);
     assert_ne!(group.submit_request(1, create_keyed_request(OWNER, b"b")).unwrap().0, ids[0]);
 }
 

@@ -47,6 +47,7 @@ fn is_permanent_failure(error: &RequestError) -> bool {
         | DiskFull { .. }
         | NotFound
         | IdempotencyConflict
+        | DeletedKey
         | Diverged { .. } => false,
     }
 }

@@ -236,7 +236,7 @@ async fn retry_saves_no_second_call_while_a_later_choice_outlives_choice_0() {
     fetch_error(build_request(2), 409, "choice_not_found").await;
     fetch_error(build_request(1), 409, "idempotency_conflict").await;
     erase_record(&server, &ids[1]).await;
-    fetch_json(build_request(2), 200).await;
+    fetch_error(build_request(2), 410, "request_deleted").await;
 }
 
 #[tokio::test]

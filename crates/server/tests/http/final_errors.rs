@@ -131,3 +131,21 @@ async fn deleted_stream_of_codex_has_a_nested_code_that_it_does_not_retry() {
         assert_eq!([&event["code"], &event["error"]["code"]], ["request_deleted", expected_code]);
     }
 }
+
+#[tokio::test]
+async fn key_of_a_deleted_call_stays_refused_in_a_later_epoch() {
+    let mut server = TestServer::start(Setup::new(&["a"])).await;
+    for choice_count in [1, 2] {
+        let key = format!("call-{choice_count}");
+        let members = json!({"n": choice_count, "metadata": {"matter": "P-1"}});
+        fetch_json(server.post(CHAT, members.clone()).header("Idempotency-Key", &key), 200).await;
+        fetch_json(server.build_request(reqwest::Method::DELETE, "/v1/requests?metadata[matter]=P-1"), 200).await;
+        for members in [members.clone(), members, json!({"stream": true})] {
+            fetch_error(server.post(CHAT, members).header("Idempotency-Key", &key), 410, "request_deleted").await;
+            server.end_epoch().await;
+            server.start_epoch().await;
+        }
+        assert_eq!(fetch_json(server.get("/v1/requests"), 200).await["data"], json!([]));
+    }
+    fetch_json(server.post(CHAT, json!({})).header("Idempotency-Key", "call-3"), 200).await;
+}

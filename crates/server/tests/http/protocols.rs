@@ -243,6 +243,6 @@ async fn image_in_the_newest_user_message_is_refused() {
         (CHAT, json!({"messages": [create_message("image_url"), prefill], "continue_final_message": true})),
     ] {
         let error = fetch_error(server.post_exactly(path, body), 400, "invalid_parameter").await;
-        assert!(error["message"].as_str().unwrap().contains("must be text or a plain-text file"), "{error}");
+        assert!(error["message"].as_str().unwrap().contains("plain-text file"), "{error}");
     }
 }

@@ -164,6 +164,7 @@ enum StoredError {
     Draining,
     MemoryFull,
     DiskShareExceeded,
+    DeletedKey,
 }
 
 #[derive(Serialize, Deserialize)]
