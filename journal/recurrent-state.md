@@ -32,12 +32,36 @@ other dimensions. A head takes 72.9 KB in each layer.
   continues from a stale source.
 - A load from disk counts only with its snapshot. KV pages without one let a sequence skip nothing.
 
+## Measurements
+
+`delta_roofline 1` (an example of the kernels) times one layer of eight heads. These figures are from one thread of a heavily loaded
+Xeon with AVX-512, in the development profile. **The aim of twice the limit is not shown**, and no quiet machine was measured.
+
+| Case | Time, µs | Limit, µs | Ratio |
+|---|---|---|---|
+| 16 sequences with an empty log | 2,669 | 1,127 (memory) | 2.4 |
+| 16 sequences with half a log | 8,915 | 2,597 (arithmetic) | 3.4 |
+| Prefill of 1,024 rows | 27,891 | 6,648 (arithmetic) | 4.2 |
+
+The recurrence takes about 60% of that time. Its loop has a load and a store for three or four operations, and does not spill. The rest
+decodes the log, verifies checksums and copies snapshots.
+
+`run_faults.py --shape tiny-delta --no-speed-limits --duration-s 240` ran with eight ranks on three shared cores. Every token equaled
+the reference, and no rule but `no_reroute` failed. It failed because the queue was full, so that probes got 429.
+
+| `kv_memory` | Tokens compared | Violations | Observation |
+|---|---|---|---|
+| 8 MiB, the default | 46,500 | 11 | State pages suffice for about five of the 16 sessions. New requests wait 30 s and more behind follow-ups |
+| 32 MiB | 23,480 | 3 | Probes wait up to 19 s. In 55 s, `tiny-sparse` also filled the queue on these cores, but had no violation |
+
+The second run is probably overload. It has to be repeated with more cores.
+
 ## Limits
 
 - The first request that shares only part of a cached prompt recomputes up to 2,047 tokens of it. It leaves a snapshot there for later ones.
 - The cost model divides a replay among three rows and omits the bytes of the state. Without drafts it therefore counts about a
   third of the delta rule's arithmetic.
 - The multi-token-prediction layer is not compared with an oracle, since Transformers lacks it. It only drafts, so it changes no token.
-- State pages limit the running sequences, whatever their length. In the fault history's 8 MiB, five of 16 sessions of `tiny-delta` run. Every
-  token equals the reference, but new requests wait 30 s and more behind follow-ups, and the full queue fails the rule `no_reroute`.
+- State pages limit the running sequences, whatever their length.
 - A blocked request claims no state pages. A simulation of endless loads meets the same bound on overtaking with and without such a claim.
+- No test fails if `get_max_draft_end` allows a second boundary. Only over 64 forced tokens can reach one.
