@@ -22,7 +22,7 @@ every one of these scans, and lacks two promises: that one disk suffices, and th
 
 | Part | Where | State |
 |---|---|---|
-| Index and digests | The table `indexes`; `store/index/keys.rs` has its keys | Built |
+| Index and digests | The tables `indexes` and `index_log`; `store/index/keys.rs` has its keys | Built |
 | Page checksums | The file `requests.checksums`, from 32 MiB on | Built |
 | Objects | A row with `Phase::Object`, and one value in `chunks` | Built |
 | Attachments | A field of the body | Built |
@@ -48,6 +48,10 @@ its matches. The leader corrects the page by the requests in its memory, whose w
 
 The hash of a label must not outlast its deletion. A batch of 256 tombstones can touch 5,000 pages of terms, which exceeds
 the disk reserve. So terms are removed with the parts, in bounded transactions, and an entry lists the remaining ones.
+
+**Writing each entry at once was too slow.** The guess was that a commit's sync hides three more pages for each submission. But 64 clients lost a
+fifth of their rate, and each node wrote 45% more. A commit now appends its changes to `index_log`, and keeps them in memory.
+They move to `indexes` at 1,024 terms, at 512 KiB, or with an erasure, since the log has hashes of labels too.
 
 ### Page checksums
 
@@ -109,12 +113,28 @@ has applied. **Merges** still list whole buckets, of 1,500 rows at 1.5 million r
 
 ## Expiry
 
-The search is now a range of the index, and the next batch starts when the last is erased.
+The search is now a range of the index, and the next batch starts when the last is erased. **That alone gained nothing** at 150,000
+requests (see below): the search and the timer of 250 ms were the wrong guesses. A profile showed half of the store's thread in
+the token log, which each write of a tombstone read whole. A commit now reads it once.
+
+These are three alternating runs on a backlog of 64,000, on the machine of the [measurements](#measurements):
+
+| | Expiries/s | Longest submission, s | Longest gap of a stream, s |
+|---|---|---|---|
+| 0.8.0 | 505–575 | 0.79–0.99 | 0.27–0.41 |
+| **Batches of 256** | 1,475–1,649 | 0.18–0.23 | 0.09–0.11 |
+| Batches of 64 | 1,004–1,082 | 0.08–0.10 | 0.01 |
+
+Batches of 64 lose a third of the rate, so 256 stays. A page cache of 8 MiB instead of 2 changed nothing, in one run on a busy machine.
+The aim of 10,000 a second is missed.
+
+Each expiry still loads its body on the leader, takes two writes of its own, and reads its body on every store to find its terms. Each batch
+empties the write-ahead log. Final expiry replaces both writes, so one write for a whole batch belongs to that change.
 
 ## Measurements
 
 Three nodes with 150,000 requests as above, on one AMD EPYC machine with 32 cores and one disk. The ranges cover three
-alternating runs of each version.
+alternating runs of each version. The second had neither `index_log` nor the change of the token log.
 
 | | 0.8.0 | With the index |
 |---|---|---|
@@ -127,3 +147,39 @@ alternating runs of each version.
 | Store, MiB | 349 | 384 |
 
 The first start after the upgrade took 12 s.
+
+**Submissions are still slower than in 0.8.0.** With `index_log` and 64,000 requests, three alternating runs gave:
+
+| | 0.8.0 | Format 7 |
+|---|---|---|
+| Submissions/s of 64 clients | 1,335–1,410 | 1,104–1,167 |
+| Written by a node for each, KiB | 416–440 | 460–481 |
+| The leader's store thread for each, ms | 0.41–0.42 | 0.51–0.53 |
+| Median acknowledgement of one client, ms | 4.0–4.2 | 4.7–4.8 |
+| The leader's store thread for each of those, ms | 1.2 | 1.8–1.9 |
+
+The log cut the additional bytes from 45% to 7%, but the loss only from 21% to 16%. So the store thread's time for each commit is the next suspect:
+the log's page, and the writes and the sync of the page checksums. Neither was profiled. The second build also had changes outside the store.
+
+For 1.49 million requests, a script copied 53,000 real ones of 65 prompt tokens with new IDs, orders and labels, in format 6. Only the originals
+had cached pages. Three nodes shared 3 cores of a busy machine, with their stores in memory. These are single runs, and the new version was a
+development build.
+
+| | 0.8.0 | Format 7 |
+|---|---|---|
+| Restart, s | 32 | 0.6–0.8 |
+| First and second listing, s | 53 and 1.8 | 0.007 and 0.006 |
+| Leader's memory after them, MiB | 969 | 98 |
+| 20 concurrent listings, s | 16 | 0.03 |
+| Deletion of 640 by label, s | 4.9 | 2.3 |
+| Store, MiB | 1,840 | 2,179 |
+
+The three migrations took 137 s together. One of them followed a `SIGKILL` during its build, and first removed the entries of that attempt.
+
+## What still grows with the store
+
+- The gap at a failover, by the cache inventories, and a merge's lists of buckets.
+- An image for an empty node, and the outage while a full group waits for it.
+- A deletion by owner, which reads every tombstone until expiry is final.
+- A listing of all requests, which now reads each body every time instead of once for each epoch.
+- A start without usable page checksums. A power failure while that file is written causes one.
