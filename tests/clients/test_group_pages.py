@@ -171,12 +171,13 @@ def test_cluster_view_follows_the_restart_of_a_store_leader(page: Page, tmp_path
 
 def test_cluster_view_distinguishes_the_store_from_the_groups(page: Page, tmp_path: Path) -> None:
     with start_groups(3, 2, tmp_path / "data") as cluster:
+        page.goto(cluster.get_url())
+        # An earlier status can still list the nodes of other groups as forming.
+        expect(find_tile(page, "Cluster")).to_have_text("serving")
         status = cluster.fetch_status()
         name = status["store"]["nodes"][-1]
         reduced = status | {"store": status["store"] | {"absent_nodes": [name], "unreached_nodes": [name]}}
         leaderless: list[Any] = [status | {"store": status["store"] | {"leader": None}}] * 2
-        page.goto(cluster.get_url())
-        expect(find_tile(page, "Cluster")).to_have_text("serving")
         record_alerts(page)
         page.route("**/v1/cluster", lambda route: route.fulfill(json=leaderless.pop() if leaderless else reduced))
         expect(find_tile(page, "Cluster")).to_have_text("reduced")

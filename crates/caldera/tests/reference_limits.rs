@@ -12,10 +12,16 @@ use support::{EventStream, TestGroup, create_command, generate_model};
 use tempfile::TempDir;
 
 fn record_request(group: &TestGroup, fields: Value) -> Value {
-    let mut body = json!({"messages": [{"role": "user", "content": "bell"}], "max_tokens": 16, "stream": true});
+    let mut body = json!({"max_tokens": 16, "stream": true});
+    let path = if fields["prompt"].is_null() {
+        body["messages"] = json!([{"role": "user", "content": "bell"}]);
+        "/v1/chat/completions"
+    } else {
+        "/v1/completions"
+    };
     body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
     let mut token_ids = Vec::new();
-    EventStream::new(group.send_post(0, "/v1/chat/completions", &body)).read_tokens(&mut token_ids, usize::MAX);
+    EventStream::new(group.send_post(0, path, &body)).read_tokens(&mut token_ids, usize::MAX);
     json!({"body": body, "token_ids": token_ids})
 }
 
@@ -92,7 +98,8 @@ fn the_parsers_of_many_constrained_records_stay_within_the_memory_limit() {
     let schema = json!({"type": "object", "properties": Value::from_iter(properties), "additionalProperties": false});
     let response_format = json!({"type": "json_schema", "json_schema": {"name": "a", "schema": schema}});
     for (mut group, is_streamed) in groups {
-        let fields = json!({"temperature": 0, "max_tokens": 2, "response_format": response_format});
+        // The prompt of a chat completion would include the schema, which has over 9,000 tokens.
+        let fields = json!({"prompt": "bell", "temperature": 0, "max_tokens": 2, "response_format": response_format});
         let records = vec![record_request(&group, fields); 100];
         group.stop();
         let message = String::from_utf8(run_reference(&group.model_path, &records, 1).0.stderr).unwrap();

@@ -133,7 +133,7 @@ fn is_trusted(authority_pem: &[u8], certificate_path: &Path, host_name: &str) ->
 }
 
 #[test]
-fn api_authority_is_valid_only_for_the_names_of_the_group() {
+fn api_authority_is_valid_only_for_the_dns_names_of_the_group() {
     let directory = TempDir::new().unwrap();
     let (root, authority_directory) = (directory.path(), directory.path().join("site/authority"));
     let read_authority = || std::fs::read(authority_directory.join("api-ca.crt")).unwrap();
@@ -147,10 +147,13 @@ fn api_authority_is_valid_only_for_the_names_of_the_group() {
         assert!(is_trusted(&unconstrained_pem, &certificate_path, host_name), "{host_name}");
     }
     let authority = Authority::load_or_create(CertificateUse::Api, &authority_directory).unwrap();
-    for host_name in ["other.example", "other.app", "192.0.2.3", "2001:db8::1"] {
+    // BoringSSL refuses IP constraints, so the authority constrains only DNS names.
+    for (host_name, is_expected) in
+        [("other.example", false), ("other.app", false), ("192.0.2.3", true), ("2001:db8::1", true)]
+    {
         authority.issue_certificate(root, "other", &[host_name.to_owned()]).unwrap();
         assert!(is_trusted(&unconstrained_pem, &root.join("other.api.crt"), host_name), "{host_name}");
-        assert!(!is_trusted(&first_pem, &root.join("other.api.crt"), host_name), "{host_name}");
+        assert_eq!(is_trusted(&first_pem, &root.join("other.api.crt"), host_name), is_expected, "{host_name}");
     }
 
     run_command(root, "init --output site").unwrap();
@@ -160,7 +163,7 @@ fn api_authority_is_valid_only_for_the_names_of_the_group() {
 
     run_command(root, "init --output site --rotate").unwrap();
     let authority = Authority::load_or_create(CertificateUse::Api, &authority_directory).unwrap();
-    for (host_name, is_expected) in [("new.example", true), ("other.example", false), ("192.0.2.3", false)] {
+    for (host_name, is_expected) in [("new.example", true), ("other.example", false), ("192.0.2.3", true)] {
         authority.issue_certificate(root, "other", &[host_name.to_owned()]).unwrap();
         assert_eq!(is_trusted(&read_authority(), &root.join("other.api.crt"), host_name), is_expected, "{host_name}");
     }

@@ -159,7 +159,8 @@ fn assert_waiting_requests_fit(memory_limit: ByteSize, path: &str, body: Value, 
         if response.status() == 429 && call_index >= min_accepted_count {
             assert_eq!(response.json::<Value>().unwrap()["error"]["code"], "queue_full");
         } else {
-            streams.push(response.error_for_status().unwrap());
+            assert!(response.status().is_success(), "call {call_index}: {}", response.text().unwrap());
+            streams.push(response);
         }
     }
     println!("{} calls were accepted", streams.len());
@@ -183,11 +184,13 @@ fn waiting_grammars_stay_within_the_memory_limit_of_the_leader() {
         (0..40).map(|index| (format!("field_{index}"), json!({"type": "string", "minLength": 200}))).collect();
     let schema = json!({"type": "object", "required": Vec::from_iter(properties.keys()), "properties": properties});
     let format = json!({"type": "json_schema", "json_schema": {"name": "claims", "schema": schema}});
-    let messages = json!([{"role": "user", "content": "List the claims."}]);
+    // The prompt of a chat completion would include the schema.
+    let prompt = "List the claims.";
     // With this bias for `a`, the generated model writes no token that the schema forbids in a string, so no request fails.
-    let body =
-        json!({"messages": messages, "response_format": format, "n": 8, "stream": true, "logit_bias": {"102": 100}});
-    assert_waiting_requests_fit(ByteSize::mib(180), "/v1/chat/completions", body, 2);
+    let mut body =
+        json!({"prompt": prompt, "response_format": format, "n": 8, "stream": true, "logit_bias": {"102": 100}});
+    body["max_tokens"] = json!(5000);
+    assert_waiting_requests_fit(ByteSize::mib(180), "/v1/completions", body, 2);
 }
 
 #[test]
