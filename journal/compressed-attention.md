@@ -21,3 +21,7 @@ No published weights were run, so that effect on them is unknown.
 
 **What failed.** A limit on the error of every early position failed where two experts' keys differed by 8e-5, so rounding changed
 the selection. The test now limits every position only in a configuration that selects all experts and entries.
+
+**Speed.** In one run of `caldera bench layer` (development build, 3 parking threads, a busy machine, 16 contexts of 64,000 tokens), a
+layer without an indexer took 12.7 ms, and one of `glm-5` 13.5 ms. Its 210 MB need about 7.8 ms there. The norms, which include the
+streams, took 1.6 ms against `glm-5`'s 0.3, which their 5 MB of weights do not explain.
