@@ -84,6 +84,12 @@ impl MicroBatch {
         self.failures.clear();
         self.row_checksums = None;
         self.checksum = Checksum::from_weights(&context.shard.weights, &self.segments.token_ids);
+        // Every rank embeds these rows, but only one keeps each residual, so the residual would not show a difference.
+        if self.scattered_rows.is_some() && self.get_scattered_rows(Stage::Attention(0)).is_none() {
+            for &token_id in &self.segments.token_ids {
+                self.checksum.add_bytes(context.shard.weights.embedding.get_row_bytes(token_id));
+            }
+        }
         self.prefetcher.begin_batch(context.pool.get_thread_count());
         let first_rows =
             self.get_scattered_rows(Stage::Attention(0)).map_or(0..self.input.rows.len(), ScatteredRows::get_own_rows);

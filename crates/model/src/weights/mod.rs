@@ -51,10 +51,14 @@ pub struct Embedding {
 impl Embedding {
     /// Decodes the embedding of `token_id`, without the embedding multiplier. `output` has `hidden_size` elements.
     pub fn read_row(&self, token_id: u32, output: &mut [f32]) {
-        let ((layout, bytes), row_index) = (self.arena.get_region(0), self.get_row_index(token_id));
-        let row = &bytes[layout.locate_units(row_index..row_index + 1)];
+        let row = self.get_row_bytes(token_id);
         dequantize_row(self.weight_type, row, output);
         self.arena.mismatch_flag.record_check(compute_checksum(row) == self.get_row_checksum(token_id));
+    }
+
+    pub(crate) fn get_row_bytes(&self, token_id: u32) -> &[u8] {
+        let ((layout, bytes), row_index) = (self.arena.get_region(0), self.get_row_index(token_id));
+        &bytes[layout.locate_units(row_index..row_index + 1)]
     }
 
     pub(crate) fn get_row_checksum(&self, token_id: u32) -> u32 {
