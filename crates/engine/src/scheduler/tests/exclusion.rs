@@ -49,6 +49,21 @@ fn a_stalling_node_is_excluded_until_it_runs_undisturbed() {
     }
 }
 
+#[test]
+fn a_stalling_node_is_excluded_only_while_steps_are_faster_without_it() {
+    for (cost_percent, expected_node) in [(10, Some(3)), (200, None)] {
+        let mut simulation = start_sessions();
+        simulation.exclusion_cost_ns = Some(simulation.fixed_step_ns * cost_percent / 100);
+        simulation.run_steps(40);
+        simulation.stalling_node = Some(3);
+        simulation.run_steps(100);
+        let statistics = simulation.scheduler.get_statistics();
+        assert_eq!((statistics.excluded_node, statistics.exclusion_total), (expected_node, 1), "{cost_percent}%");
+        simulation.stalling_node = None;
+        assert_expected_tokens(simulation);
+    }
+}
+
 /// Nodes 2 and 3 are the only holders of a KV head. See journal/bug-slow-node-in-reduced-group.md.
 #[test]
 #[should_panic(expected = "the stalling node slows the streams")]

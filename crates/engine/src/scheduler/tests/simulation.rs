@@ -127,6 +127,8 @@ pub struct Simulation {
     pub has_uncommitted_pages: bool,
     /// This node adds `fixed_step_ns` to each step that it takes part in.
     pub stalling_node: Option<NodeId>,
+    /// With `Some`, the participants report their work, and a step without a member takes this much longer.
+    pub exclusion_cost_ns: Option<u64>,
     /// This node reports no status while it is excluded.
     pub silent_node: Option<NodeId>,
     pub records: BTreeMap<GenerationId, Record>,
@@ -223,6 +225,7 @@ impl Simulation {
             page_transfer_ns: None,
             has_uncommitted_pages: false,
             stalling_node: None,
+            exclusion_cost_ns: None,
             silent_node: None,
             records: BTreeMap::new(),
             chunk: None,
@@ -346,6 +349,10 @@ impl Simulation {
         }
         let (participants, mut loads) =
             (plan.assignment.get_participants(RANK_COUNT), vec![NodeLoad::default(); RANK_COUNT]);
+        if let Some(cost_ns) = self.exclusion_cost_ns.filter(|_| !plan.segments.is_empty()) {
+            participants.iter().for_each(|node| loads[node].busy_ns = self.fixed_step_ns / participants.len() as u64);
+            self.now_ns += cost_ns * (self.members - participants).len() as u64;
+        }
         if let Some(node) = self.stalling_node.filter(|&node| participants.contains(node) && !plan.segments.is_empty())
         {
             (loads[node].run_delay_ns, self.now_ns) = (self.fixed_step_ns, self.now_ns + self.fixed_step_ns);
