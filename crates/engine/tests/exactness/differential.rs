@@ -448,6 +448,9 @@ fn run_long_document_seed(model: &TestModel, seed: u64) -> SchedulerStatistics {
     group.get_statistics()
 }
 
+/// A seed selects one of these by its index, so a new model gets a test of its own.
+const SEEDED_MODEL_NAMES: [&str; 5] = ["tiny", "tiny-moe", "tiny-sparse", "tiny-windowed", "tiny-mtp"];
+
 fn read_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("CALDERA_DIFFERENTIAL_SEEDS") else { return DEFAULT_SEEDS };
     let (start, end) = text.split_once("..").expect("CALDERA_DIFFERENTIAL_SEEDS has the form START..END");
@@ -456,7 +459,7 @@ fn read_seeds() -> Range<u64> {
 
 #[test]
 fn random_traffic_and_faults_give_the_reference_output() {
-    let models: Vec<_> = MODEL_NAMES.into_iter().chain(["tiny-mtp"]).map(TestModel::generate).collect();
+    let models = SEEDED_MODEL_NAMES.map(TestModel::generate);
     let mut statistics = Vec::new();
     for seed in read_seeds() {
         println!("seed {seed}");
@@ -479,7 +482,7 @@ fn random_traffic_and_faults_give_the_reference_output() {
 
 #[test]
 fn random_traffic_without_two_ranks_gives_the_reference_output() {
-    let models: Vec<_> = MODEL_NAMES.into_iter().chain(["tiny-mtp"]).map(TestModel::generate).collect();
+    let models = SEEDED_MODEL_NAMES.map(TestModel::generate);
     let seeds = read_seeds().step_by(3).inspect(|seed| println!("seed {seed}"));
     let statistics = Vec::from_iter(
         seeds
@@ -487,6 +490,16 @@ fn random_traffic_without_two_ranks_gives_the_reference_output() {
             .flat_map(|(seed, model)| run_seed(model, seed, GroupKind { max_missing_count: 2, has_subgroups: false })),
     );
     assert!(statistics.iter().any(|(epoch, _)| epoch.copied_page_total > 0));
+}
+
+#[test]
+fn random_traffic_and_faults_with_compressed_attention_give_the_reference_output() {
+    let model = TestModel::generate("tiny-compressed");
+    let seeds = read_seeds().step_by(4).inspect(|seed| println!("seed {seed}"));
+    let run_model =
+        |(seed, max_missing_count)| run_seed(&model, seed, GroupKind { max_missing_count, has_subgroups: false });
+    let statistics = Vec::from_iter(seeds.zip([1, 1, 2].into_iter().cycle()).flat_map(run_model));
+    assert!(statistics.iter().any(|(epoch, _)| epoch.cached_token_total > 0));
 }
 
 #[test]
