@@ -22,7 +22,7 @@ failing, and Claude Code's cache missing from the system message on.
 - **A tool of an unknown type is omitted, unless it has a schema.** Providers add dated types often, so a list would go
   stale. A schema marks a function with a misspelled type, which still gets 400.
 - **A custom tool is a function with one string,** since no chat template has free-text calls. Its grammar
-  [is described and not enforced](bug-custom-input-violates-grammar.md), since Codex reports a malformed patch to the model itself.
+  [is described and not enforced](bugs/custom-input-violates-grammar.md), since Codex reports a malformed patch to the model itself.
 - **A loaded tool is defined in the tool result that refers to it.** Appending it to the template's list would still
   invalidate the conversation, which follows that list. No real model's use of such a definition was measured.
 - **A later system message joins the adjacent input** if the template would refuse, omit or move it. A user turn of its

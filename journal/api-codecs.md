@@ -60,7 +60,7 @@ Node.js waits 300 s for response headers, which is 7,500 tokens at 25 tokens/s, 
 | Status 200 at once, then spaces | Every failure after the acknowledgement would lose its status |
 | Status 200 after 270 s, then spaces | Chosen |
 
-A failure after that time is written as the body, in [a form that depends on whether it is retryable](bug-clients-repeat-deleted-call.md). A JSON body with status 200 would be parsed
+A failure after that time is written as the body, in [a form that depends on whether it is retryable](bugs/clients-repeat-deleted-call.md). A JSON body with status 200 would be parsed
 by the SDKs as a completion without choices. With its defaults, the SDK 6.49.0 on Node.js 20 completed a call of 499 s. Before, it closed
 the connection at 301 s.
 

@@ -16,7 +16,7 @@ name the people who share it. Requests already retain pages one by one, so a col
 request keeps the pages of a deleted one. Prompt lookup for drafts stays within an owner.
 
 A grant is a counter in the key's record, which is odd while it holds. Lists merge by the maximum, so an old disk undoes
-no withdrawal, and a confirmed change [adds 1,024](bug-scope-change-is-undone.md). A record without the new fields keeps its bytes and its checksum. The name of a scope stays in
+no withdrawal, and a confirmed change [adds 1,024](bugs/scope-change-is-undone.md). A record without the new fields keeps its bytes and its checksum. The name of a scope stays in
 `api-keys.json` after its withdrawal.
 
 In a group of two nodes, a second key found 256 of a document's 300 tokens cached, and a key outside the scope 0.

@@ -5,10 +5,10 @@ other node had confirmed.
 
 | Bug | Unconfirmed fact | Earlier attempts |
 |---|---|---|
-| A revocation on one stopped node and a new key on another counted as a rotation | The new key's generation | [1](bug-new-key-skips-cancellation.md), [2](bug-stale-list-skips-cancellation.md) |
-| A revocation by owner missed a key in an absent node's unreadable file | The key itself | [3](bug-revoked-key-keeps-working.md) |
-| An empty node required no key beside a corrupt list | That no key had ever existed | [4](bug-empty-node-requires-no-key.md) |
-| A revoked key read the status of an isolated or starting node | That the key was still active | [3](bug-revoked-key-keeps-working.md) |
+| A revocation on one stopped node and a new key on another counted as a rotation | The new key's generation | [1](bugs/new-key-skips-cancellation.md), [2](bugs/stale-list-skips-cancellation.md) |
+| A revocation by owner missed a key in an absent node's unreadable file | The key itself | [3](bugs/revoked-key-keeps-working.md) |
+| An empty node required no key beside a corrupt list | That no key had ever existed | [4](bugs/empty-node-requires-no-key.md) |
+| A revoked key read the status of an isolated or starting node | That the key was still active | [3](bugs/revoked-key-keeps-working.md) |
 
 **Rules.**
 
@@ -26,7 +26,7 @@ revocation succeeds.
 
 **Cost.** After a power failure that one node does not survive, no key reads the metrics or the cluster page until
 `caldera failover`. `CalderaScrapeFailed` and `CalderaGroupDown` fire then, and `caldera status` uses the node's
-certificate instead of a key. `/health` must not wait, so it [omits the cause](bug-health-names-cause-to-revoked-key.md) then.
+certificate instead of a key. `/health` must not wait, so it [omits the cause](bugs/health-names-cause-to-revoked-key.md) then.
 
 **Rejected.** Keys in the request store would get its confirmed writes, but authentication must work before the store
 opens, and while it is damaged. Failing every revocation by owner in a reduced group would close the second bug, and
@@ -42,7 +42,7 @@ file demanded a failed revocation, and now demands that no printed key survives.
 of an isolated or starting node, and now expect 503.
 One fault test made the empty list `{}` unreadable, which no version writes, and expected
 access without a key. It now creates a key and uses it.
-The reproduction of [the oversized list](bug-key-count-stops-group.md) created its keys on four
+The reproduction of [the oversized list](bugs/key-count-stops-group.md) created its keys on four
 stopped nodes, and now creates them in four groups of one.
 
 ## An emptied node on loopback

@@ -46,7 +46,7 @@ and another one completes with the reference's tokens.
 
 ## Pages on disk
 
-Loaded pages count as prefill, but only beyond the furthest saved position. That position is [saved with each chunk](bug-crash-bound-with-slow-kv-disks.md)
+Loaded pages count as prefill, but only beyond the furthest saved position. That position is [saved with each chunk](bugs/crash-bound-with-slow-kv-disks.md)
 after a stalled epoch, so the pages on disk do not pass it. `crashing_request_fails_although_each_start_loads_pages_from_disk` simulates a crash at the end of the
 tenth page, of all nodes, the leader or a follower, with one or all pages written by each start.
 
@@ -65,7 +65,7 @@ tenth page, of all nodes, the leader or a follower, with one or all pages writte
 Such a request costs 7 crashes if it crashes at once, and up to 11 if it crashes in mid-prefill. Unrelated faults fail a
 request only if four in a row miss a control period and hit the trial that follows. For faults at random times, at the
 worst rate, that has a probability below 2 in a million for each sequence of trials. While epochs keep lasting less than
-the control period, suspects run in [every fifth](bug-suspect-waits-for-ever.md).
+the control period, suspects run in [every fifth](bugs/suspect-waits-for-ever.md).
 
 ## Detailed rules
 

@@ -2,7 +2,7 @@
 
 **Problem.** A quarantined store file may hold the only copy of a request, or the text of a deleted one. Version 0.6.0
 erased it if another store was proven as new, and otherwise kept it where no deletion reached it. The proof was
-[revised repeatedly](bug-unreadable-sector-stops-group.md), and four known issues remained: a transient read error lost
+[revised repeatedly](bugs/unreadable-sector-stops-group.md), and four known issues remained: a transient read error lost
 requests if the database had moved without `requests.epoch`, kept files retained deleted text in two cases, and a kept
 file made the next bad sector stop the group for 60 s.
 
@@ -14,7 +14,7 @@ file made the next bad sector stop the group for 60 s.
 - Nothing erases the file until a read that began after 60 s has failed. Deletions get 503 until then.
 - Afterwards each deletion erases the files of all members before it lists its matches, because a hidden record may match.
   So does the tombstone of a deletion that the node missed, which saves `is_erasure_due` within the 60 s. An expiry
-  [overwrites only its own frames](bug-expiry-erases-retained-request.md).
+  [overwrites only its own frames](bugs/expiry-erases-retained-request.md).
 - A group serves within the 60 s only beside two current stores. A node with a kept file counts after its merge.
 
 A file that 0.6.0 marked with `skips_salvage` is never imported, since deletions have bypassed it. If a file is erased
@@ -49,13 +49,13 @@ An unreadable `.partial` counted as empty, so the file was imported, and the nex
 an unreadable block of its file: it is retried, nothing overwrites it, and the 60 s rule applies. Meanwhile the file is imported
 only if its header has format 5 or later, which 0.6.0 cannot have marked. Waiting at the start would have needed a guess after
 60 s. The cost is that a restart forgets the age and a due erasure while the state is unreadable, which
-[a later fix](bug-unreadable-state-forgets-erasure.md) ended.
+[a later fix](bugs/unreadable-state-forgets-erasure.md) ended.
 
 Of the same kind, `files.rs` took a failed `stat` for an absent file, which could separate a database from its write-ahead log.
 
 ## Two limits of damage to the only store
 
-Both now need the loss of [two copies](bug-one-block-undoes-cancellation.md).
+Both now need the loss of [two copies](bugs/one-block-undoes-cancellation.md).
 
 **The clock.** A store that was idle for a second and one that was idle for a day differ only in the clock. Without it, the
 latest end time is the only lower bound, and any higher guess can erase a request early. The wall clock can jump, and a copy

@@ -46,7 +46,7 @@ passed those tests and the expected failure. That only moves the limit to 3 or 4
 cable's port, and the acceptor has a listener on it. Binding alone could break two ports on one switch. `.ci/cable` fails
 without the change.
 
-The reproducer of [an excluded node's stream](bug-excluded-node-holds-stream.md) cuts one cable, which no longer excludes a node, so it stops at its own
+The reproducer of [an excluded node's stream](bugs/excluded-node-holds-stream.md) cuts one cable, which no longer excludes a node, so it stops at its own
 precondition. With both cables of that node cut, its stream received all 1,500 tokens through the relay.
 
 ## Detailed rules

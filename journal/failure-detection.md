@@ -84,15 +84,15 @@ observations and keep the most specific one, so that the log names the node that
 closed its connections. A panic of a compute, cluster, coordinator or store thread ends the process.
 
 - Until 0.5.0, a long layer was told from a hang by its CPU time, which could delay the refusal by 30 s. Kernels now
-  [count their progress](bug-hung-thread-delays-refusal.md).
+  [count their progress](bugs/hung-thread-delays-refusal.md).
 - One disk write that takes over 1.4 s looks like a hang, and is called a **stall**. It ends the epoch, and that node
   doubles its timeout, so that slow work completes after a few attempts. From 1.4 s into a stall until it ends, every
   node answers new calls and `/health` with 503. Calls in progress may wait until the write or the epoch ends, and open
   streams may continue. The timeout is reset after 30 s without a stall. While a group forms it is 20 s, and also
-  [if no group can form without that node](bug-slow-disk-ends-epoch.md).
+  [if no group can form without that node](bugs/slow-disk-ends-epoch.md).
 - A node that is cut off holds calls for up to 1.4 s before it refuses them. It answers none, since that needs every
   member.
-- If a cable carries heartbeats but no data connection, a group [forms without one of its ends](bug-cable-without-data.md),
+- If a cable carries heartbeats but no data connection, a group [forms without one of its ends](bugs/cable-without-data.md),
   where the settings permit it.
 
 ## Detailed rules

@@ -76,7 +76,7 @@ knowledge of the template. The prefill belongs to the saved request, so it is er
 | Queue | A full queue still accepts an owner whose requests are fewer than `queue_limit` divided by the number of waiting owners, or none |
 | Decode slots | Interactive requests [rotate](slot-rotation.md#the-resulting-rules). In the batch class, the owner with the fewest slots goes first, and takes one from an owner who has at least two more. The request that loses it pauses and keeps its pages |
 | Prefill | Long prompts may [share a chunk](shared-chunks.md), and run in the order in which they would finish if all owners shared the time equally, with [more weight](expedited-prompts.md#the-resulting-rules) for follow-ups and interrupted streams. Within an owner, shorter prompts go first, but cannot starve a longer one |
-| KV memory | A waiting request preempts an owner who would still hold more memory than its own. Later requests pass one that waits for memory only while they leave room for it. The running request that was first preempted the earliest [keeps its memory](bug-requests-starve.md) |
+| KV memory | A waiting request preempts an owner who would still hold more memory than its own. Later requests pass one that waits for memory only while they leave room for it. The running request that was first preempted the earliest [keeps its memory](bugs/requests-starve.md) |
 | `--max-running` | The oldest waiting request of each class of an owner is overtaken by at most 8 starts that fill the limit, and by those of requests that were blocked before it |
 | Cache | The least recently used page is evicted. An owner who holds over a quarter of the cache evicts its own pages first, unless those of others have been idle an hour longer |
 

@@ -47,7 +47,7 @@ A **local expiry** is one by a node outside a group, or by a group with `may_lac
 confirmed expiry, and a deletion beats all three. The erasure itself moves down in that order, like a lost disk, and is
 the only write that is no join.
 
-1. The tombstone keeps its age, which in a group is [that of the clock by which it was due](bug-expired-request-returns-by-slower-clock.md). Before the merge, each store confirms those that are due by the longest retention in any
+1. The tombstone keeps its age, which in a group is [that of the clock by which it was due](bugs/expired-request-returns-by-slower-clock.md). Before the merge, each store confirms those that are due by the longest retention in any
    member's setting or markers. Without a raise that is all of them, and no text returns.
 2. After the merge, each store confirms the rest, which no member could restore. A 404, a listing or a deletion by label
    thus never precedes a request's return from an absent disk.
@@ -86,7 +86,7 @@ The last column is a new cost of an outage in which the nodes keep running: abou
 If restored disks run a request again and expire it by their outdated retention, that run would outrank a newer disk's copy. A run
 in a group that may lack writes therefore sets `is_run_unproven`. Before a join with its local expiry, a copy gets the same run count,
 and so restores the content. That needs a raise that a member has saved: a local expiry that is due by every saved retention
-[first erases such copies](bug-stale-copy-restores-local-expiry.md), and so does a group's expiry of that run. If the copy lacks
+[first erases such copies](bugs/stale-copy-restores-local-expiry.md), and so does a group's expiry of that run. If the copy lacks
 a part of the expired output, step 4 does not erase it: the request becomes interrupted, and a resume generates the same tokens.
 
 | Rejected | Why |
@@ -98,7 +98,7 @@ a part of the expired output, step 4 does not erase it: the request becomes inte
 **Cost.** A group also may lack writes after a restart without one node. If a request completes and expires there, and a group
 that may lack writes then saves a raise before that node returns, its stale copy can show as interrupted instead of expired.
 A full group on restored disks confirms its expiries, since it equals one whose retention was lowered.
-An expiry that a group began before a raise is [withdrawn](bug-expiry-erases-retained-request.md).
+An expiry that a group began before a raise is [withdrawn](bugs/expiry-erases-retained-request.md).
 
 The join combines `is_deleted` by OR across all runs, so a restored local expiry revives no deletion.
 

@@ -5,7 +5,7 @@
 **Cause.** The rate came from one calibration during the formation, when the CPUs are busiest, and was kept for the epoch.
 A delayed frame also shrinks the next one, whose rate is then bound by latency. The round trip was that of the latest
 heartbeat, so on a busy machine some cable was nearly always slow. The alert test
-[had been weakened](bug-intermittent-library-tests.md) to tolerate that, and now judges whole scrapes again.
+[had been weakened](bugs/intermittent-library-tests.md) to tolerate that, and now judges whole scrapes again.
 
 **Rule.** Load can lengthen a measurement but not shorten it. So the round trip is the shortest of 3 s. A low rate at the
 formation, or a majority of delayed heartbeats, only starts probes on a connection of their own. Four slow probes in a row

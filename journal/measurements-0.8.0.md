@@ -34,7 +34,7 @@ caldera bench workload drafting --model model.gguf --link-latency-us 50 --link-g
 Every `drafting` request equalled the reference. The host was busier in the first round, and runs of one version differ by up to a third, so
 these figures show no cost, but cannot exclude one of a few percent.
 
-963f73ab adds the memory budgets and the [squares in the checksum](bug-flips-cancel-in-checksum.md). It ran in the same way, on the same kind of machine.
+963f73ab adds the memory budgets and the [squares in the checksum](bugs/flips-cancel-in-checksum.md). It ran in the same way, on the same kind of machine.
 
 | Quantity | 0.7.0 | 963f73ab |
 |---|---|---|
@@ -96,7 +96,7 @@ In its worst round, 1326e54e chose fewer drafts. Two figures are worse:
 
 - **Every `peak-16` run of 1326e54e has gaps over the target of 250 ms**, against one run of 0.7.0. Their count fits one long step in each run. The cause was not examined.
   Both versions also miss the target of 1.5 s for a first token on this host.
-- **A load without the weight cache took 1.8 to 1.9 times as long** in the last two rounds. It now [reads and packs everything twice](bug-flips-outside-checksums.md), and
+- **A load without the weight cache took 1.8 to 1.9 times as long** in the last two rounds. It now [reads and packs everything twice](bugs/flips-outside-checksums.md), and
   here each read generates the weights. The first load of 0.7.0, on the fresh machine, was as slow.
 
 Every `drafting` request equalled the reference. In each round of both workloads, the versions gave the same tokens for every request. Eight of the 32 records of the

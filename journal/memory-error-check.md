@@ -63,7 +63,7 @@ one thread passes a link.
 
 ## Confirmed verdicts
 
-- **[The deleted prompt that seemed cached](bug-own-kv-counted-as-cached.md) was a wrong count.** Around a trial, 0.6.0 reported
+- **[The deleted prompt that seemed cached](bugs/own-kv-counted-as-cached.md) was a wrong count.** Around a trial, 0.6.0 reported
   314 of 315 tokens as cached for a new random prompt in 3 of 3 runs, and this version at most 1. A prompt that was deleted
   before the crashes had no cached token in either. The fix would not hide a leak, since a request's first start counts every
   page. The original history was not examined.

@@ -11,7 +11,7 @@ rank 1 if the leader was wrong, and reloaded no weight, so it recurred.
 
 ## The checksum
 
-This section and the costs below describe version 0.7.0. [Squares](bug-flips-cancel-in-checksum.md) were added later.
+This section and the costs below describe version 0.7.0. [Squares](bugs/flips-cancel-in-checksum.md) were added later.
 It is the wrapping sum of the 32-bit words, each times an odd factor for its lane in the cache line. A kernel needs one vector
 addition for each line, and one reduction for each comparison.
 
@@ -117,7 +117,7 @@ that reads it, so earlier KV is right and stays cached. A test of the divergence
 
 ## What remains unchecked
 
-- Logits, new KV before its store, and [the activations](bug-unchecked-transient-data.md#activations) of decode and within a stage.
+- Logits, new KV before its store, and [the activations](bugs/unchecked-transient-data.md#activations) of decode and within a stage.
 - The arithmetic itself. Replicas could compare the checksums of their new KV, and standby holders could repeat some experts.
 - Page tables, matrix descriptors, the model's configuration and other program state.
 - A draft model's errors are reported, but not repaired.

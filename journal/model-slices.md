@@ -29,7 +29,7 @@ A node stores its standby slices even if it does not load them, because nothing 
 ## The resulting rules
 
 - A source stores slices only after a node without the files has asked for the model, and deletes them once all peers are sources.
-- [Only the operator changes the revision](bug-returning-node-replaces-model.md), and no time orders revisions.
+- [Only the operator changes the revision](bugs/returning-node-replaces-model.md), and no time orders revisions.
 - The slices of an earlier share or revision are deleted only while all nodes serve and have all their slices.
 - The tensor order and the grid are stored data. A test pins them, because a change would discard every node's slices.
 

@@ -4,7 +4,7 @@
 
 In 0.8.0, overwriting a source's files was a way to change the model. So a node had to guess whether other bytes were a new
 version, a damaged copy or an old one. It used modification times, lists of predecessors, whether a text file was missing, and
-whether it had been a source. [Eleven fixes](bug-lost-text-file-replaces-model.md) added cases, and three bugs stayed open:
+whether it had been a source. [Eleven fixes](bugs/lost-text-file-replaces-model.md) added cases, and three bugs stayed open:
 
 - One bad copy over the only source's file replaced the model, and the nodes then erased its only good slices.
 - With another `quantize`, an emptied node's refused files passed.

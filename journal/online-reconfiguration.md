@@ -12,7 +12,7 @@ count. A replaced machine that kept running could form a second group.
 |---|---|---|
 | How a node changes | A restart, which ends its streams. A mutable configuration, which every table by rank would have to follow | The process replaces its `Membership`, and its rank if the share changes. The request service and the HTTP server stay |
 | Agreement | A joint epoch of old and new nodes, as in the checked model. It needs one numbering for both | Two writes in an old epoch, whose members must satisfy the new configuration's store rule |
-| A file that differs from the record | The record wins, which ends edits by hand. The file wins, so that an edit of an old file drops a new node | The edits since the most similar known file applied on top. Since 0.8.0, [the node replaces its file](bug-node-guesses-its-configuration.md) |
+| A file that differs from the record | The record wins, which ends edits by hand. The file wins, so that an edit of an old file drops a new node | The edits since the most similar known file applied on top. Since 0.8.0, [the node replaces its file](bugs/node-guesses-its-configuration.md) |
 | Fencing | Certificate serial numbers, which each `init` changes | A random `id` in the cluster file and the certificate |
 | New certificates | Copying bundles first | `apply` sends them. The old authority signs the new one, so that running nodes accept the command |
 | KV | A blocking exchange between the old and new layouts. It was estimated, not built | A rank keeps its memory if its KV heads stay. Otherwise pages come from disk, or are recomputed |
@@ -28,7 +28,7 @@ Without its repetition in a later epoch, seed 8 does. Without the store check, s
 
 The checked model also demands f + 1 merged stores of a full group. That is not built, because one surviving disk must
 restore a group. So two emptied nodes with old cluster files can form a group with a removed node that never learned of
-its removal, unless [their bundles have the change](bug-emptied-machines-form-second-group.md). The simulation empties one disk at a time.
+its removal, unless [their bundles have the change](bugs/emptied-machines-form-second-group.md). The simulation empties one disk at a time.
 
 ## Measurements
 

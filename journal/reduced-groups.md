@@ -158,4 +158,4 @@ Eight machines ran f09fee2 with `max_missing_nodes = 1`, while a ninth kept send
 while another node was cut off in the next epoch, and a third, unconfirmed, during a partition of four and four. A fourth was revoked in the full group, and seven disks were then emptied
 while the eighth node was cut off. No node accepted a key after its revocation: a node that lacked it answered 503. In the end all nodes refused the four keys, and accepted the fifth.
 
-[Provisional requests](bug-old-disk-erases-requests.md) have since replaced the deletion markers that this entry chose.
+[Provisional requests](bugs/old-disk-erases-requests.md) have since replaced the deletion markers that this entry chose.

@@ -1,7 +1,7 @@
 # A verdict for every member of a request
 
 **Problem.** The parser read the members that it knew, and dropped the others. A `tool_result` with `status: "failed"`
-reached the model as a success. [An earlier fix](bug-omitted-input.md) had added such members one by one, and the SDKs
+reached the model as a success. [An earlier fix](bugs/omitted-input.md) had added such members one by one, and the SDKs
 keep gaining more.
 
 | Option | Verdict |

@@ -51,7 +51,7 @@ without it. `AB` is a group. `crates/requests/src/tests/counterexamples.rs` runs
 | 11 | A store expires locally only outside epochs, after it has served in format 5 | A stale interruption of format 4 erases a later run |
 | 12 | With `may_lack_writes`, an expiry tombstone gives 503 | Restored BC answers 404 for A's later run |
 | 13 | The first read of an epoch rewrites the state | Unconfirmed states revise final ones |
-| 14 | A run has an ID, and outranks an expiry that has another ID for its count. This rule is [later than the model](bug-expiry-erases-retained-request.md) | Restored BC resumes and expires a request that runs on A |
+| 14 | A run has an ID, and outranks an expiry that has another ID for its count. This rule is [later than the model](bugs/expiry-erases-retained-request.md) | Restored BC resumes and expires a request that runs on A |
 | 15 | [Any copy restores](group-retention.md#a-run-on-restored-disks) the local expiry of a run in a group that may lack writes. This rule is later too | Restored BC resumes and expires a request that A retains after a raise |
 
 ## Options that failed

@@ -27,7 +27,7 @@ every one of these scans, and lacks two promises: that one disk suffices, and th
 | Objects | A row with `Phase::Object`, and one value in `chunks` | Built |
 | Attachments | A field of the body | Built |
 | History ID, final expiry | Fields of the metadata and of a state | Designed |
-| Keys of deleted calls | Objects of the kind `DeletedKey` | Built, as [described](bug-nginx-saves-call-twice.md) |
+| Keys of deleted calls | Objects of the kind `DeletedKey` | Built, as [described](bugs/nginx-saves-call-twice.md) |
 | Shared blocks | Values in `chunks`, and references in `indexes` | Designed |
 
 Two rules keep later changes cheap. A new field has a default and rewrites no record. Everything else is derived: a start

@@ -34,7 +34,7 @@ It has no URL to fetch, and is built without the features that fetch. Only `is_v
 `pattern` is matched with the compiler's own lazy automaton, since the crate's engines expand counted repetitions and cannot select a
 dialect. That keyword is therefore not independent, and a property test compares it with `regress`, an ECMAScript engine.
 
-The validator reads numbers beyond 64-bit integers as binary64. Only `multipleOf` [also reads their digits](bug-rounded-multiple-fails.md).
+The validator reads numbers beyond 64-bit integers as binary64. Only `multipleOf` [also reads their digits](bugs/rounded-multiple-fails.md).
 
 ## Verdicts
 
@@ -43,7 +43,7 @@ The validator reads numbers beyond 64-bit integers as binary64. Only `multipleOf
 | An exponent after more than 24 tokens | Error | The number is undecided, so a substitute could replace a valid value. An endless invalid fraction now fails too |
 | A late optional property gets another name | Fixed | It is an alternative of the additional member. It can then repeat, and the validator counts it once |
 | A time gets an offset | No defect | RFC 3339 requires it. `NaiveDatetime` sends a schema that contradicts its type |
-| Durations outside RFC 3339 | Fixed | The cost is that `PT1.5H` gets a substitute, as `4.5` does under `integer`. This reverses [an earlier fix](bug-duration-changes-unit.md) |
+| Durations outside RFC 3339 | Fixed | The cost is that `PT1.5H` gets a substitute, as `4.5` does under `integer`. This reverses [an earlier fix](bugs/duration-changes-unit.md) |
 | An array with tags is split | Fixed | The grammar gives the decoder a table of the values that may be JSON |
 | A pattern has Rust's meaning | Error | `^[^]]$` matches `a]` in JavaScript and `a` in Rust. `\p{Han}` stays accepted, since nobody means the text `p{Han}` |
 | A float constant cannot end in plain digits | Fixed | The digits equal the constant. Python's exact comparison rejects them, which is better than a value 1,000 times larger |

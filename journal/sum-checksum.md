@@ -26,7 +26,7 @@ A mismatch fails the pass before its next stage and closes the links, which ends
 - **The first mismatch names no node**, since every rank sees the same total. For the next hour, each rank totals its own sums before each reduction, which
   [locates a recurring fault](memory-error-check.md#defects), except one in the buffers of the links.
 - Two flips of one [high bit](#factors) can cancel within a stage.
-- [Some activations and the logits](bug-unchecked-transient-data.md#activations) are not checked.
+- [Some activations and the logits](bugs/unchecked-transient-data.md#activations) are not checked.
 - The reference has no epoch, so a mismatch there is a panic.
 
 The kernels' private 32-bit buffers were first checked modulo 2^32, so two flips of bit 31 in one stripe cancelled. A tile now adds its vectors in 32 bits where
@@ -45,7 +45,7 @@ and kernel set gives a sum the same index, and the reductions only add the check
 | Opposite, in one lane | From bit 58, less the trailing zero bits of the vectors' distance: never below bit 32, and with 1,024 rows of `full-width` never below bit 40 |
 
 Flips of two different bits never cancel. A tile needs one widening multiplication for each row and panel. These are the ratios of `caldera bench layer
---model generated:full-width,layers=2 --threads 3 --no-standby-copies --rounds 9 --variant`, with the [row checksums](bug-unchecked-transient-data.md#activations), to the build without
+--model generated:full-width,layers=2 --threads 3 --no-standby-copies --rounds 9 --variant`, with the [row checksums](bugs/unchecked-transient-data.md#activations), to the build without
 both. They are from three runs of development builds with AVX-512 on a busy Zen 5 machine, where the rounds of one build differed by 10% or more.
 
 | `short-1` | `patents-16` | `prefill-1024` |
@@ -86,4 +86,4 @@ at 1 of 18 offsets in gathered rows, and at 8 of 40 in logits and step reports. 
 Rows, logits, plans and reports now carry a checksum, and all offsets pass. Its cost, one pass by the driver thread on each side, was not measured.
 
 An indexer's selections and exchanged KV pages, with their headers, have checksums too. A permanent fault
-[disables its cable](bug-link-buffer-fault-fails-requests.md).
+[disables its cable](bugs/link-buffer-fault-fails-requests.md).

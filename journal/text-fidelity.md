@@ -78,7 +78,7 @@ Beyond either limit the request gets 400.
 |---|---|
 | Several text parts in `content` | Joined with a line feed |
 | A message or tool call that the template would omit, such as a `tool` message | 400. Only the content of an `assistant` message may be dropped |
-| Several `system` messages, for a template that takes only one at the start | The leading ones are joined with an empty line, and [later ones](bug-template-differences.md#detailed-rules) join an adjacent message |
+| Several `system` messages, for a template that takes only one at the start | The leading ones are joined with an empty line, and [later ones](bugs/template-differences.md#detailed-rules) join an adjacent message |
 | `tools`, for DeepSeek's templates, which do not render them | Described in the first `system` message |
 | Tool call IDs, for Kimi, which reads the function's name from them | Rewritten to `functions.NAME:INDEX` |
 | An image, audio or file part | [400 or a note](../docs/api.md#parameters) |

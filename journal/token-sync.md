@@ -6,7 +6,7 @@ delivered tokens in 4 power losses. This design lost none of 32,683 in 40.
 
 **Decision.** The first two members group-commit the token log on a thread of its own. The first confirmation makes the
 step's tokens visible to streams and reads. Generation does not wait, and the release limit is unchanged, because the one
-synced copy may be on a disk that is lost. Groups of two or more [later got a second synced copy](bug-lost-disk-loses-delivered-tokens.md).
+synced copy may be on a disk that is lost. Groups of two or more [later got a second synced copy](bugs/lost-disk-loses-delivered-tokens.md).
 
 - **Rejected: two synced copies, or the store itself.** One stalled disk would stall every stream.
 - **Two segments.** Erasing saved runs by rewriting one file could tear confirmed ones. A rotation syncs the remaining runs
@@ -41,7 +41,7 @@ one disk and 4 cores. The builds also differ in other changes.
 **Costs.** On a logging node with syncs of 50 ms, the log and the store take turns, so a call of one token took 305 ms
 instead of 160 ms. A stall of over 1.4 s still ends the epoch, [as before](disk-fault-check.md#a-stalled-disk).
 
-**Later.** A stall [no longer ends the epoch](bug-slow-disk-ends-epoch.md) at once if no group can form without that node.
+**Later.** A stall [no longer ends the epoch](bugs/slow-disk-ends-epoch.md) at once if no group can form without that node.
 
 **Tests.** `power_loss_and_model_change_keep_delivered_tokens` runs 300 random schedules, and fails if visibility ignores
 the sync. `power_loss_keeps_each_confirmed_run_and_no_deleted_one` tears the real files before each sync, and fails if a

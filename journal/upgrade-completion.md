@@ -4,10 +4,10 @@
 caused three open bugs:
 
 - Its format does not say whether a submission was acknowledged, so it could
-  [bring back](bug-old-disk-erases-requests.md) one that a deletion by label or owner had selected.
+  [bring back](bugs/old-disk-erases-requests.md) one that a deletion by label or owner had selected.
 - To erase such a submission when its retry was deleted, an upgraded installation kept a hash of every deleted request
   with an idempotency key, permanently.
-- It has no ID, so [another installation's](bug-wrong-data-directory.md) made its API keys valid.
+- It has no ID, so [another installation's](bugs/wrong-data-directory.md) made its API keys valid.
 
 The earlier proofs that these have no fix all assume that such a directory must merge without an operator.
 
@@ -82,7 +82,7 @@ restart before, and now ran through three, and was cancelled with its own gatewa
 
 | Limit | Why | Behaviour |
 |---|---|---|
-| Until the first full group, a foreign legacy directory is accepted, unless [its keys or epochs differ](bug-foreign-legacy-directory.md) | The site's own have no ID either | The manual says to check them |
+| Until the first full group, a foreign legacy directory is accepted, unless [its keys or epochs differ](bugs/foreign-legacy-directory.md) | The site's own have no ID either | The manual says to check them |
 | A call whose choice 0 was erased before 0.6.0 has a free idempotency key | Only choice 0 held the key's hash. That of a later choice derives from a random ID, which a retry does not send | The retry is a new call, as in 0.5.0, and the other choices stay readable |
 | After a rotation, Go and GnuTLS clients need the new `api-ca.crt` if theirs is from before 0.6.0 | With its path length of 0, they accept only a certificate that the old key has signed directly, like the lost machine's | They refuse the connection, and the new file signs the server's certificate directly |
 | After a rotation from a backup that predates one by 0.5.0, nodes refuse their directories | The files equal those of another installation | The error names the file to delete, and the import |

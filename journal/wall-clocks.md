@@ -7,7 +7,7 @@ checked the release restarted one node with a clock 8 hours ahead, beside a key 
 running and interrupted requests on all nodes, in 5 of 5 runs. If that node led, it also cached the verdict, so the owner got 503
 everywhere for over 30 s after the clock's correction. Release 0.7.0 did neither.
 
-The [earlier fix](bug-expired-key-counts-as-active.md) had ignored a forward jump within a process, and listed a wrong clock at
+The [earlier fix](bugs/expired-key-counts-as-active.md) had ignored a forward jump within a process, and listed a wrong clock at
 the start as its cost. That was the wrong guess: machines mostly get a wrong clock when they boot.
 
 ## Options

@@ -7,9 +7,9 @@ became of each.
 |---|---|
 | Four kinds of fault never ran with `max_missing_nodes = 1`, and CI ran only six others there | Restored. CI runs every kind in both settings, except `failover_command` and `kill_in_turn`, which each apply to one |
 | The model of fault histories went from six faults to five in c9d4778 | Restored in 16611cc. The three-node model without failover also takes every order of events. Those with failover bound the reorderings |
-| 503 was accepted during overlapping pauses | Removed in 16611cc, with [the bug](bug-overlapping-pauses-give-503.md) |
+| 503 was accepted during overlapping pauses | Removed in 16611cc, with [the bug](bugs/overlapping-pauses-give-503.md) |
 | `--packet-loss` accepted late refusals and calls without an answer | Removed, since it hid any hang. A recording that drops clients' packets can no longer pass, so drop only those between nodes |
-| `--slow-disk` accepted a call without an answer | Replaced. That hid [a wait without a bound](bug-calls-wait-without-a-bound.md). No timeout is exempt now. Within the option's interval, the answer is due after the documented 30 s, with 2 s of margin, and otherwise after 6 s. The original 6 s cannot hold at 20 IOPS, which `known_issue_slow_disk_delays_no_call_for_over_5_s` shows |
+| `--slow-disk` accepted a call without an answer | Replaced. That hid [a wait without a bound](bugs/calls-wait-without-a-bound.md). No timeout is exempt now. Within the option's interval, the answer is due after the documented 30 s, with 2 s of margin, and otherwise after 6 s. The original 6 s cannot hold at 20 IOPS, which `known_issue_slow_disk_delays_no_call_for_over_5_s` shows |
 | Tokens were accepted while the state was `stalled` | Kept, only within a `--slow-disk` interval. Guarantee 4 halts generation for a lost rank. A stalled write loses none, and the manual promises only 503 for new calls, which the checker enforces |
 | The engine's harness avoided the race of a divergence notice since 003c850 | Restored. `a_diverged_rank_ends_the_epoch_before_any_token_and_cached_kv_is_discarded` runs both with links that stay open and with links that close at once |
 | Seven disks were emptied only after a kill of all nodes, because the first schedule had lost requests | The first schedule erased every copy of those requests, so no system could pass it. `one_surviving_disk_restores_the_requests_of_its_last_group` runs it on three nodes: the absent node's disk must restore the earlier request, and the later one gets 404. If a member's disk survives instead, both must replay unchanged |
@@ -53,7 +53,7 @@ Another model that had not written these changes compared each test with its ear
 | 7546678e: the test of an oversized call shares its helpers | As strict, with the same limit and calls |
 | 6f6152c0: the backup of an evicted page | Stricter. It also checks the source and the target. The simulated disks confirm such a backup without a copy, so only the tests of real ranks check its bytes |
 | dd00fd65 | It only adds tests |
-| f6705160: `[1,500]` no longer fails under `maxItems` | That is [the fix](bug-foreign-number-is-cut.md), and the cancellation test asserts the same with an object. Two valid assertions were dropped too, and are restored |
+| f6705160: `[1,500]` no longer fails under `maxItems` | That is [the fix](bugs/foreign-number-is-cut.md), and the cancellation test asserts the same with an object. Two valid assertions were dropped too, and are restored |
 | 68ea9d39: the histories and one SDK test had an `enum` instead of `maxLength` | Weaker, since the model wrote no free string. Both are restored, now that `maxLength` ends a string again. Prompts or a bias still keep other restricted strings valid, with the same assertions |
 | 68ea9d39: `"P1D."` and `1e999` moved to the tests of their new results | As strict |
 | 59382f0d: the tests of a custom tool's grammar are deleted | They left with the fix that it undoes, and the earlier expected failure is back unchanged |

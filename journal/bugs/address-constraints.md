@@ -1,7 +1,7 @@
 # Constraints on IP addresses broke clients
 
 **Symptoms.** OpenCode 1.19.6 and Bun 1.3 refused every node with `unsupported name constraint type`, also for a URL with a DNS name.
-Clients behind a TCP forwarder [refused an added machine](../bug-shared-address-refuses-added-machine.md).
+Clients behind a TCP forwarder [refused an added machine](shared-address-refuses-added-machine.md).
 
 **Cause.** `api-ca.crt` permitted only the group's addresses. Their BoringSSL does not implement that kind of constraint, and no such list
 has the address of a later machine.

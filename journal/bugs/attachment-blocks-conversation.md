@@ -2,7 +2,7 @@
 
 **Symptom.** The turn got 400. Codex, Claude Code and Open WebUI keep that message, so every later turn got 400 too.
 
-**Cause.** An [earlier fix](../bug-tool-attachment-blocks-session.md) covered only tool results. A user's image became a note only after a
+**Cause.** An [earlier fix](tool-attachment-blocks-session.md) covered only tool results. A user's image became a note only after a
 reply, which could never come. Audio, PDFs and the items of a provider's own tools never became one.
 
 **Fix.** One rule for every part without text: it is refused in the newest input, and is a note once a reply or a user's text follows.
@@ -13,6 +13,6 @@ the user's consecutive messages are joined.
 without it would be wrong.
 
 **Cost.** A new question whose image precedes a further user message, or lies between two texts in the Messages API, gets 200 with the
-note and the header instead of 400. [An earlier fix](../bug-omitted-input.md) refused that form, but it has the same bytes as the turn after a refusal.
+note and the header instead of 400. [An earlier fix](omitted-input.md) refused that form, but it has the same bytes as the turn after a refusal.
 
 **Tests.** `attachment_is_refused_only_in_the_newest_input` and the three tests after it.

@@ -4,7 +4,7 @@
 
 **Cause.** The test flips byte 92 of each all-reduce's payload. That byte is a value under one schedule and a block's width under another, and
 calibration chooses the schedule from measured times. A flipped value fails the sums' checksum, which starts the
-[digests](../bug-link-buffer-fault-fails-requests.md) that locate the link. A flipped width fails validation first, with `Malformed`, which started none.
+[digests](link-buffer-fault-fails-requests.md) that locate the link. A flipped width fails validation first, with `Malformed`, which started none.
 So the test was right: such a fault ended every epoch, and its cable was never disabled. The instruction set mattered only through the timing.
 
 **The whole kind.**

@@ -12,7 +12,7 @@ inode and `/etc/machine-id`, so a copy of the bundle is another machine as befor
 **Rejected.** Dropping the path from the ID, since only it separates two copies of a bundle on one host. A list of each machine's
 predecessors, which would be one more case in a comparison that [committed membership](../one-history.md) removes.
 
-**Remains.** Fresh bundles or a new `/etc/machine-id` before each of two restores [still need the command](../bug-restore-between-replacements.md).
+**Remains.** Fresh bundles or a new `/etc/machine-id` before each of two restores [still need the command](restore-between-replacements.md).
 So does a first start of this release that is also a move.
 
 **Test.** `each_restore_after_a_move_of_the_data_directories_forms_a_group`.

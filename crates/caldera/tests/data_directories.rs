@@ -471,7 +471,7 @@ fn generation_pauses_at_a_quota_and_continues_without_a_call_when_it_is_raised()
     wait_until(TIMEOUT, "generation continues", || get_last_index() > paused_index);
 }
 
-/// A deletion needs every member's disk. See journal/bug-one-disk-stops-group.md.
+/// A deletion needs every member's disk. See journal/bugs/one-disk-stops-group.md.
 #[test]
 #[should_panic(expected = "the group answers reads beside a read-only disk")]
 fn known_issue_group_without_failover_answers_reads_beside_a_disk_that_takes_no_write() {
@@ -587,7 +587,7 @@ fn directory_of_version_0_4_0_from_another_installation_is_refused_without_any_k
     assert!(!can_form_group(["0.4.0/replies", "0.5.0/replies"], false), "the foreign directory has joined");
 }
 
-/// See journal/bug-foreign-legacy-directory.md.
+/// See journal/bugs/foreign-legacy-directory.md.
 #[test]
 #[should_panic(expected = "the foreign directory has joined")]
 fn known_issue_directory_of_version_0_4_0_from_another_installation_is_refused_beside_an_upgraded_one_without_keys() {

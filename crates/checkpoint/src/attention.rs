@@ -127,7 +127,7 @@ impl ModelConfig {
         self.get_compressed()?.image_token_id
     }
 
-    /// Returns the epsilon of the norms of the query's and the key's latent vectors (journal/bug-latent-norm-epsilon.md).
+    /// Returns the epsilon of the norms of the query's and the key's latent vectors (journal/bugs/latent-norm-epsilon.md).
     pub fn get_latent_norm_epsilon(&self) -> f32 {
         let is_glm = matches!(self.architecture, Architecture::GlmDsa | Architecture::Glm5Next);
         if is_glm { self.norm_epsilon } else { LatentConfig::NORM_EPSILON }

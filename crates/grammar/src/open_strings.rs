@@ -1,5 +1,5 @@
 //! Finds the restricted strings that a model has begun: those with a `pattern`, a `format` or an unmet `minLength`.
-//! See journal/bug-schema-changes-strings.md.
+//! See journal/bugs/schema-changes-strings.md.
 //!
 //! The grammar gives their lexemes a name, which is the only property of a lexeme that changes no mask of llguidance.
 

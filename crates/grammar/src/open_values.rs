@@ -1,4 +1,4 @@
-//! Keeps substitutes out of a number or a restricted string that the model has begun. See journal/bug-schema-splices-values.md.
+//! Keeps substitutes out of a number or a restricted string that the model has begun. See journal/bugs/schema-splices-values.md.
 
 use caldera_sampling::{Fallback, InvalidTokens, TokenMask, TokenSet};
 use llguidance::toktrie::SimpleVob;

@@ -1,5 +1,5 @@
 //! Predicts the peak of a node's memory beyond weights, KV and disk queues. The constants are fitted to the measurements
-//! in journal/bug-memory-exceeds-limit.md, so they refuse a start only with the measured size of the tokenizer.
+//! in journal/bugs/memory-exceeds-limit.md, so they refuse a start only with the measured size of the tokenizer.
 
 use caldera_checkpoint::ModelConfig;
 use caldera_engine::{

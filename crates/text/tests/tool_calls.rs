@@ -122,7 +122,7 @@ fn unquoted_values_are_typed_by_the_resolved_schema() {
     }
 }
 
-/// Two arguments have the same text. See journal/bug-changed-tool-arguments.md.
+/// Two arguments have the same text. See journal/bugs/changed-tool-arguments.md.
 #[test]
 #[should_panic(expected = r#"the argument is split: ["{\"a\":\"x\",\"b\":\"y\"}"]"#)]
 fn known_issue_unquoted_string_with_an_end_tag_and_a_new_key_stays_one_argument() {

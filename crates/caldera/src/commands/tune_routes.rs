@@ -1,6 +1,6 @@
 //! `caldera tune-routes`: sets `rto_min` on the routes to a node's peers, for kernels without `TCP_RTO_MIN_US`.
 //!
-//! The systemd unit runs it as root before the node. See journal/bug-packet-loss-ends-epochs.md.
+//! The systemd unit runs it as root before the node. See journal/bugs/packet-loss-ends-epochs.md.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

@@ -238,7 +238,7 @@ fn retry_request_on_stale_stores(site: &mut Site) -> [String; 2] {
     [first_id, submit_request(site).unwrap()].map(|id| format!("/v1/requests/{}", id.to_str().unwrap()))
 }
 
-/// See journal/bug-failover-on-stale-stores.md.
+/// See journal/bugs/failover-on-stale-stores.md.
 #[test]
 #[should_panic(expected = "the retry has created a second request")]
 fn known_issue_retry_after_failover_on_stale_stores_joins_the_first_request() {

@@ -1,4 +1,4 @@
-//! Recognizes a machine that was replaced without `caldera apply`. See journal/bug-emptied-machines-form-second-group.md.
+//! Recognizes a machine that was replaced without `caldera apply`. See journal/bugs/emptied-machines-form-second-group.md.
 //!
 //! Unless all of a quorum's machines were replaced at once, one of them has been in an epoch with the successor of another.
 //! It saves that before the merge, and `StoreQuorum::check_node_change` then does not count the other.

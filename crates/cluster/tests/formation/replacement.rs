@@ -244,7 +244,7 @@ fn predecessors_from_before_a_restored_backup_do_not_serve() {
     assert_eq!(groups, [None; 3]);
 }
 
-/// See journal/bug-restore-between-replacements.md.
+/// See journal/bugs/restore-between-replacements.md.
 #[test]
 #[should_panic(expected = "the predecessors serve")]
 fn known_issue_predecessors_that_are_newer_than_a_backup_and_miss_its_restore_do_not_serve() {
@@ -264,7 +264,7 @@ fn predecessors_that_restore_the_same_backup_as_their_successors_do_not_serve() 
     assert_eq!(installation.find_group_of_predecessors(&[]), None);
 }
 
-/// See journal/bug-restore-between-replacements.md.
+/// See journal/bugs/restore-between-replacements.md.
 #[test]
 #[should_panic(expected = "the machines count as replaced after the second restore")]
 fn known_issue_machines_with_fresh_bundles_serve_after_a_second_restore() {
@@ -280,7 +280,7 @@ fn known_issue_machines_with_fresh_bundles_serve_after_a_second_restore() {
     assert!(second, "the machines count as replaced after the second restore");
 }
 
-/// See journal/bug-restore-between-replacements.md.
+/// See journal/bugs/restore-between-replacements.md.
 #[test]
 #[should_panic(expected = "the newer disk counts its peers as replaced")]
 fn known_issue_newer_disk_joins_restored_machines_with_fresh_bundles() {
@@ -310,7 +310,7 @@ fn predecessors_do_not_serve_beside_successors_with_their_stores_and_locations()
     assert_eq!(installation.find_group_of_predecessors(&[]), None);
 }
 
-/// They have the inputs of the predecessors in the previous test. See journal/bug-marker-outlasts-restored-epochs.md.
+/// They have the inputs of the predecessors in the previous test. See journal/bugs/marker-outlasts-restored-epochs.md.
 #[test]
 #[should_panic(expected = "the restored machines count as replaced")]
 fn known_issue_disk_images_from_before_a_fresh_bundle_form_a_group() {
@@ -481,7 +481,7 @@ fn quorum_with_partly_changed_ids_serves_on_current_stores_and_waits_on_backups(
     }
 }
 
-/// The clones have the stores and either images of the bundles' disks or `/etc/machine-id`. See journal/bug-copied-stores-form-second-group.md.
+/// The clones have the stores and either images of the bundles' disks or `/etc/machine-id`. See journal/bugs/copied-stores-form-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
 fn known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals() {
@@ -492,7 +492,7 @@ fn known_issue_clones_of_a_quorum_do_not_serve_beside_their_originals() {
     assert!(clones.is_none() || originals.is_none(), "two groups serve: {clones:?} and {originals:?}");
 }
 
-/// Release 0.7.0 saved no machine IDs. See journal/bug-only-copied-store-forms-second-group.md.
+/// Release 0.7.0 saved no machine IDs. See journal/bugs/only-copied-store-forms-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
 fn known_issue_machines_that_are_replaced_in_the_upgrade_do_not_serve_beside_their_predecessors() {
@@ -514,7 +514,7 @@ fn known_issue_machines_that_are_replaced_in_the_upgrade_do_not_serve_beside_the
     assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
 }
 
-/// See journal/bug-emptied-machines-form-second-group.md.
+/// See journal/bugs/emptied-machines-form-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
 fn known_issue_successors_of_all_machines_do_not_serve_beside_their_predecessors() {
@@ -524,7 +524,7 @@ fn known_issue_successors_of_all_machines_do_not_serve_beside_their_predecessors
     assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
 }
 
-/// See journal/bug-emptied-machines-form-second-group.md.
+/// See journal/bugs/emptied-machines-form-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
 fn known_issue_successors_of_a_quorum_beside_an_emptied_node_do_not_serve_beside_their_predecessors() {
@@ -536,7 +536,7 @@ fn known_issue_successors_of_a_quorum_beside_an_emptied_node_do_not_serve_beside
     assert!(successors.is_none() || predecessors.is_none(), "two groups serve: {successors:?} and {predecessors:?}");
 }
 
-/// Node 0 stays connected only to the old node 2. See journal/bug-replaced-machine-forms-second-group.md.
+/// Node 0 stays connected only to the old node 2. See journal/bugs/replaced-machine-forms-second-group.md.
 #[test]
 #[should_panic(expected = "two groups serve")]
 fn known_issue_failover_for_a_node_that_still_serves_forms_no_second_group() {

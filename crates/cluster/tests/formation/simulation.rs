@@ -407,7 +407,7 @@ fn repeated_overlapping_pauses_of_620_ms_end_no_epoch_and_no_lease() {
     assert_service_during_overlapping_pauses(620, 6, 100);
 }
 
-/// See journal/bug-overlapping-pauses-give-503.md.
+/// See journal/bugs/overlapping-pauses-give-503.md.
 #[test]
 #[should_panic(expected = "the pauses ended a lease")]
 fn known_issue_pauses_without_a_round_trip_between_them_end_no_lease() {

@@ -90,7 +90,7 @@ async fn others_serve_without_the_only_node_whose_store_keeps_stalling() {
     futures_util::future::join_all([(&[1][..], Some(1)), (&[1, 2], None)].map(run_case)).await;
 }
 
-/// See journal/bug-calls-wait-without-a-bound.md.
+/// See journal/bugs/calls-wait-without-a-bound.md.
 #[tokio::test]
 async fn no_node_leaves_if_all_stores_stall_at_different_times() {
     assert_eq!(run_store_stalls([0, 2, 1, 1].chunks(1)).await, None, "a node left although all stores stall");

@@ -284,7 +284,7 @@ fn repair_does_not_install_damaged_rope_frequencies() {
     assert_eq!(list_error_totals(&group), [0, 1, 0, 0]);
 }
 
-/// See journal/bug-unchecked-transient-data.md.
+/// See journal/bugs/unchecked-transient-data.md.
 #[test]
 #[should_panic(expected = "the flip changed the product without a report")]
 fn known_issue_flip_in_activations_is_reported() {

@@ -1,4 +1,4 @@
-//! Validates `multipleOf` on the digits of a number, which parsing can round. See journal/bug-rounded-multiple-fails.md.
+//! Validates `multipleOf` on the digits of a number, which parsing can round. See journal/bugs/rounded-multiple-fails.md.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};

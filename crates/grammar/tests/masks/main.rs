@@ -462,7 +462,7 @@ fn markup_becomes_no_call_if_calls_are_forbidden() {
     assert!(force_reply_without_calls(CALL_WITHOUT_START_MARKER).is_none_or(|reply| reply.calls.is_empty()));
 }
 
-/// See journal/bug-tool-choice-none-returns-markup.md.
+/// See journal/bugs/tool-choice-none-returns-markup.md.
 #[test]
 #[should_panic(expected = "the text is a call with another marker")]
 fn known_issue_reply_without_calls_has_no_call_markup() {

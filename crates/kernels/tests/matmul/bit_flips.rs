@@ -170,7 +170,7 @@ fn checksum_detects_flips_of_the_top_bit_of_two_words() {
     }
 }
 
-/// Words 1 and 17 are in the same lane. See journal/bug-flips-cancel-in-checksum.md.
+/// Words 1 and 17 are in the same lane. See journal/bugs/flips-cancel-in-checksum.md.
 #[test]
 #[should_panic(expected = "the exchange keeps the checksum")]
 fn known_issue_checksum_detects_two_exchanged_words() {

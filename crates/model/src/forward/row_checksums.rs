@@ -1,5 +1,5 @@
 //! Checksums of the residual and the input of a stage, which wait in memory while the stage runs or its batch is paused.
-//! See journal/bug-unchecked-transient-data.md.
+//! See journal/bugs/unchecked-transient-data.md.
 
 use std::ops::Range;
 

@@ -31,7 +31,7 @@ fn configured_kv_memory_leaves_room_for_the_measured_peak() {
 }
 
 fn assert_room_for_the_measured_peak(kv_memory: Option<ByteSize>, standby_copies: Option<bool>) {
-    // Each of 2 ranks peaked this far above its weights and KV (journal/bug-memory-exceeds-limit.md). The first point
+    // Each of 2 ranks peaked this far above its weights and KV (journal/bugs/memory-exceeds-limit.md). The first point
     // is extrapolated.
     const PEAK_MIB_BY_ROW_COUNT: [(usize, usize); 4] = [(0, 140), (256, 354), (512, 571), (1024, 802)];
     let shape = GeneratedShape { layer_count: 2, ..GeneratedShape::from_name("wide-moe").unwrap() };

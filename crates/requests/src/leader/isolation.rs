@@ -6,7 +6,7 @@
 //! faults mostly fall into the control periods, which double with each failed trial, and each such fault resets the
 //! count. If no epoch outlasts the control period, a suspect runs beside the others in every fifth one.
 //! With several groups, the end of a group's session counts as the end of an epoch, and so does that of the store's
-//! epoch. A planned end withdraws its starts and fails no trial. See journal/crashing-requests.md, and journal/bug-store-epochs-fail-innocent-request.md.
+//! epoch. A planned end withdraws its starts and fails no trial. See journal/crashing-requests.md, and journal/bugs/store-epochs-fail-innocent-request.md.
 
 use std::time::Duration;
 

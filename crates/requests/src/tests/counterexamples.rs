@@ -363,7 +363,7 @@ fn later_unconfirmed_write_of_the_same_run_restores_no_local_expiry_that_is_due(
     }
 }
 
-/// Only A has synced the first write of a resume. See journal/bug-unacknowledged-resume-restores-expiry.md.
+/// Only A has synced the first write of a resume. See journal/bugs/unacknowledged-resume-restores-expiry.md.
 #[test]
 #[should_panic(expected = "the expired request gets Ok((Running, 0))")]
 fn known_issue_unconfirmed_resume_restores_no_local_expiry_that_is_due() {

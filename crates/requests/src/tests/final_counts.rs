@@ -120,7 +120,7 @@ fn read_on_restored_disks_keeps_a_cancellation_that_has_the_last_token() {
     assert_eq!(count_cancelled_tokens(&mut group, id), 200);
 }
 
-/// See journal/bug-merge-changes-final-output.md.
+/// See journal/bugs/merge-changes-final-output.md.
 #[test]
 fn model_change_on_restored_disks_keeps_a_completion_within_their_release_limit() {
     let mut group = Group::start(2);

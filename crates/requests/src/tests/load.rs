@@ -214,7 +214,7 @@ fn cancellation_with_a_small_text_has_its_tokens_beside_large_reads() {
     assert_eq!(group.poll_reply(call).unwrap().unwrap().unwrap().token_count, 2000);
 }
 
-/// See journal/bug-deletions-wait-for-large-reads.md.
+/// See journal/bugs/deletions-wait-for-large-reads.md.
 #[test]
 #[should_panic(expected = "beside 16 cancellations")]
 fn known_issue_small_read_waits_for_no_large_one_beside_cancellations_with_many_tokens() {

@@ -421,7 +421,7 @@ fn restore_backup_after<T>(group: &mut Group, change: impl FnOnce(&mut Group) ->
     result
 }
 
-/// See journal/bug-failover-on-stale-stores.md.
+/// See journal/bugs/failover-on-stale-stores.md.
 #[test]
 #[should_panic(expected = "the retry has created a second request")]
 fn known_issue_retry_on_disks_from_one_backup_joins_the_first_request() {
@@ -431,7 +431,7 @@ fn known_issue_retry_on_disks_from_one_backup_joins_the_first_request() {
     assert_eq!(submit_request(&mut group), first_id, "the retry has created a second request");
 }
 
-/// See journal/bug-merge-changes-final-output.md.
+/// See journal/bugs/merge-changes-final-output.md.
 #[test]
 #[should_panic(expected = "the deleted request has returned")]
 fn known_issue_disks_from_one_backup_serve_no_deleted_request() {

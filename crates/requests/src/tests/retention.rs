@@ -364,7 +364,7 @@ fn read_request_after_forwarded_expiry(has_saved_request: bool) -> Result<Reques
     group.get_snapshot(id).map(|snapshot| snapshot.status)
 }
 
-/// See journal/bug-tombstone-lacks-own-retention.md.
+/// See journal/bugs/tombstone-lacks-own-retention.md.
 #[test]
 #[should_panic(expected = "the expired request gets Ok(Completed(Length))")]
 fn known_issue_expiry_by_own_retention_holds_through_a_node_that_never_had_the_request() {
@@ -405,7 +405,7 @@ fn is_readable_after_resume_on_restored_disks(added_epoch_count: usize) -> bool 
     count_requests_after(&mut group, RETENTION_S / 2) == 1
 }
 
-/// See journal/bug-old-completion-shortens-retention.md.
+/// See journal/bugs/old-completion-shortens-retention.md.
 #[test]
 #[should_panic(expected = "the request expires early")]
 fn known_issue_resume_on_restored_disks_restarts_the_retention_beside_an_old_completion() {

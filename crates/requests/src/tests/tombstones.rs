@@ -66,7 +66,7 @@ fn count_requests_after_interrupted_merge(merge_step_count: usize) -> usize {
     read_usage_counts(&mut group).request_count as usize
 }
 
-/// See journal/bug-interrupted-merge-changes-usage.md.
+/// See journal/bugs/interrupted-merge-changes-usage.md.
 #[test]
 fn usage_is_exact_after_an_interrupted_merge_of_tombstones() {
     // A crash before or after the merge changes nothing.
@@ -95,7 +95,7 @@ fn formation_purges_the_kv_of_a_deleted_request_before_it_starts_another() {
     assert_eq!(tags[..], [id.0]);
 }
 
-/// See journal/bug-narrowed-promises.md.
+/// See journal/bugs/narrowed-promises.md.
 #[test]
 fn request_expires_while_no_group_serves() {
     let count_bodies = |group: &Group| [0, 1].map(|rank| group.get_disk(rank).bodies.len());
@@ -173,7 +173,7 @@ fn tombstone_has_no_label_or_text() {
     assert_eq!([&record, &create_tombstone(&record, Erasure::Expiry)].map(has_canary), [true, false]);
 }
 
-/// See journal/bug-label-deletion-misses-revived-request.md.
+/// See journal/bugs/label-deletion-misses-revived-request.md.
 #[tokio::test]
 #[should_panic(expected = "a request with the deleted label has returned")]
 async fn known_issue_deletion_by_label_keeps_an_expired_request_from_reviving() {

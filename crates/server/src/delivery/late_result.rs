@@ -99,7 +99,7 @@ mod tests {
         assert!(timeout(Duration::from_secs(590), response).await.is_ok_and(|response| response.is_ok()));
     }
 
-    /// See journal/bug-clients-repeat-deleted-call.md.
+    /// See journal/bugs/clients-repeat-deleted-call.md.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "LiteLLM would report the deletion as status 500")]
     async fn known_issue_litellm_gets_the_status_of_a_deletion_after_an_hour() {

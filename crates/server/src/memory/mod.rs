@@ -1,7 +1,7 @@
 //! Keeps the calls of all clients within the memory that the node has planned for them.
 //!
 //! What a client can hold for as long as it likes is charged to `BufferBudget`, which refuses. What the server releases at
-//! its own pace is charged to `WorkBudget`, which waits. The factors are measured in journal/bug-calls-exceed-memory-limit.md.
+//! its own pace is charged to `WorkBudget`, which waits. The factors are measured in journal/bugs/calls-exceed-memory-limit.md.
 
 mod buffers;
 mod connections;

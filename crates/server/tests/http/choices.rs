@@ -150,7 +150,7 @@ async fn result_has_a_choice_that_exceeded_its_memory_and_expired_before_the_las
     check_results_with_expired_choice(1).await;
 }
 
-/// One call fits the owner's share, and one may exceed it. See journal/bug-finished-choice-expires-before-result.md.
+/// One call fits the owner's share, and one may exceed it. See journal/bugs/finished-choice-expires-before-result.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a call has lost its expired choice")]
 async fn known_issue_second_oversized_result_has_its_expired_choice() {

@@ -137,7 +137,7 @@ async fn respond_async_retry_reports_the_saved_state_and_keeps_the_request_runni
     assert_eq!((&accepted["status"], &accepted["result"]["choices"]), (&json!("completed"), &completion["choices"]));
 }
 
-/// See journal/bug-async-retry-is-interrupted.md.
+/// See journal/bugs/async-retry-is-interrupted.md.
 #[tokio::test]
 async fn respond_async_retry_keeps_the_request_running_after_a_key_rotation() {
     let server = start_stalled_server(Setup::new(&["a", "b"]), 1).await;

@@ -64,7 +64,7 @@ fn a_stalling_node_is_excluded_only_while_steps_are_faster_without_it() {
     }
 }
 
-/// Nodes 2 and 3 are the only holders of a KV head. See journal/bug-slow-node-in-reduced-group.md.
+/// Nodes 2 and 3 are the only holders of a KV head. See journal/bugs/slow-node-in-reduced-group.md.
 #[test]
 #[should_panic(expected = "the stalling node slows the streams")]
 fn known_issue_stalling_node_does_not_slow_a_reduced_group() {

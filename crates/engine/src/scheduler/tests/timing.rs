@@ -118,7 +118,7 @@ fn chunks_of_64_rows_confirm_the_cost_model() {
     assert!(pause_count < 20, "{pause_count}");
 }
 
-/// A step that has begun is not interrupted. See journal/bug-token-gap-bound.md.
+/// A step that has begun is not interrupted. See journal/bugs/token-gap-bound.md.
 #[test]
 #[should_panic(expected = "the gap exceeds its limit")]
 fn known_issue_gap_stays_within_its_limit_when_prefill_becomes_slower_than_predicted() {

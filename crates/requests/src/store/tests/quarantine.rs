@@ -562,7 +562,7 @@ fn damaged_state_beside_a_header_that_stays_unreadable_hides_no_record_and_gets_
     execute_command(&mut open_worker(directory.path()), StoreCommand::RequireReadableFiles);
 }
 
-/// See journal/bug-unreadable-state-forgets-erasure.md.
+/// See journal/bugs/unreadable-state-forgets-erasure.md.
 #[test]
 #[should_panic(expected = "the readable record is not imported")]
 fn known_issue_damaged_state_hides_no_record_of_a_file_whose_first_pages_show_no_format() {

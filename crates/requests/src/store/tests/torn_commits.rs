@@ -163,7 +163,7 @@ fn start_without_free_blocks_leaves_a_damaged_commit_for_the_next_start() {
     assert!((1..RECORD_COUNT).all(|index| read_one_record(&mut worker, index).unwrap().is_some()));
 }
 
-/// See journal/bug-one-disk-stops-group.md.
+/// See journal/bugs/one-disk-stops-group.md.
 #[test]
 #[should_panic(expected = "the repair needs a new block")]
 fn known_issue_store_with_a_damaged_commit_opens_without_free_blocks() {
