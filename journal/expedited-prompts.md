@@ -40,6 +40,11 @@ first layer alone. And with weights only in the order, but not in the virtual ti
 
 **A short reply that overlaps the prompts of others pays for the gain.** Its 115 tokens take 3 s longer, and the latest turn starts 22 s sooner.
 
+## Live
+
+Only overloaded cores were measured, where 16 sessions on `narrow-96` had steps of 125 and 180 ms. One tool result then took 2.7 and 3.1 times its idle time, and the sessions kept 67% and 77% of their rate.
+**The limit on gaps, not the credit, decides at such steps.** The gain on `tool-results` and the cost to `peak-16` have not been measured.
+
 ## The resulting rules
 
 - A prompt of up to 4,096 uncached tokens is expedited when its prefill starts, if its owner has credit. One of up to 320 is expedited only once it has waited 1 s.

@@ -36,7 +36,14 @@ The first version gave each such stream a token every 2 s without a limit on the
 **Admission** now takes all requests of equal rank in one pass over the sequences. The victims of a preemption and the blocked requests are computed once for a pass,
 instead of once for each waiting request.
 
+## Live
+
+These are single runs of the first version, on 4 overloaded cores. The 17th owner's token came after 0.22 s. With 2,000 streams, the longest gap was 3.2 s, and the leader's rank took 18 µs more for each token
+than a follower's, which took 319. The last first token still came after 49 s. The limit on a burst's rows is only simulated: its prompts then take at most 1.15 times their rows' time, or 1.5 times on a slow group.
+
 ## Not solved
+
+The request service still reads all running requests after each step and each confirmed write. It took 35 µs for each token with 256 streams, and 60 with 2,000.
 
 A 17th request of one owner still waits for one of that owner's own, so people who share a key should be [told apart by the gateway](../docs/api.md#gateways). A request that lacks KV
 memory waits for it as before, since rotating memory would recompute contexts.

@@ -27,3 +27,16 @@ A task must therefore not block while its thread has other tasks. The waits for 
 excluded rank, disable adoption.
 
 `loom` checks the claims, and the golden logits are checked under injected stalls.
+
+## Measurements
+
+Four pinned Ice Lake threads of a busy machine ran fork-joins of equal, fixed shares for 0.5 s, in three alternating rounds. Cells are mean µs.
+
+| Task | No stalls: without adoption; with it | Stalls for 20% of the time: without | With |
+|---|---|---|---|
+| Short | 25, 28, 25; 27, 27, 26 | 71, 60, 63 | 54, 59, 54 |
+| Long | 262, 237, 245; 261, 231, 242 | 559, 555, 615 | 571, 570, 528 |
+
+**The guess holds:** without adoption, stalls cost 2.1 to 2.8 times, and the bound for four threads is 2.4. **Adoption gains little here,** about a seventh for short tasks and nothing for long ones,
+since most stalls begin inside a task. For short tasks it should lower the bound to about `1 + n * s / (1 - s)`, so by calculation the gain grows with the threads. Neither a layer nor more than four threads
+has been measured, with or without stalls. A slowdown of at most 1.6 times needs the repetition of tasks.
