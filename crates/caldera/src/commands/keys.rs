@@ -257,6 +257,18 @@ async fn revoke_keys(client: &OperatorClient, files: &[KeyFile], id_or_owner: &s
     Ok((revoked_counts.into_iter().max().unwrap_or(0), scope))
 }
 
+/// Returns the Unix time of node `rank`, which it reports once it too has seen the latest keys confirmed.
+async fn read_node_clock(client: &OperatorClient, rank: usize) -> Option<u64> {
+    let start = Instant::now();
+    while start.elapsed() < CONFIRMATION_TIMEOUT {
+        if let Some(confirmed) = client.get_confirmed_api_key_digest(rank).await.ok()? {
+            return Some(confirmed.unix_s);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    None
+}
+
 /// Revokes the other keys of the owner of key `id` if all have expired, so that its requests are cancelled. Returns their count.
 ///
 /// One wall clock may be wrong, so the keys must have expired by that of every node.
@@ -267,8 +279,8 @@ async fn revoke_expired_keys(client: &OperatorClient, files: &[KeyFile], id: &st
     if other_keys.is_empty() || !other_keys.iter().all(|(_, record)| record.limits.has_expired()) {
         return Ok(0);
     }
-    let replies = join_all((0..client.get_config().nodes.len()).map(|rank| client.get_confirmed_api_key_digest(rank)));
-    let min_unix_s = replies.await.into_iter().map(|reply| Some(reply.ok()??.unix_s)).min().flatten().unwrap_or(0);
+    let clocks = join_all((0..client.get_config().nodes.len()).map(|rank| read_node_clock(client, rank))).await;
+    let min_unix_s = clocks.into_iter().min().flatten().unwrap_or(0);
     if !other_keys.iter().all(|(_, record)| record.limits.has_expired_at(min_unix_s)) {
         eprintln!(
             "The other keys of {name} have expired by this machine's clock, but not every node confirms that, so its \
