@@ -66,3 +66,23 @@ longest are `exactness` (99 s), `long_prompts` (41 s) and `saved_requests` (33 s
 | `rayon` for loading | The jobs are a fallible iterator with state for each thread, and block on I/O |
 | `pthread_getcpuclockid` | It would replace a safe read of `/proc` by `unsafe` calls |
 | `parking_lot`, `strum`, jemalloc, `axum::response::Sse` | Not tried |
+
+## A queue of jobs
+
+CI took 30 minutes. Cargo ran the Rust test programs in sequence on 8 cores, and the Arm and oracle tests had to end before any live stage began.
+
+Now only builds and lints precede the tests. Those are 16 jobs, which five workers with their own cores take from a queue, and nextest runs the Rust tests on 12 cores.
+The upgrade test starts from a cached build of 0.8.0. One run on a fresh clone, with 32 Ice Lake vCPUs and installed tools, in seconds:
+
+| Part | Time |
+|---|---|
+| Builds and lints | 335 |
+| 2,287 Rust tests | 714 |
+| Each other job | Up to 332 |
+| Arm emulation, on one worker's 5 cores | Over 740 |
+
+**That misses the target of 15 minutes.** The Rust tests bound the run, and the earlier 30 minutes were measured on other hosts. The emulation has no timing, so it
+now runs with `SCHED_IDLE` on all cores, and holds no worker. The client tests were one job of 25 minutes on a loaded machine, and are now three.
+
+Not tried: workers of 4 cores, which would leave 16 to the Rust tests but change the timing of the fault tests again; and a lower optimization level for the crates without kernels,
+since the test build takes over 3,000 CPU seconds.
