@@ -79,10 +79,10 @@ The upgrade test starts from a cached build of 0.8.0. One run on a fresh clone, 
 | Builds and lints | 335 |
 | 2,287 Rust tests | 714 |
 | Each other job | Up to 332 |
-| Arm emulation, on one worker's 5 cores | Over 740 |
+| Arm emulation, on one worker's 5 cores | Ended by its timeout of 900 |
 
 **That misses the target of 15 minutes.** The Rust tests bound the run, and the earlier 30 minutes were measured on other hosts. The emulation has no timing, so it
-now runs with `SCHED_IDLE` on all cores, and holds no worker. The client tests were one job of 25 minutes on a loaded machine, and are now three.
+now runs with `SCHED_IDLE` on all cores, and holds no worker. It checks the two new models only on one rank, since they would more than double its time. The client tests were one job of 25 minutes on a loaded machine, and are now three.
 
 Not tried: workers of 4 cores, which would leave 16 to the Rust tests but change the timing of the fault tests again; and a lower optimization level for the crates without kernels,
 since the test build takes over 3,000 CPU seconds.

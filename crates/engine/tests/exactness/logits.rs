@@ -339,22 +339,32 @@ fn compute_hash(logits: &[f32]) -> String {
     blake3::hash(bytemuck::cast_slice(logits)).to_string()
 }
 
+/// These take longer than all other models together, which is too long under emulation.
+const SLOW_MODEL_NAMES: [&str; 2] = ["tiny-compressed", "tiny-delta"];
+
 fn assert_golden_logits(scenarios: impl IntoIterator<Item = Scenario>) {
-    let (models, delta_model) = (MODEL_NAMES.map(TestModel::generate), TestModel::generate("tiny-delta"));
-    let get_architecture = |model: &TestModel| model.checkpoint.get_config().architecture;
-    let sparse_model = models.iter().find(|model| get_architecture(model) == Architecture::GlmDsa).unwrap();
-    for scenario in scenarios {
-        let hash_logits =
-            |model, architecture| compute_hash(&compute_group_logits(model, (architecture, None), &scenario));
-        let hashes = models.each_ref().map(|model| hash_logits(model, get_architecture(model)));
-        assert_eq!(hashes, GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
-        let deepseek32_hash = hash_logits(sparse_model, Architecture::Deepseek32);
-        assert_eq!(deepseek32_hash, DEEPSEEK32_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
-        let delta_hash = hash_logits(&delta_model, Architecture::Glm5Next);
-        assert_eq!(delta_hash, DELTA_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
-        let all8_logits =
-            compute_group_logits(&models[1], (get_architecture(&models[1]), Some(KvType::All8)), &scenario);
-        assert_eq!(compute_hash(&all8_logits), ALL8_GOLDEN_HASHES[scenario.precision as usize], "{scenario:?}");
+    assert_golden_logits_of_models(scenarios, |_| true);
+}
+
+fn assert_golden_logits_of_models(scenarios: impl IntoIterator<Item = Scenario>, is_selected: impl Fn(&str) -> bool) {
+    let plain_cases = MODEL_NAMES.into_iter().enumerate();
+    let plain_cases = plain_cases.map(|(index, name)| (name, None, None, GOLDEN_HASHES.map(|hashes| hashes[index])));
+    let other_cases = [
+        ("tiny-sparse", Some(Architecture::Deepseek32), None, DEEPSEEK32_GOLDEN_HASHES),
+        ("tiny-delta", None, None, DELTA_GOLDEN_HASHES),
+        ("tiny-moe", None, Some(KvType::All8), ALL8_GOLDEN_HASHES),
+    ];
+    let scenarios = Vec::from_iter(scenarios);
+    for (name, architecture, kv_type, hashes) in plain_cases.chain(other_cases).filter(|case| is_selected(case.0)) {
+        let model = TestModel::generate(name);
+        let architecture = architecture.unwrap_or(model.checkpoint.get_config().architecture);
+        for scenario in &scenarios {
+            let hash = compute_hash(&compute_group_logits(&model, (architecture, kv_type), scenario));
+            assert_eq!(
+                hash, hashes[scenario.precision as usize],
+                "{name}, {architecture:?}, {kv_type:?}, {scenario:?}"
+            );
+        }
     }
 }
 
@@ -594,9 +604,8 @@ fn high_precision_logits_do_not_depend_on_the_rank_count() {
     assert_golden_logits([1, 3, 7].map(|rank_count| Scenario { rank_count, ..scenario.clone() }));
 }
 
-#[test]
-fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
-    assert_golden_logits(Precision::ALL.map(|precision| Scenario {
+fn list_mixed_scenarios() -> [Scenario; 2] {
+    Precision::ALL.map(|precision| Scenario {
         has_stalls: false,
         is_excluded: false,
         precision,
@@ -617,5 +626,15 @@ fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
             has_row_major_sums: false,
         },
         is_layer_wise: true,
-    }));
+    })
+}
+
+#[test]
+fn mixed_kernel_sets_give_the_golden_logits_with_every_other_variation() {
+    assert_golden_logits_of_models(list_mixed_scenarios(), |name| !SLOW_MODEL_NAMES.contains(&name));
+}
+
+#[test]
+fn mixed_kernel_sets_give_the_golden_logits_of_the_slow_models() {
+    assert_golden_logits_of_models(list_mixed_scenarios(), |name| SLOW_MODEL_NAMES.contains(&name));
 }
